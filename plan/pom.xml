@@ -1,0 +1,17 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.convoy</groupId>
+    <artifactId>convoy</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>convoy-plan</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.convoy</groupId>
+      <artifactId>convoy-types</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

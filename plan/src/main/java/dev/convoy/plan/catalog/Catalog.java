@@ -1,0 +1,18 @@
+package dev.convoy.plan.catalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The schema and statistics of one snapshot. User objects are in the schema {@code public}. */
+public interface Catalog {
+  Optional<TableDescriptor> findTable(String schema, String name);
+
+  Optional<ViewDescriptor> findView(String schema, String name);
+
+  List<TableDescriptor> getTables();
+
+  List<ViewDescriptor> getViews();
+
+  /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */
+  TableStatistics getStatistics(long tableId);
+}

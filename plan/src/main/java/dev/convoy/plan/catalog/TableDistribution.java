@@ -1,0 +1,11 @@
+package dev.convoy.plan.catalog;
+
+/** Where the rows of a table are. */
+public enum TableDistribution {
+  /** On the shard that the hash of the shard key selects. */
+  SHARDED,
+  /** A copy on every shard. */
+  REPLICATED,
+  /** Computed on the coordinator: a system view. */
+  VIRTUAL
+}

@@ -1,0 +1,23 @@
+package dev.convoy.plan.expression;
+
+/** The SQL comparisons, which give NULL for a NULL operand, and the two null-safe equalities. */
+public enum ComparisonOperator {
+  EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL,
+  /** IS NOT DISTINCT FROM. */
+  NOT_DISTINCT,
+  /** As NOT_DISTINCT, but also tells 1.0 from 1.00, 0 from -0 and 1 month from 30 days. */
+  IDENTICAL;
+
+  /** Returns the operator that gives the same result with the operands exchanged. */
+  public ComparisonOperator commute() {
+    return switch (this) {
+      case LESS -> GREATER;
+      case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
+      case GREATER -> LESS;
+      case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
+      case EQUAL, NOT_EQUAL, NOT_DISTINCT, IDENTICAL -> this;
+    };
+  }
+
+  public boolean isNullSafe() { return this == NOT_DISTINCT || this == IDENTICAL; }
+}

@@ -1,0 +1,14 @@
+package dev.convoy.plan.expression;
+
+import java.util.List;
+import dev.convoy.types.SqlType;
+
+/** A typed scalar expression. */
+public sealed interface Expression permits Column, Constant, Call, Cast, Comparison, And, Or, Not, IsNull, InList, Case, Coalesce {
+  SqlType type();
+
+  List<Expression> getOperands();
+
+  /** Returns this expression over other operands, given in the order of {@link #getOperands}. */
+  Expression withOperands(List<Expression> newOperands);
+}

@@ -1,0 +1,14 @@
+package dev.convoy.plan.expression;
+
+import java.util.List;
+import dev.convoy.types.SqlType;
+
+/** Three-valued NOT. */
+public record Not(Expression operand) implements Expression {
+@Override public SqlType type() { return SqlType.BOOLEAN; }
+
+@Override public List<Expression> getOperands() { return List.of(operand); }
+
+@Override public Expression withOperands(List<Expression> newOperands) { return new Not(newOperands.getFirst()); }
+
+}

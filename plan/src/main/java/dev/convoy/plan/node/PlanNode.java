@@ -1,0 +1,22 @@
+package dev.convoy.plan.node;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.convoy.plan.expression.Column;
+import java.util.List;
+
+/** A relational operator over bags of rows. */
+public sealed interface PlanNode permits Scan, Values, Filter, Project, Join, Apply, Choice, Aggregate, Window, Sort, Limit, TopNPerKey, UnionAll, Expand, With, SpoolScan, HashJoin, RangeGroupJoin, AsOfJoin, Exchange {
+  /** Returns the output columns, in the order of the vectors in a batch. */
+  List<Column> getOutputColumns();
+
+  List<PlanNode> getInputs();
+
+  PlanNode withInputs(List<PlanNode> newInputs);
+
+  static List<Column> concatenate(List<Column> first, List<Column> second) {
+    List<Column> columns = new ArrayList<>(first);
+    columns.addAll(second);
+    return Collections.unmodifiableList(columns);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.convoy.plan.node;
+
+import dev.convoy.plan.expression.Column;
+import java.util.List;
+
+/** How an exchange chooses the receivers of a row. */
+public sealed interface Routing {
+  /** To every receiver. With one receiver, this is a gather. */
+  record Broadcast() implements Routing {}
+
+  /** To the only receiver, which merges the senders' sorted streams. */
+  record Merge(List<SortKey> order) implements Routing {}
+
+  /** By the hash of {@code keys}. Sent to all workers on one key, a row reaches the worker that owns the shard of that value. */
+  record Hash(List<Column> keys) implements Routing {}
+}

@@ -1,0 +1,36 @@
+package dev.convoy.types;
+
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+/** An error that reaches the client with its SQLSTATE. */
+public final class SqlException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final SqlState state;
+
+  public SqlException(SqlState state, String message) { this(state, message, null); }
+
+  public SqlException(SqlState state, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.state = state;
+  }
+
+  /** Returns the refusal of a construct that is not implemented. */
+  public static SqlException createUnsupported(String construct) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, construct + " is not supported");
+  }
+
+  /** Returns the SqlException that {@code failure} is or wraps, else an internal error. */
+  public static SqlException from(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SqlException exception) { return exception; }
+      if (cause instanceof OutOfMemoryError) { return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure); }
+    }
+    return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
+  }
+
+  public SqlState getState() { return state; }
+
+  @Override public String getMessage() { return requireNonNull(super.getMessage()); }
+}

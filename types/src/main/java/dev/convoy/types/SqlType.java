@@ -1,0 +1,85 @@
+package dev.convoy.types;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+
+/**
+ * A SQL type.
+ *
+ * @param precision the digit count of a numeric or the length of a varchar or char; -1 if unconstrained
+ * @param scale the fraction digit count of a constrained numeric, else 0
+ * @param elementType the element type of an array, else null
+ */
+public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
+  /** The largest precision of a numeric that is held as a scaled long. */
+  public static final int MAX_LONG_PRECISION = 18;
+
+  public static final SqlType BOOLEAN = of(TypeKind.BOOLEAN);
+  public static final SqlType SMALLINT = of(TypeKind.SMALLINT);
+  public static final SqlType INTEGER = of(TypeKind.INTEGER);
+  public static final SqlType BIGINT = of(TypeKind.BIGINT);
+  public static final SqlType NUMERIC = of(TypeKind.NUMERIC);
+  public static final SqlType REAL = of(TypeKind.REAL);
+  public static final SqlType DOUBLE = of(TypeKind.DOUBLE);
+  public static final SqlType TEXT = of(TypeKind.TEXT);
+  public static final SqlType DATE = of(TypeKind.DATE);
+  public static final SqlType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final SqlType TIMESTAMPTZ = of(TypeKind.TIMESTAMPTZ);
+  public static final SqlType INTERVAL = of(TypeKind.INTERVAL);
+  public static final SqlType UUID = of(TypeKind.UUID);
+  public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
+
+  public static SqlType of(TypeKind kind) { return new SqlType(kind, -1, 0, null); }
+
+  public static SqlType createNumeric(int precision, int scale) { return new SqlType(TypeKind.NUMERIC, precision, scale, null); }
+
+  public static SqlType createArray(SqlType elementType) { return new SqlType(TypeKind.ARRAY, -1, 0, elementType); }
+
+  public boolean isInteger() { return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT; }
+
+  public PhysicalType getPhysicalType() {
+    return switch (kind) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.LONG;
+      case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION ? PhysicalType.LONG : PhysicalType.NUMERIC;
+      case REAL, DOUBLE -> PhysicalType.DOUBLE;
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> PhysicalType.TEXT;
+      case INTERVAL, UUID, ARRAY -> PhysicalType.OBJECT;
+    };
+  }
+
+  /** Returns whether values of the two types can be compared, hashed and copied without a cast. */
+  public boolean hasSameRepresentation(SqlType other) {
+    if (getPhysicalType() != other.getPhysicalType()) { return false; }
+    return switch (getPhysicalType()) {
+      case LONG -> (isInteger() && other.isInteger()) || (kind == other.kind && scale == other.scale);
+      case DOUBLE, TEXT, NUMERIC -> true;
+      case OBJECT -> kind == other.kind && (elementType == null || elementType.hasSameRepresentation(requireNonNull(other.elementType)));
+    };
+  }
+
+  /** Returns whether two equal values of this type are always indistinguishable. */
+  public boolean isEqualityIdentity() {
+    return switch (kind) {
+      case NUMERIC -> precision > 0;
+      case REAL, DOUBLE, INTERVAL -> false;
+      case ARRAY -> requireNonNull(elementType).isEqualityIdentity();
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, UNKNOWN -> true;
+    };
+  }
+
+  /** Returns the name as PostgreSQL spells it. */
+  @Override public String toString() {
+    return switch (kind) {
+      case NUMERIC -> precision < 0 ? "numeric" : "numeric(" + precision + "," + scale + ")";
+      case VARCHAR -> precision < 0 ? "character varying" : "character varying(" + precision + ")";
+      case CHAR -> precision < 0 ? "bpchar" : "character(" + precision + ")";
+      case DOUBLE -> "double precision";
+      case TIMESTAMP -> "timestamp without time zone";
+      case TIMESTAMPTZ -> "timestamp with time zone";
+      case ARRAY -> elementType + "[]";
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, TEXT, DATE, INTERVAL, UUID, UNKNOWN -> kind.name().toLowerCase(Locale.ROOT);
+    };
+  }
+}

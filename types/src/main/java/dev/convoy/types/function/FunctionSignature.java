@@ -1,0 +1,13 @@
+package dev.convoy.types.function;
+
+import java.util.List;
+import dev.convoy.types.SqlType;
+
+/**
+ * One resolved overload of a scalar function or operator (named by its symbol, such as {@code +}).
+ *
+ * @param canFail whether some argument values of these types raise an error
+ * @param isStrict whether a NULL argument always gives NULL
+ * @param isVolatile whether two calls with equal arguments may differ
+ */
+public record FunctionSignature(String name, List<SqlType> argumentTypes, SqlType resultType, boolean canFail, boolean isStrict, boolean isVolatile) {}

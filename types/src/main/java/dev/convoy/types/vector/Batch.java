@@ -1,0 +1,54 @@
+package dev.convoy.types.vector;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows as one vector per column. There is no selection vector: every row counts. There may be no column. */
+public final class Batch {
+  /** The most rows in a batch that a scan or an operator returns. */
+  public static final int MAX_ROW_COUNT = 2048;
+
+  private final Vector[] vectors;
+  private final int rowCount;
+
+  public Batch(int rowCount, Vector... vectors) {
+    this.vectors = vectors;
+    this.rowCount = rowCount;
+  }
+
+  public int getRowCount() { return rowCount; }
+
+  public int getColumnCount() { return vectors.length; }
+
+  public Vector getVector(int columnIndex) { return vectors[columnIndex]; }
+
+  /** Returns the boxed values of one row. */
+  public List<@Nullable Object> getRow(int row) {
+    List<@Nullable Object> values = new ArrayList<>(vectors.length);
+    for (Vector vector : vectors) { values.add(vector.getValue(row)); }
+    return values;
+  }
+
+  /** Returns a view of the columns at {@code columnIndexes}. */
+  public Batch selectColumns(int[] columnIndexes) {
+    Vector[] selected = new Vector[columnIndexes.length];
+    Arrays.setAll(selected, i -> vectors[columnIndexes[i]]);
+    return new Batch(rowCount, selected);
+  }
+
+  /** Returns a flat copy that the caller owns. */
+  public Batch copy() {
+    BatchBuilder builder = new BatchBuilder(Arrays.stream(vectors).map(Vector::getType).toList());
+    builder.appendAll(this);
+    return builder.toBatch();
+  }
+
+  /** Returns the heap size of the flat vectors. */
+  public long getRetainedBytes() {
+    long byteCount = 0;
+    for (Vector vector : vectors) { byteCount += vector instanceof FlatVector flat ? flat.getRetainedBytes() : 4L * rowCount; }
+    return byteCount;
+  }
+}
