@@ -1,11 +1,12 @@
 package dev.convoy.types;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The SQL order of boxed values. */
 public final class BoxedValues {
@@ -13,30 +14,40 @@ public final class BoxedValues {
 
   /** Compares two boxed values of one type. NULL sorts last. */
   public static int compare(@Nullable Object left, @Nullable Object right) {
-    if (left == null || right == null) { return Boolean.compare(left == null, right == null); }
+    if (left == null || right == null) {
+      return Boolean.compare(left == null, right == null);
+    }
     return switch (left) {
       case Long value -> Long.compare(value, (Long) right);
       case Boolean value -> Boolean.compare(value, (Boolean) right);
       case Double value -> compareDoubles(value, (Double) right);
       case BigDecimal value -> value.compareTo((BigDecimal) right);
-      case String value -> Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
+      case String value ->
+          Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
       case Interval value -> compareIntervals(value, (Interval) right);
       case UUID value -> compareUuids(value, (UUID) right);
-      case List<?> value -> Arrays.compare(value.toArray(), ((List<?>) right).toArray(), BoxedValues::compare);
+      case List<?> value ->
+          Arrays.compare(value.toArray(), ((List<?>) right).toArray(), BoxedValues::compare);
       default -> throw new IllegalArgumentException("not a boxed value: " + left.getClass());
     };
   }
 
   /** Compares as SQL does: -0 equals 0, and NaN equals NaN and exceeds every other value. */
-  public static int compareDoubles(double left, double right) { return left == right ? 0 : Double.compare(left, right); }
+  public static int compareDoubles(double left, double right) {
+    return left == right ? 0 : Double.compare(left, right);
+  }
 
   private static int compareIntervals(Interval left, Interval right) {
     int order = Long.compare(left.getSpanDays(), right.getSpanDays());
-    return order != 0 ? order : Long.compare(left.getSpanMicroseconds(), right.getSpanMicroseconds());
+    return order != 0
+        ? order
+        : Long.compare(left.getSpanMicroseconds(), right.getSpanMicroseconds());
   }
 
   private static int compareUuids(UUID left, UUID right) {
     int order = Long.compareUnsigned(left.getMostSignificantBits(), right.getMostSignificantBits());
-    return order != 0 ? order : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
+    return order != 0
+        ? order
+        : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
   }
 }

@@ -1,4 +1,10 @@
 package dev.convoy.types;
 
 /** The vector class that holds the values of a SQL type. */
-public enum PhysicalType { LONG, DOUBLE, TEXT, NUMERIC, OBJECT }
+public enum PhysicalType {
+  LONG,
+  DOUBLE,
+  TEXT,
+  NUMERIC,
+  OBJECT
+}

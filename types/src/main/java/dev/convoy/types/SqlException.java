@@ -1,7 +1,8 @@
 package dev.convoy.types;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 
 /** An error that reaches the client with its SQLSTATE. */
 public final class SqlException extends RuntimeException {
@@ -9,7 +10,9 @@ public final class SqlException extends RuntimeException {
 
   private final SqlState state;
 
-  public SqlException(SqlState state, String message) { this(state, message, null); }
+  public SqlException(SqlState state, String message) {
+    this(state, message, null);
+  }
 
   public SqlException(SqlState state, String message, @Nullable Throwable cause) {
     super(message, cause);
@@ -24,13 +27,22 @@ public final class SqlException extends RuntimeException {
   /** Returns the SqlException that {@code failure} is or wraps, else an internal error. */
   public static SqlException from(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof SqlException exception) { return exception; }
-      if (cause instanceof OutOfMemoryError) { return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure); }
+      if (cause instanceof SqlException exception) {
+        return exception;
+      }
+      if (cause instanceof OutOfMemoryError) {
+        return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure);
+      }
     }
     return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
   }
 
-  public SqlState getState() { return state; }
+  public SqlState getState() {
+    return state;
+  }
 
-  @Override public String getMessage() { return requireNonNull(super.getMessage()); }
+  @Override
+  public String getMessage() {
+    return requireNonNull(super.getMessage());
+  }
 }

@@ -1,14 +1,16 @@
 package dev.convoy.types;
 
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
+
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type.
  *
- * @param precision the digit count of a numeric or the length of a varchar or char; -1 if unconstrained
+ * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
+ *     unconstrained
  * @param scale the fraction digit count of a constrained numeric, else 0
  * @param elementType the element type of an array, else null
  */
@@ -31,18 +33,29 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public static final SqlType UUID = of(TypeKind.UUID);
   public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
-  public static SqlType of(TypeKind kind) { return new SqlType(kind, -1, 0, null); }
+  public static SqlType of(TypeKind kind) {
+    return new SqlType(kind, -1, 0, null);
+  }
 
-  public static SqlType createNumeric(int precision, int scale) { return new SqlType(TypeKind.NUMERIC, precision, scale, null); }
+  public static SqlType createNumeric(int precision, int scale) {
+    return new SqlType(TypeKind.NUMERIC, precision, scale, null);
+  }
 
-  public static SqlType createArray(SqlType elementType) { return new SqlType(TypeKind.ARRAY, -1, 0, elementType); }
+  public static SqlType createArray(SqlType elementType) {
+    return new SqlType(TypeKind.ARRAY, -1, 0, elementType);
+  }
 
-  public boolean isInteger() { return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT; }
+  public boolean isInteger() {
+    return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
+  }
 
   public PhysicalType getPhysicalType() {
     return switch (kind) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> PhysicalType.LONG;
-      case NUMERIC -> precision > 0 && precision <= MAX_LONG_PRECISION ? PhysicalType.LONG : PhysicalType.NUMERIC;
+      case NUMERIC ->
+          precision > 0 && precision <= MAX_LONG_PRECISION
+              ? PhysicalType.LONG
+              : PhysicalType.NUMERIC;
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
       case TEXT, VARCHAR, CHAR, UNKNOWN -> PhysicalType.TEXT;
       case INTERVAL, UUID, ARRAY -> PhysicalType.OBJECT;
@@ -51,11 +64,17 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
 
   /** Returns whether values of the two types can be compared, hashed and copied without a cast. */
   public boolean hasSameRepresentation(SqlType other) {
-    if (getPhysicalType() != other.getPhysicalType()) { return false; }
+    if (getPhysicalType() != other.getPhysicalType()) {
+      return false;
+    }
     return switch (getPhysicalType()) {
-      case LONG -> (isInteger() && other.isInteger()) || (kind == other.kind && scale == other.scale);
+      case LONG ->
+          (isInteger() && other.isInteger()) || (kind == other.kind && scale == other.scale);
       case DOUBLE, TEXT, NUMERIC -> true;
-      case OBJECT -> kind == other.kind && (elementType == null || elementType.hasSameRepresentation(requireNonNull(other.elementType)));
+      case OBJECT ->
+          kind == other.kind
+              && (elementType == null
+                  || elementType.hasSameRepresentation(requireNonNull(other.elementType)));
     };
   }
 
@@ -65,12 +84,25 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case NUMERIC -> precision > 0;
       case REAL, DOUBLE, INTERVAL -> false;
       case ARRAY -> requireNonNull(elementType).isEqualityIdentity();
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, DATE, TIMESTAMP, TIMESTAMPTZ, UUID, UNKNOWN -> true;
+      case BOOLEAN,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          TEXT,
+          VARCHAR,
+          CHAR,
+          DATE,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          UUID,
+          UNKNOWN ->
+          true;
     };
   }
 
   /** Returns the name as PostgreSQL spells it. */
-  @Override public String toString() {
+  @Override
+  public String toString() {
     return switch (kind) {
       case NUMERIC -> precision < 0 ? "numeric" : "numeric(" + precision + "," + scale + ")";
       case VARCHAR -> precision < 0 ? "character varying" : "character varying(" + precision + ")";
@@ -79,7 +111,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       case ARRAY -> elementType + "[]";
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, TEXT, DATE, INTERVAL, UUID, UNKNOWN -> kind.name().toLowerCase(Locale.ROOT);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, TEXT, DATE, INTERVAL, UUID, UNKNOWN ->
+          kind.name().toLowerCase(Locale.ROOT);
     };
   }
 }

@@ -5,10 +5,18 @@ import java.util.List;
 /**
  * Estimates for one column. Values are boxed.
  *
- * @param histogramBounds ascending bounds of buckets with equal row counts, from the minimum to the maximum; may be empty
- * @param isClustered whether block ranges of this column are narrow, so that a range filter skips most blocks
+ * @param histogramBounds ascending bounds of buckets with equal row counts, from the minimum to the
+ *     maximum; may be empty
+ * @param isClustered whether block ranges of this column are narrow, so that a range filter skips
+ *     most blocks
  */
-public record ColumnStatistics(double distinctCount, double nullFraction, double averageByteCount, List<Object> histogramBounds, List<FrequentValue> frequentValues, boolean isClustered) {
+public record ColumnStatistics(
+    double distinctCount,
+    double nullFraction,
+    double averageByteCount,
+    List<Object> histogramBounds,
+    List<FrequentValue> frequentValues,
+    boolean isClustered) {
   /** A value and the fraction of all rows that hold it. */
   public record FrequentValue(Object value, double fraction) {}
 }

@@ -1,16 +1,26 @@
 package dev.convoy.plan.catalog;
 
-import java.util.List;
 import dev.convoy.types.SqlType;
+import java.util.List;
 
 /**
  * A table. Keys are column ordinals; {@code shardKey} is -1 unless the table is sharded.
  *
  * @param tableId identifies the stored data and is never reused: TRUNCATE assigns a new one
  */
-public record TableDescriptor(long tableId, String schema, String name, List<ColumnDescriptor> columns, TableDistribution distribution, int shardKey, List<Integer> primaryKey, List<Integer> sortKey) {
+public record TableDescriptor(
+    long tableId,
+    String schema,
+    String name,
+    List<ColumnDescriptor> columns,
+    TableDistribution distribution,
+    int shardKey,
+    List<Integer> primaryKey,
+    List<Integer> sortKey) {
   /** The ordinal of the hidden bigint column that holds a row's immutable id. */
   public static final int ROW_ID_ORDINAL = -1;
 
-  public List<SqlType> getColumnTypes() { return columns.stream().map(ColumnDescriptor::type).toList(); }
+  public List<SqlType> getColumnTypes() {
+    return columns.stream().map(ColumnDescriptor::type).toList();
+  }
 }

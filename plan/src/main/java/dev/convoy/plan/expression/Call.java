@@ -1,14 +1,26 @@
 package dev.convoy.plan.expression;
 
+import dev.convoy.types.SqlType;
 import dev.convoy.types.function.FunctionSignature;
 import java.util.List;
-import dev.convoy.types.SqlType;
 
-/** A scalar function or operator. The arguments have the representations of the signature's argument types. */
+/**
+ * A scalar function or operator. The arguments have the representations of the signature's argument
+ * types.
+ */
 public record Call(FunctionSignature function, List<Expression> arguments) implements Expression {
-  @Override public SqlType type() { return function.resultType(); }
+  @Override
+  public SqlType type() {
+    return function.resultType();
+  }
 
-  @Override public List<Expression> getOperands() { return arguments; }
+  @Override
+  public List<Expression> getOperands() {
+    return arguments;
+  }
 
-  @Override public Expression withOperands(List<Expression> newOperands) { return new Call(function, newOperands); }
+  @Override
+  public Expression withOperands(List<Expression> newOperands) {
+    return new Call(function, newOperands);
+  }
 }

@@ -2,7 +2,12 @@ package dev.convoy.plan.expression;
 
 /** The SQL comparisons, which give NULL for a NULL operand, and the two null-safe equalities. */
 public enum ComparisonOperator {
-  EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL,
+  EQUAL,
+  NOT_EQUAL,
+  LESS,
+  LESS_OR_EQUAL,
+  GREATER,
+  GREATER_OR_EQUAL,
   /** IS NOT DISTINCT FROM. */
   NOT_DISTINCT,
   /** As NOT_DISTINCT, but also tells 1.0 from 1.00, 0 from -0 and 1 month from 30 days. */
@@ -19,5 +24,7 @@ public enum ComparisonOperator {
     };
   }
 
-  public boolean isNullSafe() { return this == NOT_DISTINCT || this == IDENTICAL; }
+  public boolean isNullSafe() {
+    return this == NOT_DISTINCT || this == IDENTICAL;
+  }
 }

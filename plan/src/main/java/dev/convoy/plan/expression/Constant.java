@@ -1,15 +1,21 @@
 package dev.convoy.plan.expression;
 
+import dev.convoy.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
 
 /** A boxed value. Parameters are bound as constants. */
 public record Constant(SqlType type, @Nullable Object value) implements Expression {
   public static final Constant TRUE = new Constant(SqlType.BOOLEAN, true);
   public static final Constant FALSE = new Constant(SqlType.BOOLEAN, false);
 
-  @Override public List<Expression> getOperands() { return List.of(); }
+  @Override
+  public List<Expression> getOperands() {
+    return List.of();
+  }
 
-  @Override public Expression withOperands(List<Expression> newOperands) { return this; }
+  @Override
+  public Expression withOperands(List<Expression> newOperands) {
+    return this;
+  }
 }

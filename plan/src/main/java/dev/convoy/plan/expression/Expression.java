@@ -1,10 +1,11 @@
 package dev.convoy.plan.expression;
 
-import java.util.List;
 import dev.convoy.types.SqlType;
+import java.util.List;
 
 /** A typed scalar expression. */
-public sealed interface Expression permits Column, Constant, Call, Cast, Comparison, And, Or, Not, IsNull, InList, Case, Coalesce {
+public sealed interface Expression
+    permits Column, Constant, Call, Cast, Comparison, And, Or, Not, IsNull, InList, Case, Coalesce {
   SqlType type();
 
   List<Expression> getOperands();

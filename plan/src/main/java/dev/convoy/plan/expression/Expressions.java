@@ -5,8 +5,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Traversal and construction of expressions. */
@@ -26,7 +26,9 @@ public final class Expressions {
   /** Returns the flattened conjunction of {@code predicates}; TRUE for none. */
   public static Expression createConjunction(List<? extends Expression> predicates) {
     List<Expression> conjuncts = getConjuncts(new And(List.copyOf(predicates)));
-    if (conjuncts.isEmpty()) { return Constant.TRUE; }
+    if (conjuncts.isEmpty()) {
+      return Constant.TRUE;
+    }
     return conjuncts.size() == 1 ? conjuncts.getFirst() : new And(conjuncts);
   }
 
@@ -38,29 +40,46 @@ public final class Expressions {
   }
 
   public static void collectColumns(Expression expression, Set<Column> columns) {
-    if (expression instanceof Column column) { columns.add(column); }
+    if (expression instanceof Column column) {
+      columns.add(column);
+    }
     expression.getOperands().forEach(operand -> collectColumns(operand, columns));
   }
 
   /** Applies {@code rewriter} to every subexpression, operands first. */
   public static Expression rewrite(Expression expression, UnaryOperator<Expression> rewriter) {
     List<Expression> operands = expression.getOperands();
-    return rewriter.apply(operands.isEmpty() ? expression : expression.withOperands(operands.stream().map(operand -> rewrite(operand, rewriter)).toList()));
+    return rewriter.apply(
+        operands.isEmpty()
+            ? expression
+            : expression.withOperands(
+                operands.stream().map(operand -> rewrite(operand, rewriter)).toList()));
   }
 
-  public static Expression substitute(Expression expression, Map<Column, ? extends Expression> replacements) {
-    return rewrite(expression, node -> node instanceof Column column ? Objects.requireNonNullElse(replacements.get(column), node) : node);
+  public static Expression substitute(
+      Expression expression, Map<Column, ? extends Expression> replacements) {
+    return rewrite(
+        expression,
+        node ->
+            node instanceof Column column
+                ? Objects.requireNonNullElse(replacements.get(column), node)
+                : node);
   }
 
   public static boolean containsMatch(Expression expression, Predicate<Expression> predicate) {
-    if (predicate.test(expression)) { return true; }
+    if (predicate.test(expression)) {
+      return true;
+    }
     for (Expression operand : expression.getOperands()) {
-      if (containsMatch(operand, predicate)) { return true; }
+      if (containsMatch(operand, predicate)) {
+        return true;
+      }
     }
     return false;
   }
 
   public static boolean isVolatile(Expression expression) {
-    return containsMatch(expression, node -> node instanceof Call call && call.function().isVolatile());
+    return containsMatch(
+        expression, node -> node instanceof Call call && call.function().isVolatile());
   }
 }

@@ -6,7 +6,11 @@ import dev.convoy.types.SqlType;
 public final class IdAllocator {
   private int nextId;
 
-  public int allocateId() { return nextId++; }
+  public int allocateId() {
+    return nextId++;
+  }
 
-  public Column createColumn(String name, SqlType type) { return new Column(allocateId(), name, type); }
+  public Column createColumn(String name, SqlType type) {
+    return new Column(allocateId(), name, type);
+  }
 }

@@ -4,12 +4,31 @@ import dev.convoy.plan.expression.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A left join of each left row with the first {@code count} right rows in {@code order} among those whose keys match and whose {@code order[0]} column lies within the bounds, as in RangeGroupJoin. */
-public record AsOfJoin(PlanNode left, PlanNode right, List<JoinKey> keys, List<SortKey> order, @Nullable RangeBound lower, @Nullable RangeBound upper, long count) implements PlanNode {
-@Override public List<Column> getOutputColumns() { return PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns()); }
+/**
+ * A left join of each left row with the first {@code count} right rows in {@code order} among those
+ * whose keys match and whose {@code order[0]} column lies within the bounds, as in RangeGroupJoin.
+ */
+public record AsOfJoin(
+    PlanNode left,
+    PlanNode right,
+    List<JoinKey> keys,
+    List<SortKey> order,
+    @Nullable RangeBound lower,
+    @Nullable RangeBound upper,
+    long count)
+    implements PlanNode {
+  @Override
+  public List<Column> getOutputColumns() {
+    return PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns());
+  }
 
-@Override public List<PlanNode> getInputs() { return List.of(left, right); }
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of(left, right);
+  }
 
-@Override public PlanNode withInputs(List<PlanNode> newInputs) { return new AsOfJoin(newInputs.get(0), newInputs.get(1), keys, order, lower, upper, count); }
-
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return new AsOfJoin(newInputs.get(0), newInputs.get(1), keys, order, lower, upper, count);
+  }
 }

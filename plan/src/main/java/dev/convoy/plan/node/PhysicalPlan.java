@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An executable query. The root runs on the coordinator and returns the result columns in order.
  *
- * @param shardIds the only shards that hold rows of the scanned sharded tables, or null for all shards
+ * @param shardIds the only shards that hold rows of the scanned sharded tables, or null for all
+ *     shards
  */
 public record PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {}

@@ -5,10 +5,18 @@ import java.util.List;
 
 /** Returns exactly the columns of {@code assignments}. */
 public record Project(PlanNode input, List<Assignment> assignments) implements PlanNode {
-@Override public List<Column> getOutputColumns() { return assignments.stream().map(Assignment::column).toList(); }
+  @Override
+  public List<Column> getOutputColumns() {
+    return assignments.stream().map(Assignment::column).toList();
+  }
 
-@Override public List<PlanNode> getInputs() { return List.of(input); }
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of(input);
+  }
 
-@Override public PlanNode withInputs(List<PlanNode> newInputs) { return new Project(newInputs.get(0), assignments); }
-
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return new Project(newInputs.get(0), assignments);
+  }
 }

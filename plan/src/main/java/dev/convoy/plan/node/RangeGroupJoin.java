@@ -4,12 +4,35 @@ import dev.convoy.plan.expression.Column;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Returns each left row once, with {@code aggregates} over the right rows whose keys match and whose {@code position} lies within the bounds, in O((n + m) log m). A missing bound is open; a NULL bound or position matches nothing. No match gives each aggregate's empty-input value. The aggregates read only right columns. */
-public record RangeGroupJoin(PlanNode left, PlanNode right, List<JoinKey> keys, Column position, @Nullable RangeBound lower, @Nullable RangeBound upper, List<AggregateCall> aggregates) implements PlanNode {
-@Override public List<Column> getOutputColumns() { return PlanNode.concatenate(left.getOutputColumns(), aggregates.stream().map(AggregateCall::output).toList()); }
+/**
+ * Returns each left row once, with {@code aggregates} over the right rows whose keys match and
+ * whose {@code position} lies within the bounds, in O((n + m) log m). A missing bound is open; a
+ * NULL bound or position matches nothing. No match gives each aggregate's empty-input value. The
+ * aggregates read only right columns.
+ */
+public record RangeGroupJoin(
+    PlanNode left,
+    PlanNode right,
+    List<JoinKey> keys,
+    Column position,
+    @Nullable RangeBound lower,
+    @Nullable RangeBound upper,
+    List<AggregateCall> aggregates)
+    implements PlanNode {
+  @Override
+  public List<Column> getOutputColumns() {
+    return PlanNode.concatenate(
+        left.getOutputColumns(), aggregates.stream().map(AggregateCall::output).toList());
+  }
 
-@Override public List<PlanNode> getInputs() { return List.of(left, right); }
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of(left, right);
+  }
 
-@Override public PlanNode withInputs(List<PlanNode> newInputs) { return new RangeGroupJoin(newInputs.get(0), newInputs.get(1), keys, position, lower, upper, aggregates); }
-
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return new RangeGroupJoin(
+        newInputs.get(0), newInputs.get(1), keys, position, lower, upper, aggregates);
+  }
 }

@@ -11,6 +11,9 @@ public sealed interface Routing {
   /** To the only receiver, which merges the senders' sorted streams. */
   record Merge(List<SortKey> order) implements Routing {}
 
-  /** By the hash of {@code keys}. Sent to all workers on one key, a row reaches the worker that owns the shard of that value. */
+  /**
+   * By the hash of {@code keys}. Sent to all workers on one key, a row reaches the worker that owns
+   * the shard of that value.
+   */
   record Hash(List<Column> keys) implements Routing {}
 }

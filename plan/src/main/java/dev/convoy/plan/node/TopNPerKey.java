@@ -3,12 +3,24 @@ package dev.convoy.plan.node;
 import dev.convoy.plan.expression.Column;
 import java.util.List;
 
-/** Keeps the first {@code count} rows in {@code order} for each value of {@code keys} (NULLs are equal). The output is unordered. */
-public record TopNPerKey(PlanNode input, List<Column> keys, List<SortKey> order, long count) implements PlanNode {
-@Override public List<Column> getOutputColumns() { return input.getOutputColumns(); }
+/**
+ * Keeps the first {@code count} rows in {@code order} for each value of {@code keys} (NULLs are
+ * equal). The output is unordered.
+ */
+public record TopNPerKey(PlanNode input, List<Column> keys, List<SortKey> order, long count)
+    implements PlanNode {
+  @Override
+  public List<Column> getOutputColumns() {
+    return input.getOutputColumns();
+  }
 
-@Override public List<PlanNode> getInputs() { return List.of(input); }
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of(input);
+  }
 
-@Override public PlanNode withInputs(List<PlanNode> newInputs) { return new TopNPerKey(newInputs.get(0), keys, order, count); }
-
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return new TopNPerKey(newInputs.get(0), keys, order, count);
+  }
 }

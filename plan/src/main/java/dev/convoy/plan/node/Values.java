@@ -6,10 +6,18 @@ import java.util.List;
 
 /** Literal rows. One row with no column is the input of a SELECT without FROM. */
 public record Values(List<Column> columns, List<List<Expression>> rows) implements PlanNode {
-@Override public List<Column> getOutputColumns() { return columns; }
+  @Override
+  public List<Column> getOutputColumns() {
+    return columns;
+  }
 
-@Override public List<PlanNode> getInputs() { return List.of(); }
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of();
+  }
 
-@Override public PlanNode withInputs(List<PlanNode> newInputs) { return this; }
-
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return this;
+  }
 }

@@ -1,6 +1,10 @@
 package dev.convoy.types.function;
 
-/** The values that are fixed for one statement, on every node. {@code timeZone} is the TimeZone setting. */
-public record EvaluationContext(String timeZone, long transactionStartMicroseconds, long statementStartMicroseconds) {
+/**
+ * The values that are fixed for one statement, on every node. {@code timeZone} is the TimeZone
+ * setting.
+ */
+public record EvaluationContext(
+    String timeZone, long transactionStartMicroseconds, long statementStartMicroseconds) {
   public static final EvaluationContext DEFAULT = new EvaluationContext("UTC", 0, 0);
 }

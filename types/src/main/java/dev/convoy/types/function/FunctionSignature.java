@@ -1,7 +1,7 @@
 package dev.convoy.types.function;
 
-import java.util.List;
 import dev.convoy.types.SqlType;
+import java.util.List;
 
 /**
  * One resolved overload of a scalar function or operator (named by its symbol, such as {@code +}).
@@ -10,4 +10,10 @@ import dev.convoy.types.SqlType;
  * @param isStrict whether a NULL argument always gives NULL
  * @param isVolatile whether two calls with equal arguments may differ
  */
-public record FunctionSignature(String name, List<SqlType> argumentTypes, SqlType resultType, boolean canFail, boolean isStrict, boolean isVolatile) {}
+public record FunctionSignature(
+    String name,
+    List<SqlType> argumentTypes,
+    SqlType resultType,
+    boolean canFail,
+    boolean isStrict,
+    boolean isVolatile) {}

@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Rows as one vector per column. There is no selection vector: every row counts. There may be no column. */
+/**
+ * Rows as one vector per column. There is no selection vector: every row counts. There may be no
+ * column.
+ */
 public final class Batch {
   /** The most rows in a batch that a scan or an operator returns. */
   public static final int MAX_ROW_COUNT = 2048;
@@ -18,16 +21,24 @@ public final class Batch {
     this.rowCount = rowCount;
   }
 
-  public int getRowCount() { return rowCount; }
+  public int getRowCount() {
+    return rowCount;
+  }
 
-  public int getColumnCount() { return vectors.length; }
+  public int getColumnCount() {
+    return vectors.length;
+  }
 
-  public Vector getVector(int columnIndex) { return vectors[columnIndex]; }
+  public Vector getVector(int columnIndex) {
+    return vectors[columnIndex];
+  }
 
   /** Returns the boxed values of one row. */
   public List<@Nullable Object> getRow(int row) {
     List<@Nullable Object> values = new ArrayList<>(vectors.length);
-    for (Vector vector : vectors) { values.add(vector.getValue(row)); }
+    for (Vector vector : vectors) {
+      values.add(vector.getValue(row));
+    }
     return values;
   }
 
@@ -48,7 +59,9 @@ public final class Batch {
   /** Returns the heap size of the flat vectors. */
   public long getRetainedBytes() {
     long byteCount = 0;
-    for (Vector vector : vectors) { byteCount += vector instanceof FlatVector flat ? flat.getRetainedBytes() : 4L * rowCount; }
+    for (Vector vector : vectors) {
+      byteCount += vector instanceof FlatVector flat ? flat.getRetainedBytes() : 4L * rowCount;
+    }
     return byteCount;
   }
 }

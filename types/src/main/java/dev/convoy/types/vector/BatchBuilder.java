@@ -1,51 +1,73 @@
 package dev.convoy.types.vector;
 
+import dev.convoy.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
 
 /** Accumulates any number of rows in flat vectors. */
 public final class BatchBuilder {
   private final FlatVector[] vectors;
   private int rowCount;
 
-  public BatchBuilder(List<SqlType> types) { vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new); }
+  public BatchBuilder(List<SqlType> types) {
+    vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+  }
 
-  public int getRowCount() { return rowCount; }
+  public int getRowCount() {
+    return rowCount;
+  }
 
-  public FlatVector getVector(int columnIndex) { return vectors[columnIndex]; }
+  public FlatVector getVector(int columnIndex) {
+    return vectors[columnIndex];
+  }
 
-  public void appendAll(Batch batch) { appendRange(batch, 0, batch.getRowCount()); }
+  public void appendAll(Batch batch) {
+    appendRange(batch, 0, batch.getRowCount());
+  }
 
   public void appendRange(Batch batch, int offset, int count) {
-    for (int i = 0; i < vectors.length; i++) { vectors[i].appendRange(batch.getVector(i), offset, count); }
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i].appendRange(batch.getVector(i), offset, count);
+    }
     rowCount += count;
   }
 
   /** Appends the rows of {@code batch} at {@code rows[offset, offset + count)}. */
   public void appendSelected(Batch batch, int[] rows, int offset, int count) {
-    for (int i = 0; i < vectors.length; i++) { vectors[i].appendSelected(batch.getVector(i), rows, offset, count); }
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i].appendSelected(batch.getVector(i), rows, offset, count);
+    }
     rowCount += count;
   }
 
   public void appendRow(Batch batch, int row) {
-    for (int i = 0; i < vectors.length; i++) { vectors[i].appendRow(batch.getVector(i), row); }
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i].appendRow(batch.getVector(i), row);
+    }
     rowCount++;
   }
 
   /** Appends one row of boxed values. */
   public void appendValues(List<? extends @Nullable Object> values) {
-    for (int i = 0; i < vectors.length; i++) { vectors[i].appendValue(values.get(i)); }
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i].appendValue(values.get(i));
+    }
     rowCount++;
   }
 
   public void clear() {
-    for (FlatVector vector : vectors) { vector.clear(); }
+    for (FlatVector vector : vectors) {
+      vector.clear();
+    }
     rowCount = 0;
   }
 
   /** Returns a view of the rows, valid until this builder changes. */
-  public Batch toBatch() { return new Batch(rowCount, vectors); }
+  public Batch toBatch() {
+    return new Batch(rowCount, vectors);
+  }
 
-  public long getRetainedBytes() { return toBatch().getRetainedBytes(); }
+  public long getRetainedBytes() {
+    return toBatch().getRetainedBytes();
+  }
 }

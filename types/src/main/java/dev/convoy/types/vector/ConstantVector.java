@@ -1,7 +1,7 @@
 package dev.convoy.types.vector;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlType;
+import org.jspecify.annotations.Nullable;
 
 /** One value, possibly NULL, repeated for every row. */
 public final class ConstantVector implements Vector {
@@ -20,19 +20,37 @@ public final class ConstantVector implements Vector {
     return new ConstantVector(singleRow, rowCount);
   }
 
-  public FlatVector getSingleRow() { return singleRow; }
+  public FlatVector getSingleRow() {
+    return singleRow;
+  }
 
-  @Override public SqlType getType() { return singleRow.getType(); }
+  @Override
+  public SqlType getType() {
+    return singleRow.getType();
+  }
 
-  @Override public int getRowCount() { return rowCount; }
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
 
-  @Override public boolean mayHaveNulls() { return singleRow.isNull(0); }
+  @Override
+  public boolean mayHaveNulls() {
+    return singleRow.isNull(0);
+  }
 
-  @Override public boolean isNull(int row) { return singleRow.isNull(0); }
+  @Override
+  public boolean isNull(int row) {
+    return singleRow.isNull(0);
+  }
 
-  @Override public @Nullable Object getValue(int row) { return singleRow.getValue(0); }
+  @Override
+  public @Nullable Object getValue(int row) {
+    return singleRow.getValue(0);
+  }
 
-  @Override public FlatVector flatten() {
+  @Override
+  public FlatVector flatten() {
     FlatVector flat = FlatVector.create(getType());
     flat.appendAll(this);
     return flat;

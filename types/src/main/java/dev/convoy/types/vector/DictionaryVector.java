@@ -1,11 +1,12 @@
 package dev.convoy.types.vector;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlType;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Row {@code i} is row {@code indexes[i]} of a dictionary, which may hold NULLs, duplicates and unused rows. The
- * dictionary is never modified afterwards, so a consumer may cache per-entry results by the dictionary's identity.
+ * Row {@code i} is row {@code indexes[i]} of a dictionary, which may hold NULLs, duplicates and
+ * unused rows. The dictionary is never modified afterwards, so a consumer may cache per-entry
+ * results by the dictionary's identity.
  */
 public final class DictionaryVector implements Vector {
   private final FlatVector dictionary;
@@ -19,21 +20,41 @@ public final class DictionaryVector implements Vector {
     this.rowCount = rowCount;
   }
 
-  public FlatVector getDictionary() { return dictionary; }
+  public FlatVector getDictionary() {
+    return dictionary;
+  }
 
-  public int[] getIndexes() { return indexes; }
+  public int[] getIndexes() {
+    return indexes;
+  }
 
-  @Override public SqlType getType() { return dictionary.getType(); }
+  @Override
+  public SqlType getType() {
+    return dictionary.getType();
+  }
 
-  @Override public int getRowCount() { return rowCount; }
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
 
-  @Override public boolean mayHaveNulls() { return dictionary.mayHaveNulls(); }
+  @Override
+  public boolean mayHaveNulls() {
+    return dictionary.mayHaveNulls();
+  }
 
-  @Override public boolean isNull(int row) { return dictionary.isNull(indexes[row]); }
+  @Override
+  public boolean isNull(int row) {
+    return dictionary.isNull(indexes[row]);
+  }
 
-  @Override public @Nullable Object getValue(int row) { return dictionary.getValue(indexes[row]); }
+  @Override
+  public @Nullable Object getValue(int row) {
+    return dictionary.getValue(indexes[row]);
+  }
 
-  @Override public FlatVector flatten() {
+  @Override
+  public FlatVector flatten() {
     if (flattened == null) {
       flattened = FlatVector.create(getType());
       flattened.appendAll(this);

@@ -5,6 +5,9 @@ public interface KeyFilter {
   /** Returns false only if no key lies in the inclusive range of stored values of a LONG column. */
   boolean mayOverlap(long minimum, long maximum);
 
-  /** Writes the ascending indexes of the rows that may match to {@code rows}, and returns their count. NULL never matches. */
+  /**
+   * Writes the ascending indexes of the rows that may match to {@code rows}, and returns their
+   * count. NULL never matches.
+   */
   int selectRows(Vector keys, int[] rows);
 }

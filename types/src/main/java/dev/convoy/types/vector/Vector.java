@@ -1,7 +1,7 @@
 package dev.convoy.types.vector;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlType;
+import org.jspecify.annotations.Nullable;
 
 /** The values of one column for a sequence of rows. */
 public sealed interface Vector permits FlatVector, DictionaryVector, ConstantVector {
