@@ -1,0 +1,44 @@
+package dev.convoy.cluster;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One node's view of the cluster. All methods are thread-safe, may block, and throw SqlException.
+ */
+public interface Cluster extends AutoCloseable {
+  /** Returns UP or RECOVERING, without blocking. */
+  NodeState getState();
+
+  /** Returns the latest committed state: one linearizable read of the metadata group. */
+  Snapshot acquireSnapshot();
+
+  /** Starts a transaction without any message, so every statement can afford one. */
+  Transaction beginTransaction(IsolationLevel isolationLevel);
+
+  /** Recomputes the statistics of the tables, and returns once new snapshots have them. */
+  void analyzeTables(List<TableDescriptor> tables);
+
+  /** Returns a positive value that no other call on any node returns. */
+  long allocateUniqueId();
+
+  ClusterStatus getStatus();
+
+  /**
+   * Starts moving all replicas off {@code nodeId}; the node leaves {@link #getStatus} afterwards.
+   */
+  void removeNode(int nodeId);
+
+  /**
+   * Declares the disk of {@code nodeId} lost for good, so that restarted replicas stop waiting for
+   * it. Writes that only it and a restored disk held are lost.
+   */
+  void abandonNode(int nodeId);
+
+  /** Returns the current value of each counter and gauge, by Prometheus metric name. */
+  Map<String, Long> getMetrics();
+
+  @Override
+  void close();
+}

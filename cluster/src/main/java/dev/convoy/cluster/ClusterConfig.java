@@ -1,0 +1,43 @@
+package dev.convoy.cluster;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of one node.
+ *
+ * @param initialNodes the founding nodes, identical on every node. The first 3 with the role
+ *     METADATA (5 if the cluster has 10 nodes or more) form the metadata group. A node that is not
+ *     listed joins the running cluster.
+ * @param electionTimeout how long a follower waits for its leader before it starts an election
+ */
+public record ClusterConfig(
+    NodeDescriptor localNode,
+    Path dataDirectory,
+    List<NodeDescriptor> initialNodes,
+    int shardCount,
+    int replicaCount,
+    Duration electionTimeout,
+    Duration replacementDelay) {
+  public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
+
+  /** How long a node is unreachable before its replicas are rebuilt on other nodes. */
+  public static final Duration DEFAULT_REPLACEMENT_DELAY = Duration.ofSeconds(60);
+
+  public ClusterConfig(
+      NodeDescriptor localNode,
+      Path dataDirectory,
+      List<NodeDescriptor> initialNodes,
+      int shardCount,
+      int replicaCount) {
+    this(
+        localNode,
+        dataDirectory,
+        initialNodes,
+        shardCount,
+        replicaCount,
+        DEFAULT_ELECTION_TIMEOUT,
+        DEFAULT_REPLACEMENT_DELAY);
+  }
+}

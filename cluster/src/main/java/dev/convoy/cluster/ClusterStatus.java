@@ -1,0 +1,16 @@
+package dev.convoy.cluster;
+
+import java.util.List;
+
+/** The nodes and Raft groups of a cluster, as the metadata leader knows them. */
+public record ClusterStatus(
+    List<NodeStatus> nodes,
+    List<Integer> metadataNodeIds,
+    int metadataLeaderId,
+    List<ShardStatus> shards) {
+  /** A node; {@code isLeaving} while its replicas move to other nodes. */
+  public record NodeStatus(NodeDescriptor node, NodeState state, boolean isLeaving) {}
+
+  /** A shard; {@code leaderNodeId} is 0 if no leader is known. */
+  public record ShardStatus(int shardId, List<Integer> replicaNodeIds, int leaderNodeId) {}
+}

@@ -1,0 +1,9 @@
+package dev.convoy.cluster;
+
+/** What a node stores. Every node is a gateway, so a node without roles only serves SQL. */
+public enum NodeRole {
+  /** Holds shard replicas. */
+  DATA,
+  /** May be a member of the metadata group. */
+  METADATA
+}

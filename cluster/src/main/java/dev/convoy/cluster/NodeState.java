@@ -1,0 +1,10 @@
+package dev.convoy.cluster;
+
+/** Whether a node serves queries. */
+public enum NodeState {
+  /** The metadata group answers, and every local replica has caught up. */
+  UP,
+  /** Running, but a local replica waits for its peers or is catching up. */
+  RECOVERING,
+  DOWN
+}

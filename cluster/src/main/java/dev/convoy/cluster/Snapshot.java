@@ -1,0 +1,38 @@
+package dev.convoy.cluster;
+
+import dev.convoy.plan.catalog.Catalog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One committed state of all shards. Its row versions are retained until it is closed. */
+public interface Snapshot extends AutoCloseable {
+  long getVersion();
+
+  Catalog getCatalog();
+
+  /** Changes whenever the schema or the statistics change: the key for cached plans. */
+  long getCatalogVersion();
+
+  int getShardCount();
+
+  /**
+   * Returns the ids of the nodes that hold {@code shardId}. Any of them may serve this snapshot.
+   */
+  List<Integer> getReplicaNodeIds(int shardId);
+
+  /** Returns what a replica of {@code shardId} needs to read this snapshot; an opaque message. */
+  byte[] getReadToken(int shardId);
+
+  /** Returns the version of the last commit that changed the rows of {@code tableId}. */
+  long getTableVersion(long tableId);
+
+  /** Returns the value of {@code key} in the cluster-wide key-value area. */
+  Optional<String> findProperty(String key);
+
+  /** Returns the entries of the key-value area whose keys start with {@code prefix}. */
+  Map<String, String> getProperties(String prefix);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,72 @@
+package dev.convoy.cluster;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.vector.Batch;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Atomic writes and schema changes. {@link #insertRows} and {@link #deleteRows} may be called from
+ * several threads at once; no other method may run concurrently with them.
+ *
+ * <p>Writes are buffered, so a constraint violation (23505) or a conflict (40001) may be thrown by
+ * any later call. After a failure only {@link #rollbackToSavepoint} and {@link #close} are valid.
+ * An autocommit statement that fails with 40001 has stored nothing, and may be run again in a new
+ * transaction.
+ */
+public interface Transaction extends AutoCloseable {
+  /**
+   * Starts a statement: flushes the earlier writes, and returns a snapshot that includes them and
+   * the earlier schema changes, but not the writes that follow. The caller closes it.
+   */
+  Snapshot acquireSnapshot();
+
+  /** Inserts {@code rows}, which has the table's columns in order. NOT NULL is not checked here. */
+  void insertRows(TableDescriptor table, Batch rows);
+
+  /**
+   * Deletes rows that the current snapshot returned. Column 0 of {@code keys} holds the row ids
+   * and, if the table is sharded, column 1 the shard key. Each row may be named once per statement.
+   * An update is a delete followed by an insert.
+   */
+  void deleteRows(TableDescriptor table, Batch keys);
+
+  /** Waits until all writes are prepared. Not needed before {@link #commit}. */
+  void flush();
+
+  /** Returns {@code table} with its assigned id. Throws 42P07 if the name is in use. */
+  TableDescriptor createTable(TableDescriptor table);
+
+  void dropTable(TableDescriptor table);
+
+  /** Returns the empty table that replaces {@code table}. */
+  TableDescriptor truncateTable(TableDescriptor table);
+
+  /** Replaces the descriptor with the same id. Only names and column defaults may differ. */
+  void alterTable(TableDescriptor table);
+
+  /** Throws 42P07 if the name is in use, unless by a view and {@code isReplaceAllowed}. */
+  void createView(ViewDescriptor view, boolean isReplaceAllowed);
+
+  void dropView(ViewDescriptor view);
+
+  /** Sets an entry of the key-value area; a null {@code value} removes it. */
+  void setProperty(String key, @Nullable String value);
+
+  /** Flushes the earlier writes and returns a savepoint id. Savepoints need no release. */
+  int createSavepoint();
+
+  /** Discards everything after the savepoint, which stays valid. */
+  void rollbackToSavepoint(int savepointId);
+
+  /**
+   * Returns the commit version, or nothing if the transaction changed nothing. Throws 08007 if the
+   * outcome is unknown; after any other failure nothing is stored.
+   */
+  OptionalLong commit();
+
+  /** Aborts the transaction unless it has committed. */
+  @Override
+  void close();
+}
