@@ -1,0 +1,68 @@
+package dev.convoy.runtime;
+
+import java.nio.file.Path;
+
+/** The budgets that all queries on a node share. */
+public final class NodeResources {
+  private final int coreCount;
+  private final CpuScheduler scheduler;
+  private final Budget memory;
+  private final Budget spillSpace;
+  private final Path spillDirectory;
+
+  /**
+   * Creates the budgets.
+   *
+   * @param memoryBytes the heap that operators may reserve before they spill; about 40% of the
+   *     maximum heap
+   * @param spillBytes the most bytes in spill files at any time
+   */
+  public NodeResources(int coreCount, long memoryBytes, Path spillDirectory, long spillBytes) {
+    this.coreCount = coreCount;
+    this.scheduler = new CpuScheduler(coreCount);
+    this.memory = new Budget(memoryBytes);
+    this.spillSpace = new Budget(spillBytes);
+    this.spillDirectory = spillDirectory;
+  }
+
+  /**
+   * Starts accounting for one query, or one background job, whose operators spill past {@code
+   * memoryLimitBytes}.
+   */
+  public QueryResources openQuery(long memoryLimitBytes) {
+    return new QueryResources(this, memoryLimitBytes);
+  }
+
+  public int getCoreCount() {
+    return coreCount;
+  }
+
+  public long getReservedMemoryBytes() {
+    return memory.getUsed();
+  }
+
+  public long getSpillBytes() {
+    return spillSpace.getUsed();
+  }
+
+  /** Returns the number of tasks that run or wait for a CPU permit. */
+  public int getRunnableTaskCount() {
+    return scheduler.getRunnableCount();
+  }
+
+  CpuScheduler getScheduler() {
+    return scheduler;
+  }
+
+  Budget getMemory() {
+    return memory;
+  }
+
+  Budget getSpillSpace() {
+    return spillSpace;
+  }
+
+  Path getSpillDirectory() {
+    return spillDirectory;
+  }
+}

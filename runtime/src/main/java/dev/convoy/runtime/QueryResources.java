@@ -1,0 +1,177 @@
+package dev.convoy.runtime;
+
+import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one query uses on one node. Closing it releases all of its reservations and spill files.
+ * Thread-safe.
+ */
+public final class QueryResources implements AutoCloseable {
+  // Queries run in arrival order, except that each nanosecond of CPU per core past the allowance
+  // postpones a query by this factor. Short queries overtake long ones, and none starves.
+  private static final int POSTPONEMENT_FACTOR = 12;
+  private static final long CPU_ALLOWANCE_NANOS = 25_000_000;
+  private static final long MAX_GUARANTEED_BYTES = 1 << 20;
+
+  private final NodeResources node;
+  private final Budget memory;
+  private final long startNanos = System.nanoTime();
+  private final AtomicLong cpuNanos = new AtomicLong();
+  private final AtomicLong peakMemoryBytes = new AtomicLong();
+  private final AtomicLong spilledBytes = new AtomicLong();
+  private final Set<SpillFile> spillFiles = ConcurrentHashMap.newKeySet();
+  private final Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<@Nullable SqlException> cancellation = new AtomicReference<>();
+  private boolean isClosed;
+
+  QueryResources(NodeResources node, long memoryLimitBytes) {
+    this.node = node;
+    this.memory = new Budget(memoryLimitBytes);
+  }
+
+  /** Returns the context of a new task, which holds no permit yet. */
+  public TaskContext createTask() {
+    return new TaskContext(this, node.getScheduler());
+  }
+
+  public MemoryReservation createReservation() {
+    return new Reservation();
+  }
+
+  public SpillFile createSpillFile(List<SqlType> types) {
+    SpillFile file = new SpillFile(types, node, this);
+    spillFiles.add(file);
+    return file;
+  }
+
+  /**
+   * Makes every task raise {@code reason} at its next checkpoint or wait. The first reason stays.
+   */
+  public void cancel(SqlException reason) {
+    cancellation.compareAndSet(null, reason);
+    waitingThreads.forEach(LockSupport::unpark);
+  }
+
+  /** Raises the reason if the query is cancelled. */
+  public void checkCancellation() {
+    SqlException reason = cancellation.get();
+    if (reason != null) {
+      throw reason;
+    }
+  }
+
+  /** Returns the size past which the operators of this query spill. */
+  public long getMemoryLimitBytes() {
+    return Math.min(memory.getLimit(), node.getMemory().getLimit());
+  }
+
+  /** Returns the time for which tasks have held CPU permits. */
+  public long getCpuNanos() {
+    return cpuNanos.get();
+  }
+
+  public long getPeakMemoryBytes() {
+    return peakMemoryBytes.get();
+  }
+
+  public long getSpilledBytes() {
+    return spilledBytes.get();
+  }
+
+  /** Call after all tasks have ended. */
+  @Override
+  public void close() {
+    spillFiles.forEach(SpillFile::close);
+    synchronized (this) {
+      if (!isClosed) {
+        node.getMemory().release(memory.getUsed());
+      }
+      isClosed = true;
+    }
+  }
+
+  long getDeadline() {
+    return startNanos
+        + POSTPONEMENT_FACTOR
+            * Math.max(0, cpuNanos.get() / node.getCoreCount() - CPU_ALLOWANCE_NANOS);
+  }
+
+  void addCpuNanos(long nanos) {
+    cpuNanos.addAndGet(nanos);
+  }
+
+  void addSpilledBytes(long byteCount) {
+    spilledBytes.addAndGet(byteCount);
+  }
+
+  void removeSpillFile(SpillFile file) {
+    spillFiles.remove(file);
+  }
+
+  Set<Thread> getWaitingThreads() {
+    return waitingThreads;
+  }
+
+  private synchronized boolean tryReserve(long byteCount, boolean isRequired) {
+    if (isClosed) {
+      return true;
+    }
+    long nodeLimit = node.getMemory().getLimit();
+    if (!memory.tryAdd(byteCount, isRequired ? Long.MAX_VALUE : memory.getLimit())) {
+      return false;
+    }
+    if (!node.getMemory().tryAdd(byteCount, isRequired ? nodeLimit + nodeLimit / 2 : nodeLimit)) {
+      memory.release(byteCount);
+      return false;
+    }
+    peakMemoryBytes.accumulateAndGet(memory.getUsed(), Math::max);
+    return true;
+  }
+
+  private final class Reservation implements MemoryReservation {
+    private long reservedBytes;
+
+    @Override
+    public boolean tryResize(long byteCount) {
+      // A small guarantee lets an operator make progress while others hold the whole budget.
+      return setSize(
+          byteCount, byteCount <= Math.min(MAX_GUARANTEED_BYTES, memory.getLimit() / 16));
+    }
+
+    @Override
+    public void resize(long byteCount) {
+      if (!setSize(byteCount, true)) {
+        throw new SqlException(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory: an operator needs "
+                + byteCount
+                + " bytes that cannot spill, and the node's query memory is "
+                + node.getMemory().getLimit()
+                + " bytes");
+      }
+    }
+
+    @Override
+    public void close() {
+      resize(0);
+    }
+
+    private boolean setSize(long byteCount, boolean isRequired) {
+      if (byteCount != reservedBytes && !tryReserve(byteCount - reservedBytes, isRequired)) {
+        return false;
+      }
+      reservedBytes = byteCount;
+      return true;
+    }
+  }
+}

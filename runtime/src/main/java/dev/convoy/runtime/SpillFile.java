@@ -1,0 +1,185 @@
+package dev.convoy.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.BatchCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A temporary sequence of batches: written by one thread, then read any number of times, also
+ * concurrently.
+ */
+public final class SpillFile implements AutoCloseable {
+  private static final int BUFFER_BYTES = 32 << 10;
+  // Spilling stops before the volume is so full that the Raft logs cannot grow.
+  private static final long MIN_USABLE_BYTES = 512L << 20;
+  private static final long SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
+
+  private final List<SqlType> types;
+  private final NodeResources node;
+  private final QueryResources query;
+  private ByteWriter buffer = new ByteWriter();
+  private @Nullable FileChannel channel;
+  private long byteCount;
+  private long nextSpaceCheck;
+  private long rowCount;
+
+  SpillFile(List<SqlType> types, NodeResources node, QueryResources query) {
+    this.types = types;
+    this.node = node;
+    this.query = query;
+  }
+
+  /** Appends a batch of at most {@link Batch#MAX_ROW_COUNT} rows; an empty one is skipped. */
+  public void writeBatch(Batch batch) {
+    if (batch.getRowCount() == 0) {
+      return;
+    }
+    if (buffer.getSize() == 0) {
+      buffer.writeInt(0);
+    }
+    BatchCodec.write(batch, buffer);
+    rowCount += batch.getRowCount();
+    if (buffer.getSize() >= BUFFER_BYTES) {
+      flushBuffer();
+    }
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the batches in the order written. Closing the reader keeps the file. */
+  public synchronized BatchSource openReader() {
+    flushBuffer();
+    buffer = new ByteWriter(0);
+    return new Reader(byteCount);
+  }
+
+  /** Deletes the file. */
+  @Override
+  public synchronized void close() {
+    query.removeSpillFile(this);
+    node.getSpillSpace().release(byteCount);
+    byteCount = 0;
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      throw new SqlException(SqlState.IO_ERROR, "cannot close a spill file: " + e.getMessage(), e);
+    }
+  }
+
+  private void flushBuffer() {
+    int size = buffer.getSize();
+    if (size == 0) {
+      return;
+    }
+    Budget space = node.getSpillSpace();
+    if (!space.tryAdd(size, space.getLimit())) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "spill space is full: the limit of this node is " + space.getLimit() + " bytes");
+    }
+    byteCount += size;
+    query.addSpilledBytes(size);
+    buffer.setInt(0, size - Integer.BYTES);
+    try {
+      FileChannel output = channel == null ? openChannel() : channel;
+      checkUsableSpace();
+      ByteBuffer bytes = ByteBuffer.wrap(buffer.getBuffer(), 0, size);
+      while (bytes.hasRemaining()) {
+        output.write(bytes);
+      }
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "cannot write to spill directory " + node.getSpillDirectory() + ": " + e.getMessage(),
+          e);
+    }
+    buffer.clear();
+  }
+
+  private FileChannel openChannel() throws IOException {
+    Path path =
+        Files.createTempFile(Files.createDirectories(node.getSpillDirectory()), "spill", null);
+    channel =
+        FileChannel.open(
+            path,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    return channel;
+  }
+
+  private void checkUsableSpace() throws IOException {
+    if (byteCount >= nextSpaceCheck) {
+      nextSpaceCheck = byteCount + SPACE_CHECK_INTERVAL_BYTES;
+      if (node.getSpillDirectory().toFile().getUsableSpace() < MIN_USABLE_BYTES) {
+        throw new IOException("less than " + MIN_USABLE_BYTES + " bytes are free");
+      }
+    }
+  }
+
+  private final class Reader implements BatchSource {
+    private final FlatVector[] vectors =
+        types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    private final long endPosition;
+    private long position;
+    private byte[] bytes = new byte[Integer.BYTES];
+    private ByteReader block = new ByteReader(bytes, 0, 0);
+
+    Reader(long endPosition) {
+      this.endPosition = endPosition;
+    }
+
+    @Override
+    public @Nullable Batch readBatch() {
+      if (block.getRemaining() == 0) {
+        if (position == endPosition) {
+          return null;
+        }
+        block = readBytes(readBytes(Integer.BYTES).readInt());
+      }
+      return BatchCodec.readInto(block, vectors);
+    }
+
+    @Override
+    public void close() {}
+
+    private ByteReader readBytes(int length) {
+      if (bytes.length < length) {
+        bytes = new byte[length];
+      }
+      ByteBuffer target = ByteBuffer.wrap(bytes, 0, length);
+      try {
+        while (target.hasRemaining()) {
+          if (requireNonNull(channel).read(target, position + target.position()) < 0) {
+            throw new EOFException("unexpected end at offset " + position);
+          }
+        }
+      } catch (IOException e) {
+        throw new SqlException(SqlState.IO_ERROR, "cannot read a spill file: " + e.getMessage(), e);
+      }
+      position += length;
+      return new ByteReader(bytes, 0, length);
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package dev.convoy.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ByteReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One TCP connection: its outbound queue and its pending requests. Frames stay queued until both
+ * ends have sent their greeting.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+  /** What a connection reports, on its event loop. */
+  interface Listener {
+    void handleFrame(Connection connection, Frame frame);
+
+    ByteBuf encodeHello(Connection connection);
+
+    void handleClose(Connection connection);
+  }
+
+  static final int UNKNOWN_PEER = Integer.MIN_VALUE;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+  private static final long MAX_QUEUED_BYTES = 1 << 20;
+  private static final CompletableFuture<Void> WRITABLE = CompletableFuture.allOf();
+
+  private final Listener listener;
+  private final boolean isOutbound;
+  private final Map<Long, CompletableFuture<ByteReader>> pendingRequests =
+      new ConcurrentHashMap<>();
+  private volatile int peerId;
+  private volatile TrafficClass trafficClass;
+  private volatile boolean isGreeted;
+  private List<ByteBuf> queue = new ArrayList<>();
+  private long unwrittenBytes;
+  private CompletableFuture<Void> writability = WRITABLE;
+  private @Nullable Channel channel;
+  private @Nullable SqlException failure;
+
+  Connection(Listener listener, int peerId, TrafficClass trafficClass) {
+    this.listener = listener;
+    this.peerId = peerId;
+    this.trafficClass = trafficClass;
+    this.isOutbound = peerId != UNKNOWN_PEER;
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  boolean isOutbound() {
+    return isOutbound;
+  }
+
+  boolean isGreeted() {
+    return isGreeted;
+  }
+
+  void acceptHello(Frame.Hello hello) {
+    peerId = hello.senderId();
+    trafficClass = hello.trafficClass();
+    isGreeted = true;
+    flushQueue();
+  }
+
+  synchronized Channel getChannel() {
+    return requireNonNull(channel);
+  }
+
+  synchronized boolean isClosed() {
+    return failure != null;
+  }
+
+  /**
+   * Queues a frame; the future completes when the queue is short. Frames queued together share one
+   * system call.
+   */
+  synchronized CompletableFuture<Void> write(ByteBuf frame) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    queue.add(frame);
+    unwrittenBytes += frame.readableBytes();
+    if (queue.size() == 1 && isGreeted) {
+      requireNonNull(channel).eventLoop().execute(this::flushQueue);
+    }
+    if (unwrittenBytes > MAX_QUEUED_BYTES && writability.isDone()) {
+      writability = new CompletableFuture<>();
+    }
+    return writability;
+  }
+
+  CompletableFuture<ByteReader> writeRequest(long requestId, ByteBuf frame) {
+    CompletableFuture<ByteReader> response = new CompletableFuture<>();
+    pendingRequests.put(requestId, response);
+    var _ = response.whenComplete((_, _) -> pendingRequests.remove(requestId));
+    CompletableFuture<Void> written = write(frame);
+    if (written.isCompletedExceptionally()) {
+      response.completeExceptionally(written.exceptionNow());
+    }
+    return response;
+  }
+
+  @Nullable CompletableFuture<ByteReader> findRequest(long requestId) {
+    return pendingRequests.get(requestId);
+  }
+
+  /** Closes the connection and fails everything that waits on it. */
+  void close(String reason) {
+    SqlException exception =
+        new SqlException(
+            SqlState.CONNECTION_FAILURE, "connection to node " + peerId + " failed: " + reason);
+    CompletableFuture<Void> blocked;
+    synchronized (this) {
+      if (failure != null) {
+        return;
+      }
+      failure = exception;
+      blocked = writability;
+      queue = new ArrayList<>();
+      if (channel != null) {
+        var _ = channel.close();
+      }
+    }
+    listener.handleClose(this);
+    blocked.completeExceptionally(exception);
+    pendingRequests.values().forEach(response -> response.completeExceptionally(exception));
+  }
+
+  @Override
+  public synchronized void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (isClosed()) {
+      var _ = context.close();
+    } else if (isOutbound) {
+      var _ = context.writeAndFlush(listener.encodeHello(this));
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!isClosed()) {
+      listener.handleFrame(this, (Frame) message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOGGER.warn(
+          "Closing the connection with {}: {}",
+          context.channel().remoteAddress(),
+          cause.toString());
+    }
+    close(cause.toString());
+  }
+
+  private void flushQueue() {
+    List<ByteBuf> frames;
+    Channel target;
+    synchronized (this) {
+      frames = queue;
+      queue = new ArrayList<>();
+      target = requireNonNull(channel);
+    }
+    if (frames.isEmpty()) {
+      return;
+    }
+    long byteCount = frames.stream().mapToLong(ByteBuf::readableBytes).sum();
+    for (ByteBuf frame : frames.subList(0, frames.size() - 1)) {
+      var _ = target.write(frame);
+    }
+    target
+        .writeAndFlush(frames.getLast())
+        .addListener(
+            written -> {
+              if (written.isSuccess()) {
+                completeWrite(byteCount);
+              } else {
+                close(String.valueOf(written.cause()));
+              }
+            });
+  }
+
+  private void completeWrite(long byteCount) {
+    CompletableFuture<Void> unblocked;
+    synchronized (this) {
+      unwrittenBytes -= byteCount;
+      if (unwrittenBytes > MAX_QUEUED_BYTES / 2) {
+        return;
+      }
+      unblocked = writability;
+      writability = WRITABLE;
+    }
+    unblocked.complete(null);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.convoy.transport;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.RecordCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire format: length (4 bytes), kind (1), endpoint (4), request id (8), and a {@link
+ * RecordCodec} payload.
+ */
+record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
+  /** The encoding is the ordinal. */
+  enum Kind {
+    HELLO,
+    REQUEST,
+    RESPONSE,
+    FAILURE,
+    MESSAGE,
+    PING,
+    PONG
+  }
+
+  /** The first frame in each direction of a connection. */
+  record Hello(
+      int protocolVersion,
+      String clusterName,
+      int senderId,
+      int receiverId,
+      TrafficClass trafficClass) {
+    static final int PROTOCOL_VERSION = 1;
+  }
+
+  /** The payload of a FAILURE. */
+  record Failure(SqlState state, String message) {}
+
+  private static final Kind[] KINDS = Kind.values();
+
+  static ByteBuf encode(Kind kind, int endpointId, long requestId, @Nullable Object payload) {
+    ByteWriter output = new ByteWriter();
+    output.writeInt(0);
+    output.writeByte(kind.ordinal());
+    output.writeInt(endpointId);
+    output.writeLong(requestId);
+    if (payload != null) {
+      RecordCodec.write(payload, output);
+    }
+    if (output.getSize() > Transport.MAX_MESSAGE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "message of "
+              + output.getSize()
+              + " bytes exceeds the limit of "
+              + Transport.MAX_MESSAGE_BYTES);
+    }
+    output.setInt(0, output.getSize() - Integer.BYTES);
+    return Unpooled.wrappedBuffer(output.getBuffer(), 0, output.getSize());
+  }
+
+  /** Decodes the bytes that follow the length. */
+  static Frame decode(byte[] bytes) {
+    ByteReader input = new ByteReader(bytes);
+    return new Frame(KINDS[input.readByte()], input.readInt(), input.readLong(), input);
+  }
+}

@@ -1,0 +1,381 @@
+package dev.convoy.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.RecordCodec;
+import io.netty.buffer.ByteBuf;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes messages between handlers and connections. */
+final class NettyTransport implements Transport, Connection.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
+
+  private final TransportConfiguration configuration;
+  private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
+  private final Map<Integer, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
+  private final TrafficCounters totals = new TrafficCounters();
+  private final AtomicLong nextRequestId = new AtomicLong();
+  private final Sockets sockets;
+
+  NettyTransport(TransportConfiguration configuration) {
+    this.configuration = configuration;
+    sockets =
+        new Sockets(
+            configuration,
+            () -> new Connection(this, Connection.UNKNOWN_PEER, TrafficClass.CONTROL));
+    sockets.schedule(() -> peers.values().forEach(Peer::checkLiveness), Peer.TICK_MILLIS);
+  }
+
+  @Override
+  public int getLocalNodeId() {
+    return configuration.nodeId();
+  }
+
+  @Override
+  public InetSocketAddress getListenAddress() {
+    return sockets.getListenAddress();
+  }
+
+  @Override
+  public synchronized void setPeer(int nodeId, InetSocketAddress address) {
+    Peer known = peers.get(nodeId);
+    if (nodeId != getLocalNodeId() && (known == null || !known.getAddress().equals(address))) {
+      peers.put(nodeId, new Peer(address, trafficClass -> connect(nodeId, address, trafficClass)));
+      if (known != null) {
+        known.closeConnections("its address changed");
+      }
+    }
+  }
+
+  @Override
+  public void removePeer(int nodeId) {
+    Peer removed = peers.remove(nodeId);
+    if (removed != null) {
+      removed.closeConnections("it was removed");
+    }
+  }
+
+  @Override
+  public <Q, R> void registerHandler(
+      Endpoint<Q, R> endpoint, BiFunction<Integer, Q, CompletableFuture<R>> handler) {
+    handlers.put(endpoint.name().hashCode(), new Handler<>(endpoint.requestType(), handler));
+  }
+
+  @Override
+  public <M> void registerReceiver(Endpoint<M, Void> endpoint, BiConsumer<Integer, M> receiver) {
+    registerHandler(
+        endpoint,
+        (senderId, message) -> {
+          receiver.accept(senderId, message);
+          return CompletableFuture.allOf();
+        });
+  }
+
+  @Override
+  public <Q, R> CompletableFuture<R> call(
+      int nodeId,
+      Endpoint<Q, R> endpoint,
+      Q request,
+      @Nullable Duration timeout,
+      @Nullable TrafficCounters counters) {
+    count(counters, TrafficCounters::roundTrips, 1);
+    CompletableFuture<?> response = sendRequest(nodeId, endpoint, request, counters);
+    if (timeout != null) {
+      var _ = response.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+    CompletableFuture<R> result = new CompletableFuture<>();
+    var _ =
+        response.whenComplete(
+            (value, failure) -> {
+              try {
+                if (failure instanceof TimeoutException) {
+                  probe(nodeId);
+                  result.completeExceptionally(
+                      new SqlException(
+                          SqlState.CONNECTION_FAILURE,
+                          "node "
+                              + nodeId
+                              + " did not answer "
+                              + endpoint.name()
+                              + " within "
+                              + requireNonNull(timeout).toMillis()
+                              + " ms"));
+                } else if (failure != null) {
+                  result.completeExceptionally(SqlException.from(failure));
+                } else if (value instanceof ByteReader payload) {
+                  result.complete(
+                      payload.getRemaining() == 0
+                          ? null
+                          : RecordCodec.read(payload, endpoint.responseType()));
+                } else {
+                  result.complete(endpoint.responseType().cast(value));
+                }
+              } catch (RuntimeException e) {
+                result.completeExceptionally(SqlException.from(e));
+              }
+            });
+    return result;
+  }
+
+  @Override
+  public <M> void send(int nodeId, Endpoint<M, Void> endpoint, M message) {
+    var _ = sendMessage(nodeId, endpoint, message, null);
+  }
+
+  @Override
+  public <M> MessageStream<M> openStream(
+      int nodeId, Endpoint<M, Void> endpoint, TrafficCounters counters) {
+    count(counters, TrafficCounters::roundTrips, 1);
+    return message -> sendMessage(nodeId, endpoint, message, counters);
+  }
+
+  @Override
+  public boolean isReachable(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    return peer == null ? nodeId == getLocalNodeId() : peer.isReachable();
+  }
+
+  @Override
+  public void probe(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null) {
+      peer.probe();
+    }
+  }
+
+  @Override
+  public void addDisconnectListener(IntConsumer listener) {
+    disconnectListeners.add(listener);
+  }
+
+  @Override
+  public TrafficCounters getCounters() {
+    return totals;
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(peers.keySet()).forEach(this::removePeer);
+    sockets.close();
+  }
+
+  @Override
+  public void handleFrame(Connection connection, Frame frame) {
+    if (!connection.isGreeted()) {
+      acceptHello(connection, frame);
+    }
+    Peer peer = connection.isOutbound() ? peers.get(connection.getPeerId()) : null;
+    if (peer != null) {
+      peer.markAnswered();
+    }
+    switch (frame.kind()) {
+      case HELLO, PONG -> {}
+      case PING -> {
+        var _ = connection.write(Frame.encode(Frame.Kind.PONG, 0, 0, null));
+      }
+      case MESSAGE -> {
+        CompletableFuture<?> handled =
+            dispatch(connection.getPeerId(), frame.endpointId(), frame.payload());
+        if (handled.isCompletedExceptionally()) {
+          connection.close("message not handled: " + handled.exceptionNow());
+        }
+      }
+      case REQUEST -> {
+        var _ =
+            dispatch(connection.getPeerId(), frame.endpointId(), frame.payload())
+                .thenApply(value -> Frame.encode(Frame.Kind.RESPONSE, 0, frame.requestId(), value))
+                .exceptionally(
+                    failure -> encodeFailure(frame.requestId(), SqlException.from(failure)))
+                .thenCompose(connection::write);
+      }
+      case RESPONSE, FAILURE -> completeRequest(connection, frame);
+    }
+  }
+
+  @Override
+  public void handleClose(Connection connection) {
+    Peer peer = peers.get(connection.getPeerId());
+    if (peer != null && connection.isOutbound() && !connection.isGreeted()) {
+      peer.markUnreachable();
+    }
+    if (connection.isOutbound() || connection.isGreeted()) {
+      probe(connection.getPeerId());
+      disconnectListeners.forEach(listener -> listener.accept(connection.getPeerId()));
+    }
+  }
+
+  private Connection connect(int nodeId, InetSocketAddress address, TrafficClass trafficClass) {
+    Connection connection = new Connection(this, nodeId, trafficClass);
+    // On another thread, so that an immediate failure calls no listener under the caller's locks.
+    Thread.startVirtualThread(
+        () ->
+            sockets.connect(
+                address.isUnresolved()
+                    ? new InetSocketAddress(address.getHostString(), address.getPort())
+                    : address,
+                connection));
+    return connection;
+  }
+
+  @Override
+  public ByteBuf encodeHello(Connection connection) {
+    return Frame.encode(
+        Frame.Kind.HELLO,
+        0,
+        0,
+        new Frame.Hello(
+            Frame.Hello.PROTOCOL_VERSION,
+            configuration.clusterName(),
+            getLocalNodeId(),
+            connection.getPeerId(),
+            connection.getTrafficClass()));
+  }
+
+  private void acceptHello(Connection connection, Frame frame) {
+    Frame.Hello hello = RecordCodec.read(frame.payload(), Frame.Hello.class);
+    if (hello.protocolVersion() != Frame.Hello.PROTOCOL_VERSION
+        || !hello.clusterName().equals(configuration.clusterName())
+        || hello.receiverId() != getLocalNodeId()) {
+      throw new IllegalArgumentException(
+          "node "
+              + getLocalNodeId()
+              + " of cluster "
+              + configuration.clusterName()
+              + " refuses "
+              + hello);
+    }
+    connection.acceptHello(hello);
+    // The peer sends nothing more before it has this reply, so the connection can change loops
+    // safely.
+    Runnable reply =
+        () -> {
+          var _ = connection.write(encodeHello(connection));
+        };
+    if (!connection.isOutbound() && hello.trafficClass() == TrafficClass.CONTROL) {
+      sockets.moveToControlLoop(connection.getChannel(), reply);
+    } else if (!connection.isOutbound()) {
+      reply.run();
+    }
+  }
+
+  private static void completeRequest(Connection connection, Frame frame) {
+    CompletableFuture<ByteReader> response = connection.findRequest(frame.requestId());
+    if (response != null && frame.kind() == Frame.Kind.RESPONSE) {
+      response.complete(frame.payload());
+    } else if (response != null) {
+      Frame.Failure failure = RecordCodec.read(frame.payload(), Frame.Failure.class);
+      response.completeExceptionally(new SqlException(failure.state(), failure.message()));
+    }
+  }
+
+  private static ByteBuf encodeFailure(long requestId, SqlException failure) {
+    if (failure.getState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("A request handler failed", failure);
+    }
+    return Frame.encode(
+        Frame.Kind.FAILURE,
+        0,
+        requestId,
+        new Frame.Failure(failure.getState(), failure.getMessage()));
+  }
+
+  private <Q> CompletableFuture<?> sendRequest(
+      int nodeId, Endpoint<Q, ?> endpoint, Q request, @Nullable TrafficCounters counters) {
+    if (nodeId == getLocalNodeId()) {
+      return dispatch(nodeId, endpoint.name().hashCode(), request).copy();
+    }
+    try {
+      long requestId = nextRequestId.incrementAndGet();
+      ByteBuf frame =
+          Frame.encode(Frame.Kind.REQUEST, endpoint.name().hashCode(), requestId, request);
+      count(counters, TrafficCounters::bytes, frame.readableBytes());
+      return getConnection(nodeId, endpoint).writeRequest(requestId, frame);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private <M> CompletableFuture<Void> sendMessage(
+      int nodeId, Endpoint<M, Void> endpoint, M message, @Nullable TrafficCounters counters) {
+    count(counters, TrafficCounters::frames, 1);
+    if (nodeId == getLocalNodeId()) {
+      return CompletableFuture.allOf(dispatch(nodeId, endpoint.name().hashCode(), message));
+    }
+    try {
+      ByteBuf frame = Frame.encode(Frame.Kind.MESSAGE, endpoint.name().hashCode(), 0, message);
+      count(counters, TrafficCounters::bytes, frame.readableBytes());
+      return getConnection(nodeId, endpoint).write(frame);
+    } catch (SqlException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private Connection getConnection(int nodeId, Endpoint<?, ?> endpoint) {
+    Peer peer = peers.get(nodeId);
+    if (peer == null) {
+      throw new SqlException(
+          SqlState.CONNECTION_FAILURE, "the address of node " + nodeId + " is unknown");
+    }
+    return peer.getConnection(endpoint.trafficClass());
+  }
+
+  /** Passes {@code message}, an object or its encoding, to its handler. */
+  private CompletableFuture<?> dispatch(int senderId, int endpointId, Object message) {
+    Handler<?> handler = handlers.get(endpointId);
+    if (handler == null) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.CONNECTION_FAILURE, "node " + getLocalNodeId() + " is still starting"));
+    }
+    try {
+      return handler.handle(senderId, message);
+    } catch (RuntimeException e) {
+      if (!(e instanceof SqlException)) {
+        LOGGER.error("The handler of {} failed", handler.requestType().getSimpleName(), e);
+      }
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void count(
+      @Nullable TrafficCounters counters,
+      Function<TrafficCounters, LongAdder> counter,
+      long amount) {
+    counter.apply(totals).add(amount);
+    if (counters != null) {
+      counter.apply(counters).add(amount);
+    }
+  }
+
+  private record Handler<Q>(
+      Class<Q> requestType, BiFunction<Integer, Q, ? extends CompletableFuture<?>> function) {
+    CompletableFuture<?> handle(int senderId, Object message) {
+      return function.apply(
+          senderId,
+          message instanceof ByteReader payload
+              ? RecordCodec.read(payload, requestType)
+              : requestType.cast(message));
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.convoy.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+  record Text(String value) {}
+
+  private static final Endpoint<Text, Text> ECHO =
+      new Endpoint<>("echo", TrafficClass.CONTROL, Text.class, Text.class);
+  private static final Endpoint<Text, Void> NOTE =
+      Endpoint.createOneWay("note", TrafficClass.BULK, Text.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private static Transport start(int nodeId, String clusterName) {
+    return Transport.start(
+        new TransportConfiguration(
+            nodeId, clusterName, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+  }
+
+  @Test
+  void requestsGetRepliesAndFailures() {
+    try (Transport first = start(1, "a");
+        Transport second = start(2, "a")) {
+      first.setPeer(2, second.getListenAddress());
+      second.registerHandler(
+          ECHO,
+          (senderId, text) ->
+              text.value().isEmpty()
+                  ? CompletableFuture.failedFuture(new SqlException(SqlState.DISK_FULL, "full"))
+                  : CompletableFuture.completedFuture(new Text(senderId + text.value())));
+      assertThat(first.call(2, ECHO, new Text("x"), TIMEOUT).join()).isEqualTo(new Text("1x"));
+      assertThat(second.call(2, ECHO, new Text("x"), TIMEOUT).join()).isEqualTo(new Text("2x"));
+      assertThatThrownBy(first.call(2, ECHO, new Text(""), TIMEOUT)::join)
+          .matches(failure -> SqlException.from(failure).getState() == SqlState.DISK_FULL);
+      assertThat(first.getCounters().roundTrips().sum()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void streamIsOneRoundTripAndKeepsOrder() throws InterruptedException {
+    try (Transport first = start(1, "a");
+        Transport second = start(2, "a")) {
+      first.setPeer(2, second.getListenAddress());
+      BlockingQueue<Integer> lengths = new LinkedBlockingQueue<>();
+      second.registerReceiver(NOTE, (_, text) -> lengths.add(text.value().length()));
+      TrafficCounters counters = new TrafficCounters();
+      MessageStream<Text> stream = first.openStream(2, NOTE, counters);
+      for (int i = 0; i < 100; i++) {
+        stream.send(new Text("x".repeat(i * 10_000))).join();
+      }
+      for (int i = 0; i < 100; i++) {
+        assertThat(lengths.poll(20, TimeUnit.SECONDS)).isEqualTo(i * 10_000);
+      }
+      assertThat(counters.roundTrips().sum()).isEqualTo(1);
+      assertThat(counters.frames().sum()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void nodeOfAnotherClusterIsRefused() {
+    try (Transport first = start(1, "a");
+        Transport second = start(2, "b")) {
+      first.setPeer(2, second.getListenAddress());
+      second.registerHandler(ECHO, (_, text) -> CompletableFuture.completedFuture(text));
+      assertThatThrownBy(first.call(2, ECHO, new Text("x"), TIMEOUT)::join)
+          .hasMessageContaining("connection to node 2 failed");
+      assertThat(first.isReachable(2)).isFalse();
+    }
+  }
+
+  @Test
+  void silentPeerBecomesUnreachable() throws IOException {
+    try (Transport first = start(1, "a");
+        ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      first.setPeer(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      CompletableFuture<Text> reply = first.call(2, ECHO, new Text("x"), TIMEOUT);
+      first.probe(2);
+      assertThatThrownBy(reply::join).hasMessageContaining("no answer within");
+      assertThat(first.isReachable(2)).isFalse();
+    }
+  }
+
+  @Test
+  void publicAddressRequiresTls() {
+    assertThatThrownBy(
+            () ->
+                Transport.start(new TransportConfiguration(1, "a", new InetSocketAddress(0), null)))
+        .hasMessageContaining("requires TLS");
+  }
+}

@@ -1,0 +1,2 @@
+/** Binary encodings of messages and batches. Fixed-width numbers are little-endian. */
+package dev.convoy.types.io;
