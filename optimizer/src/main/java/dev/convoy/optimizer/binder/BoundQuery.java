@@ -1,0 +1,15 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.SqlType;
+import java.util.List;
+
+/** A logical plan whose output columns are the result, in order. */
+public record BoundQuery(PlanNode plan, List<String> columnNames, IdAllocator ids)
+    implements BoundStatement {
+  public List<SqlType> getColumnTypes() {
+    return plan.getOutputColumns().stream().map(Column::type).toList();
+  }
+}

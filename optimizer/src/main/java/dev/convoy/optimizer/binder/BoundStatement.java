@@ -1,0 +1,110 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement with its names and types resolved. A new TableDescriptor has the id 0, for the
+ * executor to replace.
+ */
+public sealed interface BoundStatement
+    permits BoundQuery,
+        BoundStatement.Write,
+        BoundStatement.CopyFrom,
+        BoundStatement.CopyTo,
+        BoundStatement.CreateTable,
+        BoundStatement.CreateView,
+        BoundStatement.Drop,
+        BoundStatement.Truncate,
+        BoundStatement.Analyze,
+        BoundStatement.AlterTable,
+        BoundStatement.Skipped {
+  /** The command of a Write. */
+  enum WriteKind {
+    INSERT,
+    UPDATE,
+    DELETE
+  }
+
+  /**
+   * INSERT, UPDATE or DELETE. Each row of {@code query} is one affected row, and has these columns:
+   *
+   * <ol>
+   *   <li>if {@code deletesRows}: the id of the row to delete (NULL: none) and its shard-key value
+   *       (NULL in a replicated table);
+   *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
+   *       not yet checked;
+   *   <li>the RETURNING values, one per element of {@code returningNames}.
+   * </ol>
+   *
+   * @param hasConflictClause whether this is INSERT ON CONFLICT, so that a duplicate key means a
+   *     concurrent write
+   */
+  record Write(
+      WriteKind kind,
+      TableDescriptor table,
+      BoundQuery query,
+      boolean deletesRows,
+      List<String> returningNames,
+      boolean hasConflictClause)
+      implements BoundStatement {
+    public List<SqlType> getReturningTypes() {
+      List<SqlType> types = query.getColumnTypes();
+      return types.subList(types.size() - returningNames.size(), types.size());
+    }
+  }
+
+  /**
+   * COPY FROM. Field i is the column {@code ordinals[i]}. {@code defaults} has an expression for
+   * every other ordinal.
+   */
+  record CopyFrom(
+      TableDescriptor table,
+      List<Integer> ordinals,
+      Map<Integer, Expression> defaults,
+      List<Option> options)
+      implements BoundStatement {}
+
+  /** COPY TO. */
+  record CopyTo(BoundQuery query, List<Option> options) implements BoundStatement {}
+
+  /**
+   * CREATE TABLE. For CREATE TABLE AS, {@code rows} yields the rows in the table's column types.
+   */
+  record CreateTable(TableDescriptor table, boolean ifNotExists, @Nullable BoundQuery rows)
+      implements BoundStatement {}
+
+  /** CREATE VIEW. */
+  record CreateView(ViewDescriptor view, boolean orReplace) implements BoundStatement {}
+
+  /** DROP. {@code views} includes those that CASCADE reaches. */
+  record Drop(
+      List<TableDescriptor> tables,
+      List<ViewDescriptor> views,
+      String commandTag,
+      List<String> notices)
+      implements BoundStatement {}
+
+  /** TRUNCATE. */
+  record Truncate(List<TableDescriptor> tables) implements BoundStatement {}
+
+  /** ANALYZE or VACUUM. */
+  record Analyze(List<TableDescriptor> tables, String commandTag) implements BoundStatement {}
+
+  /**
+   * ALTER TABLE. If {@code rows} is null, only names, defaults or nullability change and {@code
+   * newTable} keeps the id. Otherwise the table is rewritten: {@code rows} reads {@code oldTable}
+   * and yields the rows of {@code newTable}.
+   */
+  record AlterTable(TableDescriptor oldTable, TableDescriptor newTable, @Nullable BoundQuery rows)
+      implements BoundStatement {}
+
+  /** A statement that IF EXISTS or IF NOT EXISTS leaves without effect. */
+  record Skipped(String commandTag, String notice) implements BoundStatement {}
+}

@@ -1,0 +1,189 @@
+package dev.convoy.parser.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A SQL statement. */
+public sealed interface Statement {
+  /** A statement that the binder resolves against the catalog. The others need no binding. */
+  sealed interface Bindable extends Statement {}
+
+  /** SELECT, VALUES or TABLE. */
+  record Select(Query query) implements Bindable {}
+
+  /** INSERT. {@code source} is null for DEFAULT VALUES. */
+  record Insert(
+      List<Query.CommonTable> with,
+      FromItem.Table target,
+      List<String> columnNames,
+      @Nullable Query source,
+      @Nullable OnConflict onConflict,
+      List<SelectItem> returning)
+      implements Bindable {}
+
+  /** ON CONFLICT. {@code assignments} is empty for DO NOTHING. */
+  record OnConflict(List<String> columnNames, List<SetClause> assignments, @Nullable Term where) {}
+
+  /**
+   * {@code SET a = value}, or {@code SET (a, b) = value} with a row or a subquery if {@code isRow}.
+   */
+  record SetClause(List<String> columnNames, boolean isRow, Term value) {}
+
+  /** UPDATE. */
+  record Update(
+      List<Query.CommonTable> with,
+      FromItem.Table target,
+      List<SetClause> assignments,
+      List<FromItem> from,
+      @Nullable Term where,
+      List<SelectItem> returning)
+      implements Bindable {}
+
+  /** DELETE. */
+  record Delete(
+      List<Query.CommonTable> with,
+      FromItem.Table target,
+      List<FromItem> using,
+      @Nullable Term where,
+      List<SelectItem> returning)
+      implements Bindable {}
+
+  /**
+   * COPY FROM STDIN. The unparenthesized syntax is translated: CSV is the option {@code format
+   * csv}.
+   */
+  record CopyFrom(QualifiedName table, List<String> columnNames, List<Option> options)
+      implements Bindable {}
+
+  /** COPY TO STDOUT. A table with a column list is translated to a query. */
+  record CopyTo(Query query, List<Option> options) implements Bindable {}
+
+  /** CREATE TABLE. */
+  record CreateTable(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      List<String> primaryKey,
+      List<Option> options)
+      implements Bindable {}
+
+  /** CREATE TABLE AS. */
+  record CreateTableAs(
+      QualifiedName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      List<Option> options,
+      Query query,
+      boolean withData)
+      implements Bindable {}
+
+  /** CREATE VIEW. */
+  record CreateView(
+      QualifiedName name, boolean orReplace, List<String> columnNames, Query query, String querySql)
+      implements Bindable {}
+
+  /** DROP TABLE or DROP VIEW. */
+  record Drop(boolean isView, List<QualifiedName> names, boolean ifExists, boolean isCascade)
+      implements Bindable {}
+
+  /** TRUNCATE. */
+  record Truncate(List<QualifiedName> names) implements Bindable {}
+
+  /** ANALYZE or VACUUM ({@code commandTag}) of the named tables, or of all if there is none. */
+  record Analyze(List<QualifiedName> names, String commandTag) implements Bindable {}
+
+  /** ALTER TABLE. */
+  record AlterTable(QualifiedName name, boolean ifExists, List<TableChange> changes)
+      implements Bindable {}
+
+  /** BEGIN or START TRANSACTION. */
+  record Begin(TransactionModes modes, String commandTag) implements Statement {}
+
+  /**
+   * Null where not specified. {@code isolationLevel} is in lower case, such as {@code repeatable
+   * read}.
+   */
+  record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean isReadOnly) {}
+
+  /** COMMIT or END. */
+  record Commit() implements Statement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback() implements Statement {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements Statement {}
+
+  /** RELEASE SAVEPOINT. */
+  record ReleaseSavepoint(String name) implements Statement {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackToSavepoint(String name) implements Statement {}
+
+  /** SET TRANSACTION, or SET SESSION CHARACTERISTICS AS TRANSACTION if {@code isSessionDefault}. */
+  record SetTransaction(TransactionModes modes, boolean isSessionDefault) implements Statement {}
+
+  /**
+   * SET. {@code name} is in lower case, and TIME ZONE is {@code timezone}. {@code value} is null
+   * for DEFAULT, and a list is joined by ", ".
+   */
+  record SetSetting(String name, @Nullable String value, boolean isLocal) implements Statement {}
+
+  /** RESET; {@code name} is null for ALL. */
+  record ResetSetting(@Nullable String name) implements Statement {}
+
+  /**
+   * SHOW; {@code name} is null for ALL. TRANSACTION ISOLATION LEVEL is {@code
+   * transaction_isolation}.
+   */
+  record ShowSetting(@Nullable String name) implements Statement {}
+
+  /** DISCARD; {@code target} is in lower case, such as {@code all}. */
+  record Discard(String target) implements Statement {}
+
+  /** EXPLAIN. The bare key words ANALYZE and VERBOSE are options too. */
+  record Explain(List<Option> options, Statement statement) implements Statement {}
+
+  /** PREPARE. */
+  record Prepare(String name, List<TypeName> parameterTypes, Bindable statement)
+      implements Statement {}
+
+  /** EXECUTE. */
+  record Execute(String name, List<Term> arguments) implements Statement {}
+
+  /** DEALLOCATE; {@code name} is null for ALL. */
+  record Deallocate(@Nullable String name) implements Statement {}
+
+  /** DECLARE CURSOR. */
+  record DeclareCursor(String name, Select query) implements Statement {}
+
+  /** FETCH or MOVE, forward. {@code rowCount} is Long.MAX_VALUE for ALL. */
+  record Fetch(String name, long rowCount, boolean isMove) implements Statement {}
+
+  /** CLOSE; {@code name} is null for ALL. */
+  record CloseCursor(@Nullable String name) implements Statement {}
+
+  /**
+   * CREATE ROLE or USER. Each attribute is an option: bare ({@code login}, which USER implies, or
+   * {@code nosuperuser}), {@code password} with one value or none for NULL, or {@code in_role} with
+   * role names.
+   */
+  record CreateRole(String name, List<Option> options) implements Statement {}
+
+  /** ALTER ROLE with attributes, as in CreateRole. */
+  record AlterRole(String name, List<Option> options) implements Statement {}
+
+  /**
+   * ALTER ROLE SET or RESET. {@code setting} is null for RESET ALL, and {@code value} for any
+   * reset.
+   */
+  record AlterRoleSetting(String name, @Nullable String setting, @Nullable String value)
+      implements Statement {}
+
+  /** DROP ROLE or USER. */
+  record DropRole(List<String> names, boolean ifExists) implements Statement {}
+
+  /** GRANT or REVOKE of role membership. */
+  record GrantRole(List<String> roles, List<String> members, boolean isRevoke)
+      implements Statement {}
+}

@@ -1,0 +1,28 @@
+package dev.convoy.parser.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One action of ALTER TABLE. */
+public sealed interface TableChange {
+  /** ADD COLUMN. */
+  record AddColumn(ColumnDefinition column, boolean ifNotExists) implements TableChange {}
+
+  /** DROP COLUMN. */
+  record DropColumn(String name, boolean ifExists) implements TableChange {}
+
+  /** ADD PRIMARY KEY. */
+  record AddPrimaryKey(List<String> columnNames) implements TableChange {}
+
+  /** RENAME TO. */
+  record RenameTable(String newName) implements TableChange {}
+
+  /** RENAME COLUMN. */
+  record RenameColumn(String name, String newName) implements TableChange {}
+
+  /** SET DEFAULT, or DROP DEFAULT if {@code defaultSql} is null. */
+  record SetDefault(String columnName, @Nullable String defaultSql) implements TableChange {}
+
+  /** SET NOT NULL or DROP NOT NULL. */
+  record SetNullable(String columnName, boolean isNullable) implements TableChange {}
+}
