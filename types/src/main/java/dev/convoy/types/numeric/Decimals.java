@@ -1,0 +1,115 @@
+package dev.convoy.types.numeric;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+
+/** Arithmetic on numeric values. Results have PostgreSQL's scale and round half away from zero. */
+public final class Decimals {
+  /** The fewest significant digits in the result of an inexact operation. */
+  static final int MIN_SIGNIFICANT_DIGITS = 16;
+
+  static final int MAX_RESULT_SCALE = 1000;
+  static final int MAX_INTEGER_DIGITS = 131_072;
+  private static final int MAX_SCALE = 16_383;
+
+  /** PostgreSQL chooses scales from its representation, which has four digits per group. */
+  private static final int GROUP_DIGITS = 4;
+
+  private Decimals() {}
+
+  /** Divides as the {@code /} operator and {@code avg} do. Raises 22012. */
+  public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    if (divisor.signum() == 0) {
+      throw createDivisionByZero();
+    }
+    return dividend.divide(divisor, selectDivisionScale(dividend, divisor), RoundingMode.HALF_UP);
+  }
+
+  public static int selectDivisionScale(BigDecimal dividend, BigDecimal divisor) {
+    int weight = getWeight(dividend) - getWeight(divisor);
+    if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
+      weight--;
+    }
+    return clampScale(
+        MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS,
+        Math.max(dividend.scale(), divisor.scale()));
+  }
+
+  /** Returns the square root at the scale that {@code sqrt(numeric)} chooses. Raises 2201F. */
+  public static BigDecimal sqrt(BigDecimal value) {
+    int weight = (getWeight(value) + 1) * GROUP_DIGITS / 2 - 1;
+    return sqrt(value, clampScale(MIN_SIGNIFICANT_DIGITS - weight, value.scale()));
+  }
+
+  /** Returns the square root rounded to {@code scale} fraction digits. Raises 2201F. */
+  public static BigDecimal sqrt(BigDecimal value, int scale) {
+    if (value.signum() < 0) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER, "cannot take square root of a negative number");
+    }
+    BigInteger root = value.scaleByPowerOfTen(2 * (scale + 1)).toBigInteger().sqrt();
+    return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
+  }
+
+  /** Rounds to {@code scale} digits, which may be negative; the result's scale never is. */
+  public static BigDecimal round(BigDecimal value, long scale, RoundingMode mode) {
+    int clamped = Math.clamp(scale, -2 * MAX_RESULT_SCALE, 2 * MAX_RESULT_SCALE);
+    return value.setScale(clamped, mode).setScale(Math.max(clamped, 0), mode);
+  }
+
+  /** Rounds {@code value} to the scale of a numeric type and checks its precision. Raises 22003. */
+  public static BigDecimal constrain(BigDecimal value, SqlType type) {
+    if (type.precision() < 0) {
+      return checkRange(value);
+    }
+    BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (rounded.precision() > type.precision()) {
+      throw createFieldOverflow(type);
+    }
+    return rounded;
+  }
+
+  /** Returns {@code value} with a non-negative scale. Raises 22003 past the limits of numeric. */
+  public static BigDecimal checkRange(BigDecimal value) {
+    if ((long) value.precision() - value.scale() > MAX_INTEGER_DIGITS
+        || value.scale() > MAX_SCALE) {
+      throw createOverflow();
+    }
+    return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
+  }
+
+  public static SqlException createDivisionByZero() {
+    return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+  }
+
+  public static SqlException createFieldOverflow(SqlType type) {
+    return new SqlException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "numeric field overflow: a value of type "
+            + type
+            + " must round to an absolute value less than 10^"
+            + (type.precision() - type.scale()));
+  }
+
+  static SqlException createOverflow() {
+    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+  }
+
+  static int clampScale(int scale, int operandScale) {
+    return Math.clamp(Math.max(scale, operandScale), 0, MAX_RESULT_SCALE);
+  }
+
+  private static int getWeight(BigDecimal value) {
+    return value.signum() == 0
+        ? 0
+        : Math.floorDiv(value.precision() - value.scale() - 1, GROUP_DIGITS);
+  }
+
+  private static int getLeadingGroup(BigDecimal value) {
+    return value.abs().scaleByPowerOfTen(-GROUP_DIGITS * getWeight(value)).intValue();
+  }
+}
