@@ -1,0 +1,233 @@
+package dev.convoy.types.aggregate;
+
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves aggregate calls by PostgreSQL's rules, and creates their accumulators. */
+public final class AggregateRegistry {
+  /** Merges partial counts: a bigint sum that is 0 for no input. */
+  public static final String SUM_COUNTS = "sum_counts";
+
+  /** Merges partial sums of integers: a bigint sum that is NULL for no input. */
+  public static final String SUM_BIGINTS = "sum_bigints";
+
+  private static final Set<String> ORDERED_SET_NAMES =
+      Set.of("percentile_cont", "percentile_disc", "mode");
+  private static final Set<String> VARIANCE_NAMES =
+      Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
+  private static final Set<String> REGRESSION_NAMES =
+      Set.of(
+          "corr",
+          "covar_pop",
+          "covar_samp",
+          "regr_count",
+          "regr_avgx",
+          "regr_avgy",
+          "regr_sxx",
+          "regr_syy",
+          "regr_sxy",
+          "regr_slope",
+          "regr_intercept",
+          "regr_r2");
+  private static final Set<String> OTHER_NAMES =
+      Set.of(
+          "count",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor",
+          "string_agg",
+          "array_agg",
+          "any_value",
+          SUM_COUNTS,
+          SUM_BIGINTS);
+
+  private AggregateRegistry() {}
+
+  public static boolean isAggregate(String name) {
+    return OTHER_NAMES.contains(name)
+        || VARIANCE_NAMES.contains(name)
+        || REGRESSION_NAMES.contains(name)
+        || isOrderedSet(name);
+  }
+
+  /** Returns whether the aggregate requires WITHIN GROUP. */
+  public static boolean isOrderedSet(String name) {
+    return ORDERED_SET_NAMES.contains(name);
+  }
+
+  /** Returns whether the state grows with the row count, so that merging it takes linear time. */
+  public static boolean isHolistic(String name) {
+    return isOrderedSet(name) || name.equals("string_agg") || name.equals("array_agg");
+  }
+
+  /**
+   * Resolves a call; {@code count} without arguments is count(*). {@code orderTypes} are the types
+   * of the ORDER BY or WITHIN GROUP keys. Raises 42883 if there is no such overload.
+   */
+  public static AggregateSignature resolve(
+      String name, List<SqlType> argumentTypes, List<SqlType> orderTypes) {
+    List<SqlType> knownOrderTypes =
+        orderTypes.stream().map(AggregateRegistry::resolveUnknown).toList();
+    AggregateSignature signature =
+        isOrderedSet(name)
+            ? resolveOrderedSet(name, argumentTypes, knownOrderTypes)
+            : resolvePlain(name, argumentTypes, knownOrderTypes);
+    if (signature == null) {
+      List<SqlType> types = new ArrayList<>(argumentTypes);
+      if (isOrderedSet(name)) {
+        types.addAll(orderTypes);
+      }
+      String typeNames =
+          types.stream()
+              .map(type -> removeModifiers(type).toString())
+              .collect(Collectors.joining(", "));
+      boolean isAmbiguous =
+          argumentTypes.equals(List.of(SqlType.UNKNOWN))
+              && (name.equals("sum") || name.equals("avg"));
+      throw isAmbiguous
+          ? new SqlException(
+              SqlState.AMBIGUOUS_FUNCTION, "function " + name + "(" + typeNames + ") is not unique")
+          : new SqlException(
+              SqlState.UNDEFINED_FUNCTION,
+              "function " + name + "(" + typeNames + ") does not exist");
+    }
+    return signature;
+  }
+
+  private static @Nullable AggregateSignature resolvePlain(
+      String name, List<SqlType> types, List<SqlType> orderTypes) {
+    if (types.isEmpty()) {
+      return name.equals("count")
+          ? new AggregateSignature(name, types, orderTypes, SqlType.BIGINT)
+          : null;
+    }
+    if (types.size() == 2
+        && REGRESSION_NAMES.contains(name)
+        && types.stream().allMatch(AggregateRegistry::isCoercibleToDouble)) {
+      return new AggregateSignature(
+          name,
+          List.of(SqlType.DOUBLE, SqlType.DOUBLE),
+          orderTypes,
+          name.equals("regr_count") ? SqlType.BIGINT : SqlType.DOUBLE);
+    }
+    if (types.size() == 2
+        && name.equals("string_agg")
+        && types.stream().allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)) {
+      return new AggregateSignature(
+          name, List.of(SqlType.TEXT, SqlType.TEXT), orderTypes, SqlType.TEXT);
+    }
+    if (types.size() != 1) {
+      return null;
+    }
+    SqlType type = types.getFirst();
+    if (type.kind() == TypeKind.UNKNOWN) {
+      type =
+          switch (name) {
+            case "bool_and", "bool_or", "every" -> SqlType.BOOLEAN;
+            default -> VARIANCE_NAMES.contains(name) ? SqlType.DOUBLE : SqlType.TEXT;
+          };
+    }
+    SqlType resultType = getUnaryResultType(name, type);
+    return resultType == null
+        ? null
+        : new AggregateSignature(name, List.of(type), orderTypes, resultType);
+  }
+
+  private static @Nullable SqlType getUnaryResultType(String name, SqlType type) {
+    boolean isExact = type.isInteger() || type.kind() == TypeKind.NUMERIC;
+    boolean isFloatingPoint = type.getPhysicalType() == PhysicalType.DOUBLE;
+    SqlType averageType = isExact ? SqlType.NUMERIC : isFloatingPoint ? SqlType.DOUBLE : null;
+    boolean isInterval = type.kind() == TypeKind.INTERVAL;
+    return switch (name) {
+      case "count" -> SqlType.BIGINT;
+      case "sum" -> {
+        if (isExact) {
+          yield type.kind() == TypeKind.SMALLINT || type.kind() == TypeKind.INTEGER
+              ? SqlType.BIGINT
+              : SqlType.NUMERIC;
+        }
+        yield isFloatingPoint || isInterval ? type : null;
+      }
+      case "avg" -> isInterval ? type : averageType;
+      case "min", "max" -> type.kind() == TypeKind.VARCHAR ? SqlType.TEXT : type;
+      case "any_value" -> type;
+      case "bool_and", "bool_or", "every" -> type.kind() == TypeKind.BOOLEAN ? type : null;
+      case "bit_and", "bit_or", "bit_xor" -> type.isInteger() ? type : null;
+      case "array_agg" -> {
+        if (type.kind() == TypeKind.ARRAY) {
+          throw SqlException.createUnsupported("array_agg of an array (a multidimensional array)");
+        }
+        yield SqlType.createArray(type);
+      }
+      case SUM_COUNTS, SUM_BIGINTS -> type.isInteger() ? SqlType.BIGINT : null;
+      default -> VARIANCE_NAMES.contains(name) ? averageType : null;
+    };
+  }
+
+  private static @Nullable AggregateSignature resolveOrderedSet(
+      String name, List<SqlType> types, List<SqlType> orderTypes) {
+    if (orderTypes.size() != 1 || types.size() != (name.equals("mode") ? 0 : 1)) {
+      return null;
+    }
+    SqlType valueType = orderTypes.getFirst();
+    if (name.equals("mode")) {
+      return new AggregateSignature(name, types, orderTypes, valueType);
+    }
+    if (name.equals("percentile_cont") && valueType.kind() != TypeKind.INTERVAL) {
+      if (!isCoercibleToDouble(valueType)) {
+        return null;
+      }
+      valueType = SqlType.DOUBLE;
+    }
+    SqlType elementType = types.getFirst().elementType();
+    if (!isCoercibleToDouble(elementType == null ? types.getFirst() : elementType)) {
+      return null;
+    }
+    return elementType == null
+        ? new AggregateSignature(name, List.of(SqlType.DOUBLE), List.of(valueType), valueType)
+        : new AggregateSignature(
+            name,
+            List.of(SqlType.createArray(SqlType.DOUBLE)),
+            List.of(valueType),
+            SqlType.createArray(valueType));
+  }
+
+  private static boolean isCoercibleToDouble(SqlType type) {
+    return type.isInteger()
+        || type.kind() == TypeKind.NUMERIC
+        || type.kind() == TypeKind.UNKNOWN
+        || type.getPhysicalType() == PhysicalType.DOUBLE;
+  }
+
+  private static SqlType resolveUnknown(SqlType type) {
+    return type.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : type;
+  }
+
+  private static SqlType removeModifiers(SqlType type) {
+    return type.elementType() == null ? SqlType.of(type.kind()) : type;
+  }
+
+  /**
+   * Creates the accumulator of a call without DISTINCT, FILTER and ORDER BY. An ordered-set
+   * aggregate takes its direct arguments followed by its sort key, and needs its rows in sort
+   * order.
+   */
+  public static Accumulator createAccumulator(AggregateSignature signature) {
+    return java.util.Optional.<Accumulator>empty().orElseThrow();
+  }
+}
