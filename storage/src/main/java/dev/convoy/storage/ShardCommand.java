@@ -1,0 +1,72 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.List;
+
+/** An entry of a shard's log. Applying a command again has no further effect. */
+public sealed interface ShardCommand {
+  /** The most payload bytes in one command. */
+  int MAX_CHUNK_BYTES = 1 << 20;
+
+  /**
+   * Marks rows as deleted and then inserts rows, atomically.
+   *
+   * @param writeNumber unique among the prepares of the transaction on this shard; a retry repeats
+   *     it
+   * @param outcomes applied first, also if the prepare is rejected
+   * @param chunkCount how many {@link PayloadChunk} commands precede {@code payload}
+   * @param payload the result of {@link PayloadEncoder#encodeRows}, or its last chunk; empty for no
+   *     rows
+   */
+  record Prepare(
+      TransactionId transaction,
+      int statementNumber,
+      int writeNumber,
+      TableDescriptor table,
+      List<Outcome> outcomes,
+      long[] deletedRowIds,
+      int chunkCount,
+      byte[] payload)
+      implements ShardCommand {}
+
+  /**
+   * A leading part of a large payload. It is kept until its prepare is accepted or its transaction
+   * ends.
+   */
+  record PayloadChunk(TransactionId transaction, int writeNumber, int chunkIndex, byte[] bytes)
+      implements ShardCommand {}
+
+  /**
+   * Discards the prepares of the statements in the inclusive range, and rejects those that arrive
+   * later.
+   */
+  record Rollback(TransactionId transaction, int firstStatementNumber, int lastStatementNumber)
+      implements ShardCommand {}
+
+  /**
+   * Applies {@code outcomes}, then raises the resolved version and the horizon. Lower values change
+   * nothing, and the horizon is capped at the resolved version.
+   */
+  record Resolve(List<Outcome> outcomes, long resolvedVersion, long horizon)
+      implements ShardCommand {}
+
+  /**
+   * Deletes the rows of a table, dropped at {@code version}, once the horizon reaches that version.
+   */
+  record DropTable(long tableId, long version) implements ShardCommand {}
+
+  /**
+   * Merges segments, and recent rows committed through {@code recentRowsVersion}, into one segment.
+   * Created by {@link ReplicaStore#planCompaction}.
+   *
+   * @param compactionNumber how many compactions precede this one; any other value makes it a no-op
+   * @param clusteringOrdinal the column to cluster by, or -1 to choose it from the data
+   */
+  record Compact(
+      long compactionNumber,
+      long tableId,
+      long[] segmentIds,
+      long recentRowsVersion,
+      int clusteringOrdinal)
+      implements ShardCommand {}
+}
