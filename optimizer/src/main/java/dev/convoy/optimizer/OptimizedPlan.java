@@ -1,0 +1,27 @@
+package dev.convoy.optimizer;
+
+import dev.convoy.plan.node.PhysicalPlan;
+import java.util.List;
+
+/**
+ * A physical plan, and what the search that chose it found.
+ *
+ * @param estimatedRowCounts the estimate for each node of {@code plan}, in pre-order
+ * @param cost the estimated cost, in milliseconds
+ */
+public record OptimizedPlan(
+    PhysicalPlan plan,
+    List<Double> estimatedRowCounts,
+    double cost,
+    List<SubqueryAlternatives> subqueries,
+    SearchCounters counters) {
+  /** The forms that were costed for one subquery of the plan. */
+  public record SubqueryAlternatives(String description, List<CostedForm> forms) {}
+
+  /** One form of a subquery. {@code cost} is in milliseconds and includes the outer side. */
+  public record CostedForm(String name, double cost, boolean isChosen) {}
+
+  /** The effort of one search. */
+  public record SearchCounters(
+      int groupCount, int expressionCount, int taskCount, boolean isBudgetExhausted) {}
+}

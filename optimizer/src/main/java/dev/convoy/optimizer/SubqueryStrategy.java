@@ -1,0 +1,27 @@
+package dev.convoy.optimizer;
+
+import java.util.Locale;
+
+/** The values of the setting {@code convoy.subquery_strategy}. */
+public enum SubqueryStrategy {
+  AUTO,
+  UNNEST,
+  MAGIC_SET,
+  BATCHED_APPLY;
+
+  /** Returns the name that the setting and EXPLAIN use. */
+  public String getSettingValue() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns the strategy of the Choice form {@code formName}. Specialized forms count as UNNEST.
+   */
+  public static SubqueryStrategy classifyForm(String formName) {
+    return switch (formName) {
+      case "batched_apply" -> BATCHED_APPLY;
+      case "magic_set" -> MAGIC_SET;
+      default -> UNNEST;
+    };
+  }
+}
