@@ -1,0 +1,346 @@
+package dev.convoy.plan.node;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces the expressions and columns of one node, without visiting its inputs. */
+public final class NodeExpressions {
+  private NodeExpressions() {}
+
+  /**
+   * Returns the expressions that {@code node} evaluates, without its keys and other plain column
+   * references.
+   */
+  public static List<Expression> getExpressions(PlanNode node) {
+    List<Expression> expressions = new ArrayList<>();
+    mapExpressions(
+        node,
+        expression -> {
+          expressions.add(expression);
+          return expression;
+        });
+    return expressions;
+  }
+
+  /**
+   * Returns the columns that {@code node} itself reads, from its inputs or from an enclosing query.
+   */
+  public static Set<Column> getReadColumns(PlanNode node) {
+    Set<Column> columns = new LinkedHashSet<>();
+    getExpressions(node).forEach(expression -> Expressions.collectColumns(expression, columns));
+    mapReferences(
+        node,
+        column -> {
+          columns.add(column);
+          return column;
+        },
+        UnaryOperator.identity());
+    if (node instanceof Scan scan) {
+      scan.columns().forEach(columns::remove);
+    }
+    return columns;
+  }
+
+  /** Applies {@code mapper} to every column that {@code node} reads or defines. */
+  public static PlanNode mapColumns(PlanNode node, UnaryOperator<Column> mapper) {
+    return mapReferences(
+        mapExpressions(
+            node,
+            expression ->
+                Expressions.rewrite(
+                    expression,
+                    part -> part instanceof Column column ? mapper.apply(column) : part)),
+        mapper,
+        mapper);
+  }
+
+  /** Applies {@code mapper} to the expressions of {@link #getExpressions}. */
+  public static PlanNode mapExpressions(PlanNode node, UnaryOperator<Expression> mapper) {
+    return switch (node) {
+      case Scan scan ->
+          new Scan(
+              scan.table(),
+              scan.columns(),
+              scan.ordinals(),
+              scan.outputCount(),
+              mapper.apply(scan.filter()),
+              scan.runtimeFilters());
+      case Values values ->
+          new Values(values.columns(), mapAll(values.rows(), row -> mapAll(row, mapper)));
+      case Filter filter -> new Filter(filter.input(), mapper.apply(filter.predicate()));
+      case Project project ->
+          new Project(
+              project.input(),
+              mapAll(
+                  project.assignments(),
+                  item -> new Assignment(item.column(), mapper.apply(item.expression()))));
+      case Join join ->
+          new Join(
+              join.kind(),
+              join.left(),
+              join.right(),
+              mapper.apply(join.condition()),
+              mapTest(join.mark(), mapper));
+      case Apply apply ->
+          new Apply(
+              apply.kind(),
+              apply.left(),
+              apply.right(),
+              mapper.apply(apply.condition()),
+              mapTest(apply.mark(), mapper),
+              mapper.apply(apply.guard()));
+      case HashJoin join ->
+          new HashJoin(
+              join.kind(),
+              join.left(),
+              join.right(),
+              join.keys(),
+              mapper.apply(join.residual()),
+              mapTest(join.mark(), mapper),
+              join.buildsLeft(),
+              join.isBuildShared(),
+              join.runtimeFilters(),
+              join.columns());
+      case Limit limit ->
+          new Limit(
+              limit.input(),
+              limit.order(),
+              mapper.apply(limit.count()),
+              mapper.apply(limit.offset()),
+              limit.withTies());
+      case Expand expand ->
+          new Expand(
+              expand.input(),
+              mapAll(
+                  expand.calls(),
+                  call ->
+                      new SetFunctionCall(
+                          call.output(), call.name(), mapAll(call.arguments(), mapper))),
+              expand.ordinality());
+      case Choice _,
+          Aggregate _,
+          Window _,
+          Sort _,
+          TopNPerKey _,
+          UnionAll _,
+          With _,
+          SpoolScan _,
+          RangeGroupJoin _,
+          AsOfJoin _,
+          Exchange _ ->
+          node;
+    };
+  }
+
+  /**
+   * Maps the columns outside expressions: those read by {@code read}, those defined by {@code
+   * define}.
+   */
+  private static PlanNode mapReferences(
+      PlanNode node, UnaryOperator<Column> read, UnaryOperator<Column> define) {
+    return switch (node) {
+      case Scan scan ->
+          new Scan(
+              scan.table(),
+              mapAll(scan.columns(), define),
+              scan.ordinals(),
+              scan.outputCount(),
+              scan.filter(),
+              mapRuntimeFilters(scan.runtimeFilters(), define));
+      case Values values -> new Values(mapAll(values.columns(), define), values.rows());
+      case Project project ->
+          new Project(
+              project.input(),
+              mapAll(
+                  project.assignments(),
+                  item -> new Assignment(define.apply(item.column()), item.expression())));
+      case Join join ->
+          new Join(
+              join.kind(),
+              join.left(),
+              join.right(),
+              join.condition(),
+              mapOutput(join.mark(), define));
+      case Apply apply ->
+          new Apply(
+              apply.kind(),
+              apply.left(),
+              apply.right(),
+              apply.condition(),
+              mapOutput(apply.mark(), define),
+              apply.guard());
+      case HashJoin join ->
+          new HashJoin(
+              join.kind(),
+              join.left(),
+              join.right(),
+              mapKeys(join.keys(), read),
+              join.residual(),
+              mapOutput(join.mark(), define),
+              join.buildsLeft(),
+              join.isBuildShared(),
+              mapRuntimeFilters(join.runtimeFilters(), read),
+              mapAll(join.columns(), define));
+      case Choice choice ->
+          new Choice(
+              choice.description(),
+              mapAll(choice.columns(), define),
+              choice.forms(),
+              choice.strategies());
+      case Aggregate aggregate ->
+          new Aggregate(
+              aggregate.input(),
+              mapAll(aggregate.keys(), read),
+              mapCalls(aggregate.aggregates(), read, define),
+              aggregate.isPartial());
+      case Window window ->
+          new Window(
+              window.input(),
+              mapAll(window.partitionKeys(), read),
+              mapOrder(window.order(), read),
+              mapAll(window.calls(), call -> mapCall(call, read, define)));
+      case Sort sort -> new Sort(sort.input(), mapOrder(sort.order(), read));
+      case Limit limit ->
+          new Limit(
+              limit.input(),
+              mapOrder(limit.order(), read),
+              limit.count(),
+              limit.offset(),
+              limit.withTies());
+      case TopNPerKey top ->
+          new TopNPerKey(
+              top.input(), mapAll(top.keys(), read), mapOrder(top.order(), read), top.count());
+      case UnionAll union ->
+          new UnionAll(
+              union.inputs(),
+              mapAll(union.columns(), define),
+              mapAll(union.inputColumns(), columns -> mapAll(columns, read)));
+      case Expand expand ->
+          new Expand(
+              expand.input(),
+              mapAll(
+                  expand.calls(),
+                  call ->
+                      new SetFunctionCall(
+                          define.apply(call.output()), call.name(), call.arguments())),
+              mapOptional(expand.ordinality(), define));
+      case SpoolScan scan ->
+          new SpoolScan(scan.spoolId(), mapAll(scan.columns(), define), scan.producerColumns());
+      case RangeGroupJoin join ->
+          new RangeGroupJoin(
+              join.left(),
+              join.right(),
+              mapKeys(join.keys(), read),
+              read.apply(join.position()),
+              mapBound(join.lower(), read),
+              mapBound(join.upper(), read),
+              mapCalls(join.aggregates(), read, define));
+      case AsOfJoin join ->
+          new AsOfJoin(
+              join.left(),
+              join.right(),
+              mapKeys(join.keys(), read),
+              mapOrder(join.order(), read),
+              mapBound(join.lower(), read),
+              mapBound(join.upper(), read),
+              join.count());
+      case Exchange exchange ->
+          new Exchange(
+              exchange.exchangeId(),
+              exchange.input(),
+              exchange.source(),
+              mapRouting(exchange.routing(), read));
+      case Filter _, With _ -> node;
+    };
+  }
+
+  private static Routing mapRouting(Routing routing, UnaryOperator<Column> mapper) {
+    if (routing instanceof Routing.Merge merge) {
+      return new Routing.Merge(mapOrder(merge.order(), mapper));
+    }
+    return routing instanceof Routing.Hash hash
+        ? new Routing.Hash(mapAll(hash.keys(), mapper))
+        : routing;
+  }
+
+  private static List<AggregateCall> mapCalls(
+      List<AggregateCall> calls, UnaryOperator<Column> read, UnaryOperator<Column> define) {
+    return mapAll(
+        calls,
+        call ->
+            new AggregateCall(
+                define.apply(call.output()),
+                call.name(),
+                mapAll(call.arguments(), read),
+                call.isDistinct(),
+                mapOptional(call.filter(), read),
+                mapOrder(call.order(), read)));
+  }
+
+  private static WindowCall mapCall(
+      WindowCall call, UnaryOperator<Column> read, UnaryOperator<Column> define) {
+    WindowFrame frame = call.frame();
+    return new WindowCall(
+        define.apply(call.output()),
+        call.name(),
+        mapAll(call.arguments(), read),
+        mapOptional(call.filter(), read),
+        new WindowFrame(
+            frame.unit(),
+            new WindowFrame.Bound(frame.start().kind(), mapOptional(frame.start().value(), read)),
+            new WindowFrame.Bound(frame.end().kind(), mapOptional(frame.end().value(), read)),
+            frame.exclusion()));
+  }
+
+  private static List<SortKey> mapOrder(List<SortKey> order, UnaryOperator<Column> mapper) {
+    return mapAll(
+        order,
+        key -> new SortKey(mapper.apply(key.column()), key.isDescending(), key.isNullsFirst()));
+  }
+
+  private static List<JoinKey> mapKeys(List<JoinKey> keys, UnaryOperator<Column> mapper) {
+    return mapAll(
+        keys,
+        key -> new JoinKey(mapper.apply(key.left()), mapper.apply(key.right()), key.isNullSafe()));
+  }
+
+  private static List<RuntimeFilter> mapRuntimeFilters(
+      List<RuntimeFilter> filters, UnaryOperator<Column> mapper) {
+    return mapAll(
+        filters, filter -> new RuntimeFilter(filter.filterId(), mapper.apply(filter.column())));
+  }
+
+  private static @Nullable RangeBound mapBound(
+      @Nullable RangeBound bound, UnaryOperator<Column> mapper) {
+    return bound == null ? null : new RangeBound(mapper.apply(bound.column()), bound.isInclusive());
+  }
+
+  private static @Nullable Mark mapTest(@Nullable Mark mark, UnaryOperator<Expression> mapper) {
+    return mark == null ? null : new Mark(mark.output(), mapper.apply(mark.test()));
+  }
+
+  private static @Nullable Mark mapOutput(@Nullable Mark mark, UnaryOperator<Column> mapper) {
+    return mark == null ? null : new Mark(mapper.apply(mark.output()), mark.test());
+  }
+
+  private static @Nullable Column mapOptional(
+      @Nullable Column column, UnaryOperator<Column> mapper) {
+    return column == null ? null : mapper.apply(column);
+  }
+
+  private static <T> List<T> mapAll(List<T> elements, UnaryOperator<T> mapper) {
+    List<T> mapped = new ArrayList<>(elements.size());
+    for (T element : elements) {
+      mapped.add(mapper.apply(element));
+    }
+    return Collections.unmodifiableList(mapped);
+  }
+}

@@ -1,0 +1,256 @@
+package dev.convoy.plan.property;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives which expressions and columns cannot be NULL, and which predicates reject NULL. */
+public final class Nullability {
+  private static final Set<String> COUNTING_FUNCTIONS =
+      Set.of("count", AggregateRegistry.SUM_COUNTS, "row_number", "rank", "dense_rank");
+
+  /** Strict functions that return NULL only for a NULL argument. */
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of("+", "-", "*", "/", "%", "abs", "lower", "upper", "length");
+
+  private Nullability() {}
+
+  /**
+   * Returns whether {@code expression} is never NULL, given that {@code nonNullColumns} are not.
+   */
+  public static boolean isNonNull(Expression expression, Set<Column> nonNullColumns) {
+    return switch (expression) {
+      case Column column -> nonNullColumns.contains(column);
+      case Constant constant -> constant.value() != null;
+      case IsNull _ -> true;
+      case Comparison comparison ->
+          comparison.operator().isNullSafe()
+              || areNonNull(expression.getOperands(), nonNullColumns);
+      case Call call ->
+          TOTAL_FUNCTIONS.contains(call.function().name())
+              && areNonNull(call.arguments(), nonNullColumns);
+      case Cast _, And _, Or _, Not _ -> areNonNull(expression.getOperands(), nonNullColumns);
+      case InList list ->
+          isNonNull(list.operand(), nonNullColumns) && areNonNull(list.values(), nonNullColumns);
+      case Coalesce coalesce ->
+          coalesce.operands().stream().anyMatch(operand -> isNonNull(operand, nonNullColumns));
+      case Case branches -> areNonNull(getResults(branches), nonNullColumns);
+    };
+  }
+
+  /** Returns whether {@code expression} is NULL whenever all of {@code nullColumns} are. */
+  public static boolean isNullOn(Expression expression, Set<Column> nullColumns) {
+    return switch (expression) {
+      case Column column -> nullColumns.contains(column);
+      case Constant constant -> constant.value() == null;
+      case IsNull _ -> false;
+      case Comparison comparison ->
+          !comparison.operator().isNullSafe() && isAnyNull(expression, nullColumns);
+      case Call call -> call.function().isStrict() && isAnyNull(call, nullColumns);
+      case InList list -> !list.values().isEmpty() && isAnyNull(list, nullColumns);
+      case Cast _, Not _ -> isAnyNull(expression, nullColumns);
+      case And _, Or _, Coalesce _ ->
+          expression.getOperands().stream().allMatch(operand -> isNullOn(operand, nullColumns));
+      case Case branches ->
+          getResults(branches).stream().allMatch(result -> isNullOn(result, nullColumns));
+    };
+  }
+
+  /** Returns whether {@code predicate} is not true whenever all of {@code nullColumns} are NULL. */
+  public static boolean rejectsNull(Expression predicate, Set<Column> nullColumns) {
+    return switch (predicate) {
+      case And and ->
+          and.operands().stream().anyMatch(operand -> rejectsNull(operand, nullColumns));
+      case Or or -> or.operands().stream().allMatch(operand -> rejectsNull(operand, nullColumns));
+      case Not(IsNull(Expression operand)) -> isNullOn(operand, nullColumns);
+      default -> predicate.equals(Constant.FALSE) || isNullOn(predicate, nullColumns);
+    };
+  }
+
+  static Set<Column> deriveNonNullColumns(PlanNode node, PlanProperties properties) {
+    Set<Column> columns = new HashSet<>();
+    List<PlanNode> inputs = node.getInputs();
+    if (!inputs.isEmpty()) {
+      columns.addAll(
+          properties.getNonNullColumns(
+              node instanceof With with ? with.body() : inputs.getFirst()));
+    }
+    switch (node) {
+      case Scan scan -> {
+        for (int index = 0; index < scan.columns().size(); index++) {
+          int ordinal = scan.ordinals().get(index);
+          if (ordinal == TableDescriptor.ROW_ID_ORDINAL
+              || !scan.table().columns().get(ordinal).isNullable()) {
+            columns.add(scan.columns().get(index));
+          }
+        }
+      }
+      case Values values ->
+          addMatching(
+              values.columns(),
+              index -> values.rows().stream().allMatch(row -> isNonNull(row.get(index), Set.of())),
+              columns);
+      case Filter filter -> addRejected(filter.predicate(), columns);
+      case Project project ->
+          addMatching(
+              project.getOutputColumns(),
+              index -> isNonNull(project.assignments().get(index).expression(), columns),
+              columns);
+      case Join join ->
+          addJoined(
+              join.kind(),
+              properties.getNonNullColumns(join.right()),
+              join.condition(),
+              join.mark(),
+              columns);
+      case Apply apply -> {
+        if (apply.guard().equals(Constant.TRUE)) {
+          addJoined(
+              apply.kind(),
+              properties.getNonNullColumns(apply.right()),
+              apply.condition(),
+              apply.mark(),
+              columns);
+        }
+      }
+      case Aggregate aggregate -> addCounts(aggregate.aggregates(), columns);
+      case RangeGroupJoin join -> addCounts(join.aggregates(), columns);
+      case Window window ->
+          window.calls().stream()
+              .filter(call -> COUNTING_FUNCTIONS.contains(call.name()))
+              .forEach(call -> columns.add(call.output()));
+      case UnionAll union ->
+          addMatching(
+              union.columns(),
+              index ->
+                  IntStream.range(0, inputs.size())
+                      .allMatch(
+                          branch ->
+                              properties
+                                  .getNonNullColumns(inputs.get(branch))
+                                  .contains(union.inputColumns().get(branch).get(index))),
+              columns);
+      case SpoolScan scan -> {
+        PlanNode producer = properties.findProducer(scan.spoolId());
+        Set<Column> produced = producer == null ? Set.of() : properties.getNonNullColumns(producer);
+        addMatching(
+            scan.columns(), index -> produced.contains(scan.producerColumns().get(index)), columns);
+      }
+      case HashJoin _ -> columns.clear();
+      case Choice _, Sort _, Limit _, TopNPerKey _, Expand _, With _, AsOfJoin _, Exchange _ -> {}
+    }
+    columns.retainAll(properties.getOutputColumns(node));
+    return columns;
+  }
+
+  private static void addJoined(
+      JoinKind kind,
+      Set<Column> rightColumns,
+      Expression condition,
+      @Nullable Mark mark,
+      Set<Column> columns) {
+    switch (kind) {
+      case INNER, SEMI -> {
+        columns.addAll(rightColumns);
+        addRejected(condition, columns);
+      }
+      case MARK -> {
+        Set<Column> matched = new HashSet<>(columns);
+        addJoined(JoinKind.INNER, rightColumns, condition, null, matched);
+        if (isNonNull(requireNonNull(mark).test(), matched)) {
+          columns.add(mark.output());
+        }
+      }
+      case FULL -> columns.clear();
+      case LEFT, SINGLE, ANTI -> {}
+    }
+  }
+
+  /** Adds the columns that are not NULL where {@code predicate} is true. */
+  public static void addRejected(Expression predicate, Set<Column> columns) {
+    for (Expression conjunct : Expressions.getConjuncts(predicate)) {
+      for (Column column : Expressions.getColumns(conjunct)) {
+        if (!columns.contains(column) && rejectsNull(conjunct, Set.of(column))) {
+          columns.add(column);
+        }
+      }
+    }
+  }
+
+  private static void addCounts(List<AggregateCall> calls, Set<Column> columns) {
+    calls.stream()
+        .filter(call -> COUNTING_FUNCTIONS.contains(call.name()))
+        .forEach(call -> columns.add(call.output()));
+  }
+
+  private static void addMatching(
+      List<Column> candidates, IntPredicate isMatch, Set<Column> columns) {
+    for (int index = 0; index < candidates.size(); index++) {
+      if (isMatch.test(index)) {
+        columns.add(candidates.get(index));
+      }
+    }
+  }
+
+  private static boolean areNonNull(
+      List<? extends Expression> expressions, Set<Column> nonNullColumns) {
+    return expressions.stream().allMatch(expression -> isNonNull(expression, nonNullColumns));
+  }
+
+  private static boolean isAnyNull(Expression expression, Set<Column> nullColumns) {
+    return expression.getOperands().stream().anyMatch(operand -> isNullOn(operand, nullColumns));
+  }
+
+  private static List<Expression> getResults(Case branches) {
+    List<Expression> operands = branches.operands();
+    return IntStream.range(0, operands.size())
+        .filter(index -> index % 2 == 1 || index == operands.size() - 1)
+        .mapToObj(operands::get)
+        .toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** Logical properties of plans: free columns, keys, nullability and possible runtime errors. */
+package dev.convoy.plan.property;
