@@ -1,13 +1,259 @@
 package dev.convoy.types.format;
 
-import dev.convoy.types.SqlType;
+import static java.util.Objects.requireNonNull;
 
-/** The binary form of values. */
-@SuppressWarnings("DoNotCallSuggester")
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.time.Timestamps;
+import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.FlatVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The binary form of values: big-endian, with dates and timestamps counted from 2000-01-01. */
 public final class BinaryFormat {
+  private static final long EPOCH_DATE = 10_957;
+  private static final long EPOCH_TIMESTAMP = EPOCH_DATE * Timestamps.MICROSECONDS_PER_DAY;
+  private static final int NUMERIC_NEGATIVE = 0x4000;
+  private static final int GROUP_DIGITS = 4;
+  private static final BigInteger GROUP_BASE = BigInteger.valueOf(10_000);
+
   private BinaryFormat() {}
 
+  /** Returns the boxed value of {@code bytes}. Raises 22P03. */
   public static Object parse(SqlType type, byte[] bytes) {
-    throw new UnsupportedOperationException();
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    try {
+      Object value = readValue(type, input);
+      if (!input.hasRemaining()) {
+        return value;
+      }
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new SqlException(
+          SqlState.INVALID_BINARY_REPRESENTATION, "insufficient binary data for type " + type, e);
+    }
+    throw new SqlException(
+        SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format for type " + type);
+  }
+
+  public static ValueParser createParser(SqlType type) {
+    return (bytes, offset, length, target) ->
+        target.appendValue(parse(type, Arrays.copyOfRange(bytes, offset, offset + length)));
+  }
+
+  public static ValueWriter createWriter(SqlType type) {
+    return switch (type.kind()) {
+      case BOOLEAN ->
+          (vector, row, output) -> output.writeByte((int) TextFormat.getLong(vector, row));
+      case SMALLINT ->
+          (vector, row, output) -> writeShort((int) TextFormat.getLong(vector, row), output);
+      case INTEGER ->
+          (vector, row, output) -> writeInt((int) TextFormat.getLong(vector, row), output);
+      case BIGINT -> (vector, row, output) -> writeLong(TextFormat.getLong(vector, row), output);
+      case NUMERIC ->
+          (vector, row, output) ->
+              writeDecimal((BigDecimal) TextFormat.getObject(vector, row), output);
+      case REAL ->
+          (vector, row, output) ->
+              writeInt(
+                  Float.floatToIntBits((float) ((DoubleVector) vector).getValues()[row]), output);
+      case DOUBLE ->
+          (vector, row, output) ->
+              writeLong(Double.doubleToLongBits(((DoubleVector) vector).getValues()[row]), output);
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> Strings.createWriter(type);
+      case DATE ->
+          (vector, row, output) ->
+              writeInt(
+                  (int)
+                      encodeTime(
+                          TextFormat.getLong(vector, row), EPOCH_DATE, Timestamps.INFINITE_DATE),
+                  output);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          (vector, row, output) ->
+              writeLong(
+                  encodeTime(
+                      TextFormat.getLong(vector, row),
+                      EPOCH_TIMESTAMP,
+                      Timestamps.INFINITE_TIMESTAMP),
+                  output);
+      case INTERVAL ->
+          (vector, row, output) -> {
+            Interval value = (Interval) TextFormat.getObject(vector, row);
+            writeLong(value.microseconds(), output);
+            writeInt(value.days(), output);
+            writeInt(value.months(), output);
+          };
+      case UUID ->
+          (vector, row, output) -> {
+            UUID value = (UUID) TextFormat.getObject(vector, row);
+            writeLong(value.getMostSignificantBits(), output);
+            writeLong(value.getLeastSignificantBits(), output);
+          };
+      case ARRAY ->
+          (vector, row, output) ->
+              writeArray(
+                  requireNonNull(type.elementType()),
+                  (List<?>) TextFormat.getObject(vector, row),
+                  output);
+    };
+  }
+
+  private static Object readValue(SqlType type, ByteBuffer input) {
+    return switch (type.kind()) {
+      case BOOLEAN -> input.get() != 0;
+      case SMALLINT -> (long) input.getShort();
+      case INTEGER -> (long) input.getInt();
+      case BIGINT -> input.getLong();
+      case NUMERIC -> Decimals.constrain(readDecimal(input), type);
+      case REAL -> (double) input.getFloat();
+      case DOUBLE -> input.getDouble();
+      case TEXT, VARCHAR, CHAR, UNKNOWN ->
+          Strings.constrain(
+              Strings.decode(readBytes(input, input.remaining()), 0, input.limit()), type, false);
+      case DATE ->
+          decodeTime(input.getInt(), EPOCH_DATE, Timestamps.INFINITE_DATE, Timestamps::checkDate);
+      case TIMESTAMP, TIMESTAMPTZ ->
+          decodeTime(
+              input.getLong(),
+              EPOCH_TIMESTAMP,
+              Timestamps.INFINITE_TIMESTAMP,
+              Timestamps::checkTimestamp);
+      case INTERVAL -> {
+        long microseconds = input.getLong();
+        int days = input.getInt();
+        yield new Interval(input.getInt(), days, microseconds);
+      }
+      case UUID -> new UUID(input.getLong(), input.getLong());
+      case ARRAY -> readArray(requireNonNull(type.elementType()), input);
+    };
+  }
+
+  private static long encodeTime(long value, long epoch, long infinity) {
+    if (Math.abs(value) == infinity) {
+      return value > 0 ? infinity : ~infinity;
+    }
+    return value - epoch;
+  }
+
+  private static long decodeTime(
+      long value, long epoch, long infinity, LongUnaryOperator rangeCheck) {
+    if (value == infinity || value == ~infinity) {
+      return Long.signum(value) * infinity;
+    }
+    return rangeCheck.applyAsLong(value + epoch);
+  }
+
+  private static BigDecimal readDecimal(ByteBuffer input) {
+    int groupCount = Short.toUnsignedInt(input.getShort());
+    int weight = input.getShort();
+    int sign = input.getShort();
+    int scale = Short.toUnsignedInt(input.getShort());
+    if (sign != 0 && sign != NUMERIC_NEGATIVE) {
+      throw SqlException.createUnsupported("a numeric NaN or infinity");
+    }
+    BigInteger digits = BigInteger.ZERO;
+    for (int i = 0; i < groupCount; i++) {
+      digits = digits.multiply(GROUP_BASE).add(BigInteger.valueOf(input.getShort()));
+    }
+    return new BigDecimal(
+            sign == 0 ? digits : digits.negate(), (groupCount - 1 - weight) * GROUP_DIGITS)
+        .setScale(scale, RoundingMode.DOWN);
+  }
+
+  private static void writeDecimal(BigDecimal value, ByteWriter output) {
+    int fractionGroupCount = Math.ceilDiv(value.scale(), GROUP_DIGITS);
+    String digits =
+        value.signum() == 0
+            ? ""
+            : value.abs().movePointRight(fractionGroupCount * GROUP_DIGITS).toPlainString();
+    int groupCount = Math.ceilDiv(digits.length(), GROUP_DIGITS);
+    int weight = groupCount == 0 ? 0 : groupCount - fractionGroupCount - 1;
+    int end = digits.length();
+    while (digits.startsWith("0000", end - GROUP_DIGITS)) {
+      end -= GROUP_DIGITS;
+      groupCount--;
+    }
+    writeShort(groupCount, output);
+    writeShort(weight, output);
+    writeShort(value.signum() < 0 ? NUMERIC_NEGATIVE : 0, output);
+    writeShort(value.scale(), output);
+    for (int start = end - groupCount * GROUP_DIGITS; start < end; start += GROUP_DIGITS) {
+      writeShort(Integer.parseInt(digits, Math.max(start, 0), start + GROUP_DIGITS, 10), output);
+    }
+  }
+
+  private static List<@Nullable Object> readArray(SqlType elementType, ByteBuffer input) {
+    int dimensionCount = input.getInt();
+    // Skips the NULL flag and the element OID.
+    input.getLong();
+    List<@Nullable Object> elements = new ArrayList<>();
+    if (dimensionCount == 0) {
+      return elements;
+    }
+    int elementCount = input.getInt();
+    if (dimensionCount != 1 || input.getInt() != 1) {
+      throw SqlException.createUnsupported("an array with several dimensions or explicit bounds");
+    }
+    for (int i = 0; i < elementCount; i++) {
+      int length = input.getInt();
+      elements.add(length < 0 ? null : parse(elementType, readBytes(input, length)));
+    }
+    return elements;
+  }
+
+  private static void writeArray(SqlType elementType, List<?> elements, ByteWriter output) {
+    FlatVector vector = FlatVector.of(elementType, elements);
+    writeInt(elements.isEmpty() ? 0 : 1, output);
+    writeInt(vector.mayHaveNulls() ? 1 : 0, output);
+    writeInt(PostgresTypes.getOid(elementType), output);
+    if (!elements.isEmpty()) {
+      writeInt(elements.size(), output);
+      writeInt(1, output);
+    }
+    ValueWriter writer = createWriter(elementType);
+    for (int i = 0; i < elements.size(); i++) {
+      int lengthOffset = output.extend(Integer.BYTES);
+      if (!vector.isNull(i)) {
+        writer.writeValue(vector, i, output);
+      }
+      output.setInt(
+          lengthOffset,
+          Integer.reverseBytes(
+              vector.isNull(i) ? -1 : output.getSize() - lengthOffset - Integer.BYTES));
+    }
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int length) {
+    Objects.checkFromIndexSize(input.position(), length, input.limit());
+    byte[] bytes = new byte[length];
+    input.get(bytes);
+    return bytes;
+  }
+
+  private static void writeShort(int value, ByteWriter output) {
+    output.writeByte(value >> 8);
+    output.writeByte(value);
+  }
+
+  private static void writeInt(int value, ByteWriter output) {
+    output.writeInt(Integer.reverseBytes(value));
+  }
+
+  private static void writeLong(long value, ByteWriter output) {
+    output.writeLong(Long.reverseBytes(value));
   }
 }

@@ -1,5 +1,8 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.time.TimeZones;
+import java.time.ZoneId;
+
 /**
  * The values that are fixed for one statement, on every node. {@code timeZone} is the TimeZone
  * setting.
@@ -7,4 +10,8 @@ package dev.convoy.types.function;
 public record EvaluationContext(
     String timeZone, long transactionStartMicroseconds, long statementStartMicroseconds) {
   public static final EvaluationContext DEFAULT = new EvaluationContext("UTC", 0, 0);
+
+  public ZoneId getZone() {
+    return TimeZones.resolveZone(timeZone);
+  }
 }

@@ -1,0 +1,89 @@
+package dev.convoy.types.format;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The text form of one-dimensional arrays. */
+final class ArrayText {
+  private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\s{},\"\\\\]");
+
+  private ArrayText() {}
+
+  static List<@Nullable Object> parse(SqlType elementType, String text, EvaluationContext context) {
+    String input = text.strip();
+    if (input.startsWith("[")) {
+      throw SqlException.createUnsupported("an array with explicit bounds");
+    }
+    if (input.length() < 2 || !input.startsWith("{") || !input.endsWith("}")) {
+      throw createSyntaxError(text);
+    }
+    String body = input.substring(1, input.length() - 1);
+    List<@Nullable Object> elements = new ArrayList<>();
+    if (body.isBlank()) {
+      return elements;
+    }
+    StringBuilder element = new StringBuilder();
+    int significantLength = 0;
+    boolean isInQuotes = false;
+    boolean isLiteral = false;
+    for (int i = 0; i <= body.length(); i++) {
+      char character = i < body.length() ? body.charAt(i) : ',';
+      if (character == '\\' && i + 1 < body.length()) {
+        significantLength = element.append(body.charAt(++i)).length();
+        isLiteral = true;
+      } else if (character == '"') {
+        isInQuotes = !isInQuotes;
+        isLiteral = true;
+      } else if (isInQuotes) {
+        significantLength = element.append(character).length();
+      } else if (character == '{') {
+        throw SqlException.createUnsupported("a multidimensional array");
+      } else if (character == '}' || (character == ',' && element.isEmpty() && !isLiteral)) {
+        throw createSyntaxError(text);
+      } else if (character == ',') {
+        String value = element.substring(0, significantLength);
+        elements.add(
+            !isLiteral && value.equalsIgnoreCase("NULL")
+                ? null
+                : TextFormat.parse(elementType, value, context));
+        element.setLength(0);
+        significantLength = 0;
+        isLiteral = false;
+      } else if (!Character.isWhitespace(character)) {
+        significantLength = element.append(character).length();
+      } else if (!element.isEmpty()) {
+        element.append(character);
+      }
+    }
+    if (isInQuotes) {
+      throw createSyntaxError(text);
+    }
+    return elements;
+  }
+
+  static String format(SqlType elementType, List<?> elements, EvaluationContext context) {
+    StringJoiner text = new StringJoiner(",", "{", "}");
+    for (Object element : elements) {
+      text.add(element == null ? "NULL" : quote(TextFormat.format(elementType, element, context)));
+    }
+    return text.toString();
+  }
+
+  private static String quote(String text) {
+    boolean needsQuotes =
+        text.isEmpty() || text.equalsIgnoreCase("NULL") || SPECIAL_CHARACTER.matcher(text).find();
+    return needsQuotes ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : text;
+  }
+
+  private static SqlException createSyntaxError(String text) {
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
+  }
+}

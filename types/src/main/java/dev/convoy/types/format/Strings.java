@@ -1,0 +1,113 @@
+package dev.convoy.types.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.TextVector;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** Validation, length limits and padding of the string types. Lengths count code points. */
+public final class Strings {
+  private Strings() {}
+
+  /** Decodes UTF-8. Raises 22021 for a malformed sequence or a zero byte. */
+  public static String decode(byte[] bytes, int offset, int length) {
+    try {
+      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length)).toString();
+      if (text.indexOf(0) < 0) {
+        return text;
+      }
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": 0x00");
+    } catch (CharacterCodingException e) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", e);
+    }
+  }
+
+  public static int getLength(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /** Returns the code points from {@code start} to {@code end}, exclusive, that exist. */
+  public static String slice(String text, long start, long end) {
+    int length = getLength(text);
+    int first = Math.clamp(start, 0, length);
+    int begin = text.offsetByCodePoints(0, first);
+    return text.substring(
+        begin, text.offsetByCodePoints(begin, Math.clamp(end, first, length) - first));
+  }
+
+  /**
+   * Returns the stored form of {@code text} in a string type. Raises 22001 if more than spaces
+   * would be cut and {@code canTruncate} is false.
+   */
+  public static String constrain(String text, SqlType type, boolean canTruncate) {
+    String result = text;
+    if (type.precision() >= 0 && getLength(text) > type.precision()) {
+      if (!canTruncate && getLength(stripPadding(text)) > type.precision()) {
+        throw new SqlException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+      }
+      result = slice(text, 0, type.precision());
+    }
+    return type.kind() == TypeKind.CHAR ? stripPadding(result) : result;
+  }
+
+  /** Restores the trailing spaces of a char(n) value. */
+  public static String pad(String text, SqlType type) {
+    return type.kind() == TypeKind.CHAR
+        ? text + " ".repeat(Math.max(0, type.precision() - getLength(text)))
+        : text;
+  }
+
+  static ValueParser createParser(SqlType type) {
+    int maxLength = type.precision() < 0 ? Integer.MAX_VALUE : type.precision();
+    boolean isPadded = type.kind() == TypeKind.CHAR;
+    return (bytes, offset, length, target) -> {
+      int signs = 0;
+      for (int i = offset; i < offset + length; i++) {
+        signs |= bytes[i] | (bytes[i] - 1);
+      }
+      boolean isAsciiWithoutZero = signs >= 0;
+      if (isAsciiWithoutZero
+          && length <= maxLength
+          && !(isPadded && length > 0 && bytes[offset + length - 1] == ' ')) {
+        ((TextVector) target).appendBytes(bytes, offset, length);
+      } else {
+        target.appendValue(constrain(decode(bytes, offset, length), type, false));
+      }
+    };
+  }
+
+  static ValueWriter createWriter(SqlType type) {
+    if (type.kind() == TypeKind.CHAR) {
+      return (vector, row, output) ->
+          write(pad(((TextVector) vector).getString(row), type), output);
+    }
+    return (vector, row, output) -> {
+      TextVector text = (TextVector) vector;
+      int[] offsets = text.getOffsets();
+      output.writeBytes(text.getBytes(), offsets[row], offsets[row + 1] - offsets[row]);
+    };
+  }
+
+  static void write(String text, ByteWriter output) {
+    byte[] bytes = text.getBytes(UTF_8);
+    output.writeBytes(bytes, 0, bytes.length);
+  }
+
+  private static String stripPadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+}

@@ -1,0 +1,224 @@
+package dev.convoy.types.time;
+
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+
+/**
+ * Dates (days since 1970) and timestamps (microseconds since 1970). Values lie between 4714 BC and
+ * the year 290000, or are infinite. The range leaves room in a long for adding a bounded offset
+ * without a check.
+ */
+public final class Timestamps {
+  public static final long MICROSECONDS_PER_SECOND = 1_000_000;
+  public static final long MICROSECONDS_PER_MINUTE = 60 * MICROSECONDS_PER_SECOND;
+  public static final long MICROSECONDS_PER_HOUR = 60 * MICROSECONDS_PER_MINUTE;
+  public static final long MICROSECONDS_PER_DAY = Interval.MICROSECONDS_PER_DAY;
+  public static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
+  public static final long MAX_DATE = LocalDate.of(290_000, 12, 31).toEpochDay();
+  public static final long MIN_TIMESTAMP = MIN_DATE * MICROSECONDS_PER_DAY;
+  public static final long MAX_TIMESTAMP = (MAX_DATE + 1) * MICROSECONDS_PER_DAY - 1;
+
+  /** The date {@code infinity}; its negation is {@code -infinity}. */
+  public static final long INFINITE_DATE = Integer.MAX_VALUE;
+
+  /** The timestamp {@code infinity}; its negation is {@code -infinity}. */
+  public static final long INFINITE_TIMESTAMP = Long.MAX_VALUE;
+
+  /** The Julian day number of 1970-01-01. */
+  public static final long EPOCH_JULIAN_DAY = 2_440_588;
+
+  private Timestamps() {}
+
+  public static boolean isInfiniteDate(long date) {
+    return Math.abs(date) == INFINITE_DATE;
+  }
+
+  public static boolean isInfinite(long timestamp) {
+    return Math.abs(timestamp) == INFINITE_TIMESTAMP;
+  }
+
+  /** Returns {@code date}. Raises 22008 outside the finite range. */
+  public static long checkDate(long date) {
+    if (date < MIN_DATE || date > MAX_DATE) {
+      throw createOutOfRange("date");
+    }
+    return date;
+  }
+
+  /** Returns {@code timestamp}. Raises 22008 outside the finite range. */
+  public static long checkTimestamp(long timestamp) {
+    if (timestamp < MIN_TIMESTAMP || timestamp > MAX_TIMESTAMP) {
+      throw createOutOfRange("timestamp");
+    }
+    return timestamp;
+  }
+
+  public static SqlException createOutOfRange(String typeName) {
+    return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, typeName + " out of range");
+  }
+
+  /** Returns the date of an ISO year (0 is 1 BC), a month and a day. Raises 22008. */
+  public static long createDate(int year, int month, int day) {
+    try {
+      return checkDate(LocalDate.of(year, month, day).toEpochDay());
+    } catch (DateTimeException e) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "date/time field value out of range: year " + year + ", month " + month + ", day " + day,
+          e);
+    }
+  }
+
+  /** Returns the microseconds since midnight, allowing 24:00:00 and a leap second. Raises 22008. */
+  public static long createTime(long hour, long minute, long microseconds) {
+    long time = hour * MICROSECONDS_PER_HOUR + minute * MICROSECONDS_PER_MINUTE + microseconds;
+    if (hour < 0
+        || hour > 24
+        || minute < 0
+        || minute > 59
+        || microseconds < 0
+        || microseconds >= MICROSECONDS_PER_MINUTE + MICROSECONDS_PER_SECOND
+        || time > MICROSECONDS_PER_DAY) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "date/time field value out of range: hour "
+              + hour
+              + ", minute "
+              + minute
+              + ", second "
+              + microseconds / MICROSECONDS_PER_SECOND);
+    }
+    return time;
+  }
+
+  public static long fromDate(long date) {
+    return isInfiniteDate(date)
+        ? Long.signum(date) * INFINITE_TIMESTAMP
+        : date * MICROSECONDS_PER_DAY;
+  }
+
+  public static long toDate(long timestamp) {
+    return isInfinite(timestamp)
+        ? Long.signum(timestamp) * INFINITE_DATE
+        : Math.floorDiv(timestamp, MICROSECONDS_PER_DAY);
+  }
+
+  public static LocalDate toLocalDate(long timestamp) {
+    return LocalDate.ofEpochDay(toDate(timestamp));
+  }
+
+  /** Returns the microseconds since midnight. */
+  public static long getTime(long timestamp) {
+    return Math.floorMod(timestamp, MICROSECONDS_PER_DAY);
+  }
+
+  /** Returns the seconds by which {@code zone} is ahead of UTC at {@code instant}. */
+  public static int getOffsetSeconds(long instant, ZoneId zone) {
+    return zone instanceof ZoneOffset offset
+        ? offset.getTotalSeconds()
+        : zone.getRules()
+            .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROSECONDS_PER_SECOND)))
+            .getTotalSeconds();
+  }
+
+  /** Converts a timestamptz to the local timestamp in {@code zone}. */
+  public static long toLocal(long instant, ZoneId zone) {
+    return isInfinite(instant)
+        ? instant
+        : instant + getOffsetSeconds(instant, zone) * MICROSECONDS_PER_SECOND;
+  }
+
+  /**
+   * Converts a local timestamp to a timestamptz. A skipped or repeated local time gives the later
+   * instant.
+   */
+  public static long toInstant(long local, ZoneId zone) {
+    if (isInfinite(local)) {
+      return local;
+    }
+    if (zone instanceof ZoneOffset offset) {
+      return local - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND;
+    }
+    long second =
+        LocalDateTime.ofEpochSecond(
+                Math.floorDiv(local, MICROSECONDS_PER_SECOND), 0, ZoneOffset.UTC)
+            .atZone(zone)
+            .withLaterOffsetAtOverlap()
+            .toEpochSecond();
+    return second * MICROSECONDS_PER_SECOND + Math.floorMod(local, MICROSECONDS_PER_SECOND);
+  }
+
+  /**
+   * Adds months, then days, both in the local time of {@code zone}, then microseconds. The caller
+   * checks the range of the result.
+   */
+  public static long addInterval(long timestamp, Interval interval, ZoneId zone) {
+    if (isInfinite(timestamp)) {
+      return timestamp;
+    }
+    try {
+      long result = timestamp;
+      if (interval.months() != 0) {
+        long local = toLocal(result, zone);
+        long date = toLocalDate(local).plusMonths(interval.months()).toEpochDay();
+        result = toInstant(Math.multiplyExact(date, MICROSECONDS_PER_DAY) + getTime(local), zone);
+      }
+      if (interval.days() != 0) {
+        result =
+            toInstant(
+                Math.addExact(
+                    toLocal(result, zone),
+                    Math.multiplyExact(interval.days(), MICROSECONDS_PER_DAY)),
+                zone);
+      }
+      return Math.addExact(result, interval.microseconds());
+    } catch (ArithmeticException overflow) {
+      throw createOutOfRange("timestamp");
+    }
+  }
+
+  /** Returns {@code end - start} in days and microseconds. */
+  public static Interval subtract(long end, long start) {
+    if (isInfinite(end) || isInfinite(start)) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps");
+    }
+    long difference = end - start;
+    if (((end ^ start) & (end ^ difference)) < 0) {
+      throw createOutOfRange("interval");
+    }
+    return new Interval(
+        0, (int) (difference / MICROSECONDS_PER_DAY), difference % MICROSECONDS_PER_DAY);
+  }
+
+  /** Returns {@code end - start} in calendar months, days and microseconds, as {@code age} does. */
+  public static Interval computeAge(long end, long start) {
+    if (end < start) {
+      return Intervals.negate(computeAge(start, end));
+    }
+    LocalDate endDate = toLocalDate(checkTimestamp(end));
+    LocalDate startDate = toLocalDate(checkTimestamp(start));
+    long time = getTime(end) - getTime(start);
+    int days = endDate.getDayOfMonth() - startDate.getDayOfMonth();
+    int months =
+        (endDate.getYear() - startDate.getYear()) * 12
+            + endDate.getMonthValue()
+            - startDate.getMonthValue();
+    if (time < 0) {
+      time += MICROSECONDS_PER_DAY;
+      days--;
+    }
+    if (days < 0) {
+      days += startDate.lengthOfMonth();
+      months--;
+    }
+    return new Interval(months, days, time);
+  }
+}
