@@ -1,45 +1,133 @@
 package dev.convoy.execution.hash;
 
-import dev.convoy.types.SqlType;
+import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlType;
+import static java.util.Objects.requireNonNull;
 
-/** Maps keys to dense group ids, assigned from 0 in order of first appearance. NULLs are equal. */
+/**
+ * Maps keys to dense group ids, assigned from 0 in order of first appearance. NULLs are equal.
+ *
+ * <p>The index adapts to the data. While all key columns together fit 63 bits, a {@link KeyPacker}
+ * turns each key into one long, which addresses an array if the range is dense and a hash table
+ * otherwise. Wider keys are hashed and compared with the stored keys.
+ */
 public final class GroupIdTable {
   public static final int NOT_FOUND = -1;
 
+  private static final int ALWAYS_DENSE_BITS = 16;
+  private static final int MAX_DENSE_BITS = 26;
+  // At this many array elements per group, the array is as large as a sparsely filled hash table.
+  private static final int MAX_DENSE_ELEMENTS_PER_GROUP = 32;
+
   private final BatchBuilder groupKeys;
+  private final Finder defaultFinder = new Finder();
+  private @Nullable KeyPacker packer;
+  private PackedKeyIndex packedIndex = new DenseKeyIndex(0);
+  private @Nullable WideKeyIndex wideIndex;
+  private int[] newRows = new int[0];
 
   /** Without key types, every row belongs to group 0. */
   public GroupIdTable(List<SqlType> keyTypes) {
     groupKeys = new BatchBuilder(keyTypes);
+    packer = new KeyPacker(keyTypes);
   }
 
   /** Writes the group id of each row of {@code keys} (any row count), and adds the new groups. */
   public void insertGroups(Batch keys, int[] groupIds) {
-    Arrays.fill(groupIds, NOT_FOUND);
+    int rowCount = keys.getRowCount();
+    if (newRows.length < rowCount) {
+      newRows = new int[rowCount];
+    }
+    KeyScratch scratch = defaultFinder.scratch;
+    if (packer != null && !packer.packKeys(keys, scratch, true)) {
+      adaptLayout(packer, keys);
+    }
+    if (packer == null) {
+      requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
+      return;
+    }
+    int newCount = packedIndex.insertKeys(scratch.getWords(rowCount), rowCount, getGroupCount(), groupIds, newRows);
+    if (newCount > 0) {
+      groupKeys.appendSelected(keys, newRows, 0, newCount);
+      if (packedIndex instanceof SparseKeyIndex sparse && isDense(packer.getBitCount(), getGroupCount())) {
+        packedIndex = sparse.convertToDense(packer.getBitCount());
+      }
+    }
+  }
+
+  /** Widens the packed layout to cover {@code keys} and packs them, or changes to the wide index. */
+  private void adaptLayout(KeyPacker currentPacker, Batch keys) {
+    KeyScratch scratch = defaultFinder.scratch;
+    if (!currentPacker.widenLayout(keys, scratch)) {
+      packer = null;
+      packedIndex = new DenseKeyIndex(0);
+      wideIndex = new WideKeyIndex(groupKeys);
+      return;
+    }
+    int bitCount = currentPacker.getBitCount();
+    int groupCount = getGroupCount();
+    packedIndex = isDense(bitCount, groupCount) ? new DenseKeyIndex(bitCount) : new SparseKeyIndex(groupCount);
+    if (groupCount > 0) {
+      KeyScratch stored = new KeyScratch();
+      currentPacker.packKeys(groupKeys.toBatch(), stored, false);
+      packedIndex.addDistinctKeys(stored.getWords(groupCount), groupCount);
+    }
+    currentPacker.packKeys(keys, scratch, true);
+  }
+
+  private static boolean isDense(int bitCount, int groupCount) {
+    return bitCount <= ALWAYS_DENSE_BITS || (bitCount <= MAX_DENSE_BITS && (1L << bitCount) <= (long) MAX_DENSE_ELEMENTS_PER_GROUP * groupCount);
   }
 
   /** Writes the group id of each row of {@code keys} (any row count), or {@link #NOT_FOUND}. */
   public void findGroups(Batch keys, int[] groupIds) {
-    Arrays.fill(groupIds, NOT_FOUND);
+    defaultFinder.findGroups(keys, groupIds);
+  }
+
+  /** Returns a reader for one more thread. Nothing may be inserted once it exists. */
+  public Finder createFinder() {
+    return new Finder();
   }
 
   public int getGroupCount() {
     return groupKeys.getRowCount();
   }
 
-  /**
-   * Returns flat vectors with the key of group {@code i} in row {@code i}, valid until the next
-   * insert.
-   */
+  /** Returns the ascending rows of the last inserted batch that added a group; the array may be longer. */
+  public int[] getNewRows() {
+    return newRows;
+  }
+
+  /** Returns flat vectors with the key of group {@code i} in row {@code i}, valid until the next insert. */
   public Batch getGroupKeys() {
     return groupKeys.toBatch();
   }
 
   public long getRetainedBytes() {
-    return groupKeys.getRetainedBytes();
+    return groupKeys.getRetainedBytes() + packedIndex.getRetainedBytes() + (wideIndex == null ? 0 : wideIndex.getRetainedBytes()) + (packer == null ? 0 : packer.getRetainedBytes());
+  }
+
+  /** Looks up keys with its own scratch memory. */
+  public final class Finder {
+    private final KeyScratch scratch = new KeyScratch();
+
+    private Finder() {}
+
+    /** As {@link GroupIdTable#findGroups}. */
+    public void findGroups(Batch keys, int[] groupIds) {
+      int rowCount = keys.getRowCount();
+      if (getGroupCount() == 0) {
+        Arrays.fill(groupIds, 0, rowCount, NOT_FOUND);
+      } else if (packer == null) {
+        requireNonNull(wideIndex).findKeys(keys, scratch, groupIds);
+      } else {
+        packer.packKeys(keys, scratch, false);
+        packedIndex.findKeys(scratch.getWords(rowCount), rowCount, groupIds);
+      }
+    }
   }
 }

@@ -222,12 +222,61 @@ public final class AggregateRegistry {
     return type.elementType() == null ? SqlType.of(type.kind()) : type;
   }
 
-  /**
-   * Creates the accumulator of a call without DISTINCT, FILTER and ORDER BY. An ordered-set
-   * aggregate takes its direct arguments followed by its sort key, and needs its rows in sort
-   * order.
-   */
+  /** Creates the accumulator of a call without DISTINCT, ORDER BY and WITHIN GROUP. */
   public static Accumulator createAccumulator(AggregateSignature signature) {
-    return java.util.Optional.<Accumulator>empty().orElseThrow();
+    String name = signature.name();
+    if (isHolistic(name)) {
+      return createAccumulator(signature, List.of(), false);
+    }
+    if (name.equals("count")) {
+      return new CountAccumulator();
+    }
+    SqlType type = signature.argumentTypes().getFirst();
+    boolean isLong = type.getPhysicalType() == PhysicalType.LONG;
+    return switch (name) {
+      case "sum", "avg", SUM_BIGINTS, SUM_COUNTS -> createSumAccumulator(name, type, signature.resultType());
+      case "min", "bool_and", "every" -> isLong ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MIN) : new ExtremeAccumulator(type, -1);
+      case "max", "bool_or" -> isLong ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MAX) : new ExtremeAccumulator(type, 1);
+      case "any_value" -> new ExtremeAccumulator(type, 0);
+      case "bit_and" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.AND);
+      case "bit_or" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.OR);
+      case "bit_xor" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.XOR);
+      default -> type.getPhysicalType() == PhysicalType.DOUBLE ? new MomentAccumulator(name) : new ExactVarianceAccumulator(name, type);
+    };
+  }
+
+  /**
+   * Creates the accumulator of any call. Its batches hold the arguments, then the sort keys, to which
+   * {@code order} refers. DISTINCT without ORDER BY sorts by the arguments, as PostgreSQL does.
+   */
+  public static Accumulator createAccumulator(AggregateSignature signature, List<AggregateOrder> order, boolean isDistinct) {
+    String name = signature.name();
+    if (order.isEmpty() && !isDistinct && !isHolistic(name)) {
+      return createAccumulator(signature);
+    }
+    List<SqlType> types = new ArrayList<>(signature.argumentTypes());
+    types.addAll(signature.orderTypes());
+    List<AggregateOrder> completeOrder = new ArrayList<>(order);
+    for (int i = 0; isDistinct && i < signature.argumentTypes().size(); i++) {
+      completeOrder.add(new AggregateOrder(i, false, false));
+    }
+    GroupFinisher finisher = isHolistic(name) ? GroupFinishers.createHolistic(name) : GroupFinishers.createDelegating(createAccumulator(signature), signature.argumentTypes());
+    return new CollectingAccumulator(types, completeOrder, isDistinct, finisher);
+  }
+
+  private static Accumulator createSumAccumulator(String name, SqlType type, SqlType resultType) {
+    boolean isAverage = name.equals("avg");
+    if (type.kind() == TypeKind.INTERVAL) {
+      return new IntervalSumAccumulator(isAverage);
+    }
+    if (type.getPhysicalType() == PhysicalType.DOUBLE) {
+      return new DoubleSumAccumulator(isAverage, resultType);
+    }
+    ExactSumAccumulator.Result result = switch (name) {
+      case "avg" -> ExactSumAccumulator.Result.AVERAGE;
+      case SUM_COUNTS -> ExactSumAccumulator.Result.SUM_OR_ZERO;
+      default -> ExactSumAccumulator.Result.SUM;
+    };
+    return new ExactSumAccumulator(type, result);
   }
 }

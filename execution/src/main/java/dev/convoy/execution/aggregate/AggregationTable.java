@@ -1,0 +1,101 @@
+package dev.convoy.execution.aggregate;
+
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.execution.hash.GroupIdTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of an aggregation in memory: filled with rows, then read in batches. */
+final class AggregationTable {
+  private final int[] keyIndexes;
+  private final GroupIdTable groups;
+  private final GroupStates states;
+  private final FlatVector[] outputVectors;
+  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private final BatchBuilder selectedRows;
+  private int[] rows = new int[0];
+  private int nextOutputGroupId;
+
+  AggregationTable(Aggregate node) {
+    List<Column> input = node.input().getOutputColumns();
+    keyIndexes = ColumnLayout.getIndexes(input, node.keys());
+    groups = new GroupIdTable(ColumnLayout.getTypes(node.keys()));
+    states = new GroupStates(node.aggregates(), input);
+    outputVectors = node.getOutputColumns().stream().map(column -> FlatVector.create(column.type())).toArray(FlatVector[]::new);
+    selectedRows = new BatchBuilder(ColumnLayout.getTypes(input));
+    if (keyIndexes.length == 0) {
+      groups.insertGroups(new Batch(1), groupIds);
+      states.ensureGroupCount(1);
+    }
+  }
+
+  int getGroupCount() {
+    return groups.getGroupCount();
+  }
+
+  long getRetainedBytes() {
+    return groups.getRetainedBytes() + states.getRetainedBytes();
+  }
+
+  void addRows(Batch batch) {
+    if (keyIndexes.length > 0) {
+      groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+      states.ensureGroupCount(groups.getGroupCount());
+    }
+    states.addRows(batch, groupIds);
+  }
+
+  /** Adds the rows whose group exists, and returns the others, borrowed until the next call. */
+  Batch addRowsOfExistingGroups(Batch batch) {
+    int rowCount = batch.getRowCount();
+    groups.findGroups(batch.selectColumns(keyIndexes), groupIds);
+    if (rows.length == 0) {
+      rows = new int[2 * Batch.MAX_ROW_COUNT];
+    }
+    int foundCount = 0;
+    int missingCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (groupIds[row] == GroupIdTable.NOT_FOUND) {
+        rows[Batch.MAX_ROW_COUNT + missingCount++] = row;
+      } else {
+        groupIds[foundCount] = groupIds[row];
+        rows[foundCount++] = row;
+      }
+    }
+    if (foundCount == 0) {
+      return batch;
+    }
+    states.addRows(selectRows(batch, 0, foundCount), groupIds);
+    return selectRows(batch, Batch.MAX_ROW_COUNT, missingCount);
+  }
+
+  private Batch selectRows(Batch batch, int offset, int count) {
+    selectedRows.clear();
+    selectedRows.appendSelected(batch, rows, offset, count);
+    return selectedRows.toBatch();
+  }
+
+  /** Returns the next groups, or null after the last. */
+  @Nullable Batch readGroups() {
+    int count = Math.min(Batch.MAX_ROW_COUNT, groups.getGroupCount() - nextOutputGroupId);
+    if (count == 0) {
+      return null;
+    }
+    Batch keys = groups.getGroupKeys();
+    for (int i = 0; i < outputVectors.length; i++) {
+      outputVectors[i].clear();
+      if (i < keyIndexes.length) {
+        outputVectors[i].appendRange(keys.getVector(i), nextOutputGroupId, count);
+      } else {
+        states.appendResults(i - keyIndexes.length, nextOutputGroupId, count, outputVectors[i]);
+      }
+    }
+    nextOutputGroupId += count;
+    return new Batch(count, outputVectors);
+  }
+}

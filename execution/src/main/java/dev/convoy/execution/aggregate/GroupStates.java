@@ -1,0 +1,90 @@
+package dev.convoy.execution.aggregate;
+
+import dev.convoy.types.aggregate.Accumulator;
+import dev.convoy.plan.node.AggregateCall;
+import java.util.ArrayList;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.types.aggregate.ExactSumAccumulator;
+import dev.convoy.types.vector.FlatVector;
+import java.util.HashMap;
+import java.util.List;
+import dev.convoy.types.vector.LongVector;
+import java.util.Map;
+import java.util.Optional;
+
+/** The states of all aggregate calls of one operator. {@code count(x)} reads the state of {@code sum(x)}. */
+final class GroupStates {
+  private final List<CallAccumulator> accumulators = new ArrayList<>();
+  private final ResultWriter[] writers;
+
+  GroupStates(List<AggregateCall> calls, List<Column> input) {
+    writers = new ResultWriter[calls.size()];
+    Map<List<Object>, ExactSumAccumulator> sums = new HashMap<>();
+    for (int i = 0; i < writers.length; i++) {
+      AggregateCall call = calls.get(i);
+      if (!call.name().equals("count") && addAccumulator(i, call, input) instanceof ExactSumAccumulator sum) {
+        sums.put(getInputKey(call), sum);
+      }
+    }
+    for (int i = 0; i < writers.length; i++) {
+      AggregateCall call = calls.get(i);
+      if (call.name().equals("count")) {
+        ExactSumAccumulator sum = call.isDistinct() ? null : sums.get(getInputKey(call));
+        if (sum == null) {
+          addAccumulator(i, call, input);
+        } else {
+          writers[i] = (first, count, output) -> sum.appendCounts(first, count, (LongVector) output);
+        }
+      }
+    }
+  }
+
+  private static List<Object> getInputKey(AggregateCall call) {
+    return List.of(call.arguments(), Optional.ofNullable(call.filter()));
+  }
+
+  private Accumulator addAccumulator(int callIndex, AggregateCall call, List<Column> input) {
+    CallAccumulator accumulator = CallAccumulator.createAppendOnly(call, input);
+    accumulators.add(accumulator);
+    writers[callIndex] = accumulator::appendResults;
+    return accumulator.getDelegate();
+  }
+
+  void ensureGroupCount(int groupCount) {
+    for (CallAccumulator accumulator : accumulators) {
+      accumulator.ensureGroupCount(groupCount);
+    }
+  }
+
+  void addRows(Batch input, int[] groupIds) {
+    for (CallAccumulator accumulator : accumulators) {
+      accumulator.addRows(input, groupIds);
+    }
+  }
+
+  /** Restores the empty state of the first {@code groupCount} groups. No call may be DISTINCT. */
+  void resetGroups(int groupCount) {
+    for (CallAccumulator accumulator : accumulators) {
+      for (int groupId = 0; groupId < groupCount; groupId++) {
+        accumulator.resetGroup(groupId);
+      }
+    }
+  }
+
+  void appendResults(int callIndex, int firstGroupId, int count, FlatVector output) {
+    writers[callIndex].appendResults(firstGroupId, count, output);
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (CallAccumulator accumulator : accumulators) {
+      byteCount += accumulator.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  private interface ResultWriter {
+    void appendResults(int firstGroupId, int count, FlatVector output);
+  }
+}

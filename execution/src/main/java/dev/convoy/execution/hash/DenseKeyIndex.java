@@ -1,0 +1,52 @@
+package dev.convoy.execution.hash;
+
+/** An array with one element per possible packed key. */
+final class DenseKeyIndex implements PackedKeyIndex {
+  // Element key + 1 holds the group id + 1, so element 0 stands for the absent key and 0 for no group.
+  private final int[] entries;
+
+  DenseKeyIndex(int bitCount) {
+    entries = new int[(1 << bitCount) + 1];
+  }
+
+  void putKey(long key, int groupId) {
+    entries[(int) key + 1] = groupId + 1;
+  }
+
+  @Override
+  public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+    int[] entries = this.entries;
+    int newCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int index = (int) keys[row] + 1;
+      int entry = entries[index];
+      if (entry == 0) {
+        newRows[newCount++] = row;
+        entry = groupCount + newCount;
+        entries[index] = entry;
+      }
+      groupIds[row] = entry - 1;
+    }
+    return newCount;
+  }
+
+  @Override
+  public void addDistinctKeys(long[] keys, int groupCount) {
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      putKey(keys[groupId], groupId);
+    }
+  }
+
+  @Override
+  public void findKeys(long[] keys, int rowCount, int[] groupIds) {
+    int[] entries = this.entries;
+    for (int row = 0; row < rowCount; row++) {
+      groupIds[row] = entries[(int) keys[row] + 1] - 1;
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 4L * entries.length;
+  }
+}

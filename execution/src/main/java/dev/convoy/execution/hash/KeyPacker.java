@@ -1,0 +1,87 @@
+package dev.convoy.execution.hash;
+
+import java.util.Arrays;
+import dev.convoy.types.vector.Batch;
+import java.util.List;
+import dev.convoy.types.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+
+/** Packs all columns of a key into one non-negative long, so that equal longs mean equal keys. */
+final class KeyPacker {
+  /** The packed form of a key that the layout cannot hold, and so equals no stored key. */
+  static final long ABSENT = -1;
+
+  private static final int MAX_BIT_COUNT = 63;
+  // Past this many values, numbering a column costs more than hashing the whole key.
+  private static final int MAX_CODE_COUNT = 1 << 14;
+
+  private final KeyField[] fields;
+  private final @Nullable ValueCodes[] codes;
+  private boolean hasLayout;
+
+  KeyPacker(List<SqlType> types) {
+    fields = new KeyField[types.size()];
+    codes = new ValueCodes[types.size()];
+    for (int key = 0; key < fields.length; key++) {
+      fields[key] = new KeyField();
+      codes[key] = types.get(key).getPhysicalType() == PhysicalType.LONG ? null : new ValueCodes(types.get(key));
+    }
+  }
+
+  int getBitCount() {
+    return Arrays.stream(fields).mapToInt(KeyField::getBitCount).sum();
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (ValueCodes columnCodes : codes) {
+      byteCount += columnCodes == null ? 0 : columnCodes.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Writes the packed keys to the words of {@code scratch}. Returns whether none is {@link #ABSENT}. */
+  boolean packKeys(Batch keys, KeyScratch scratch, boolean isInsert) {
+    int rowCount = keys.getRowCount();
+    if (!hasLayout) {
+      return rowCount == 0;
+    }
+    long[] packed = scratch.getWords(rowCount);
+    Arrays.fill(packed, 0, rowCount, 0);
+    boolean isComplete = true;
+    int shift = 0;
+    for (int key = 0; key < fields.length; key++) {
+      ValueCodes columnCodes = codes[key];
+      if (columnCodes == null) {
+        LongVector vector = (LongVector) keys.getVector(key).flatten();
+        isComplete &= fields[key].packValues(vector.getValues(), vector.getNulls(), rowCount, shift, packed);
+      } else {
+        long[] rowCodes = columnCodes.encodeValues(keys.getVector(key), scratch.getCache(key), isInsert);
+        isComplete &= fields[key].packValues(rowCodes, null, rowCount, shift, packed);
+      }
+      shift += fields[key].getBitCount();
+    }
+    return isComplete;
+  }
+
+  /** Widens the layout to hold {@code keys}, which changes all packed keys. Returns false if it cannot. */
+  boolean widenLayout(Batch keys, KeyScratch scratch) {
+    hasLayout = true;
+    for (int key = 0; key < fields.length; key++) {
+      ValueCodes columnCodes = codes[key];
+      if (columnCodes == null) {
+        LongVector vector = (LongVector) keys.getVector(key).flatten();
+        fields[key].includeValues(vector.getValues(), vector.getNulls(), keys.getRowCount());
+      } else {
+        columnCodes.encodeValues(keys.getVector(key), scratch.getCache(key), true);
+        if (columnCodes.getCodeCount() > MAX_CODE_COUNT) {
+          return false;
+        }
+        fields[key].includeValues(new long[] {0, columnCodes.getCodeCount() - 1}, null, 2);
+      }
+    }
+    return getBitCount() <= MAX_BIT_COUNT;
+  }
+}

@@ -1,0 +1,40 @@
+package dev.convoy.execution.hash;
+
+import java.util.ArrayList;
+import java.util.List;
+import dev.convoy.types.vector.VectorHasher;
+
+/** One thread's temporary arrays for one table. */
+final class KeyScratch {
+  private final VectorHasher hasher = new VectorHasher();
+  private final List<ValueCodes.Cache> caches = new ArrayList<>();
+  private long[] words = new long[0];
+  private long[] slots = new long[0];
+
+  /** Returns the array for the packed keys or hashes of a batch. */
+  long[] getWords(int rowCount) {
+    if (words.length < rowCount) {
+      words = new long[rowCount];
+    }
+    return words;
+  }
+
+  /** Returns the array for the prefetched hash table slots of a batch. */
+  long[] getSlots(int rowCount) {
+    if (slots.length < rowCount) {
+      slots = new long[rowCount];
+    }
+    return slots;
+  }
+
+  VectorHasher getHasher() {
+    return hasher;
+  }
+
+  ValueCodes.Cache getCache(int keyIndex) {
+    while (caches.size() <= keyIndex) {
+      caches.add(new ValueCodes.Cache());
+    }
+    return caches.get(keyIndex);
+  }
+}

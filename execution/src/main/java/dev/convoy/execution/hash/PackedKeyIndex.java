@@ -1,0 +1,18 @@
+package dev.convoy.execution.hash;
+
+/** Maps packed keys to group ids. */
+sealed interface PackedKeyIndex permits DenseKeyIndex, SparseKeyIndex {
+  /**
+   * Writes the group ids, numbering new keys from {@code groupCount}. Writes the rows that added a
+   * group to {@code newRows}, and returns their count.
+   */
+  int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows);
+
+  /** Fills an empty index with {@code keys[i]} as the key of group {@code i}. */
+  void addDistinctKeys(long[] keys, int groupCount);
+
+  /** Writes the group ids, or {@link GroupIdTable#NOT_FOUND}. Keys may be {@link KeyPacker#ABSENT}. */
+  void findKeys(long[] keys, int rowCount, int[] groupIds);
+
+  long getRetainedBytes();
+}

@@ -1,0 +1,98 @@
+package dev.convoy.execution.hash;
+
+import java.util.Arrays;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DictionaryVector;
+import dev.convoy.types.vector.FlatVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Vector;
+
+/**
+ * Numbers the distinct values of a key column that is not stored as longs, NULL included. A small
+ * dictionary is looked up once, not once per row.
+ */
+final class ValueCodes {
+  private static final int MAX_CACHED_DICTIONARY_SIZE = 8192;
+
+  private final BatchBuilder values;
+  private final WideKeyIndex index;
+
+  ValueCodes(SqlType type) {
+    values = new BatchBuilder(List.of(type));
+    index = new WideKeyIndex(values);
+  }
+
+  int getCodeCount() {
+    return values.getRowCount();
+  }
+
+  long getRetainedBytes() {
+    return values.getRetainedBytes() + index.getRetainedBytes();
+  }
+
+  /**
+   * Returns the code of each row, borrowed from {@code cache}. An unknown value gets a new code if
+   * {@code isInsert}, else {@link GroupIdTable#NOT_FOUND}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  long[] encodeValues(Vector vector, Cache cache, boolean isInsert) {
+    int rowCount = vector.getRowCount();
+    if (cache.rowCodes.length < rowCount) {
+      cache.rowCodes = new long[rowCount];
+    }
+    long[] rowCodes = cache.rowCodes;
+    if (vector instanceof DictionaryVector encoded && encoded.getDictionary().getRowCount() <= MAX_CACHED_DICTIONARY_SIZE) {
+      // An entry that was not found may have been inserted since.
+      if (cache.dictionary != encoded.getDictionary() || (!cache.isComplete && (isInsert || cache.codeCount != getCodeCount()))) {
+        lookUpEntries(encoded.getDictionary(), cache, isInsert);
+        cache.dictionary = encoded.getDictionary();
+      }
+      int[] indexes = encoded.getIndexes();
+      int[] entryCodes = cache.entryCodes;
+      for (int row = 0; row < rowCount; row++) {
+        rowCodes[row] = entryCodes[indexes[row]];
+      }
+    } else if (vector instanceof ConstantVector constant) {
+      lookUpEntries(constant.getSingleRow(), cache, isInsert);
+      Arrays.fill(rowCodes, 0, rowCount, cache.entryCodes[0]);
+    } else {
+      lookUpEntries(vector, cache, isInsert);
+      int[] entryCodes = cache.entryCodes;
+      for (int row = 0; row < rowCount; row++) {
+        rowCodes[row] = entryCodes[row];
+      }
+    }
+    return rowCodes;
+  }
+
+  private void lookUpEntries(Vector entries, Cache cache, boolean isInsert) {
+    int entryCount = entries.getRowCount();
+    if (cache.entryCodes.length < entryCount) {
+      cache.entryCodes = new int[entryCount];
+      cache.newRows = new int[entryCount];
+    }
+    if (isInsert) {
+      index.insertKeys(new Batch(entryCount, entries), cache.scratch, cache.entryCodes, cache.newRows);
+    } else {
+      index.findKeys(new Batch(entryCount, entries), cache.scratch, cache.entryCodes);
+    }
+    cache.dictionary = null;
+    cache.isComplete = isInsert;
+    cache.codeCount = getCodeCount();
+  }
+
+  /** One thread's codes of the last dictionary, and its temporary arrays. */
+  static final class Cache {
+    private final KeyScratch scratch = new KeyScratch();
+    private @Nullable FlatVector dictionary;
+    private boolean isComplete;
+    private int codeCount;
+    private int[] entryCodes = new int[0];
+    private int[] newRows = new int[0];
+    private long[] rowCodes = new long[0];
+  }
+}

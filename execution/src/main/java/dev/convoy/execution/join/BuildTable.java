@@ -1,0 +1,160 @@
+package dev.convoy.execution.join;
+
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import java.util.Collections;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.execution.hash.GroupIdTable;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import dev.convoy.types.vector.KeyFilter;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.plan.node.RuntimeFilter;
+import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Vector;
+
+/**
+ * The build side in memory. Once finished it can be read by several threads, unless the join tracks
+ * build rows. Rows with a NULL key are indexed too; the probe side never looks them up.
+ */
+final class BuildTable {
+  private final JoinLayout layout;
+  private final int[] payloadIndexes;
+  private final BuildIndex keyIndex;
+  // By keys and operands. The same as keyIndex unless the mark test is hashed.
+  private final BuildIndex valueIndex;
+  private final BatchBuilder payload;
+  private final RowSelector distinctSelector;
+  private final Map<Integer, KeyFilter> runtimeFilters = new HashMap<>();
+  private int rowCount;
+  private RowChains keyChains = RowChains.IDENTITY;
+  private RowChains valueChains = RowChains.IDENTITY;
+  private @Nullable RowChains nullOperandChains;
+
+  BuildTable(JoinLayout layout) {
+    this.layout = layout;
+    JoinSide side = layout.build();
+    List<SqlType> types = side.getTypes();
+    payloadIndexes = side.getPayloadIndexes();
+    keyIndex = new BuildIndex(types, side.getKeyIndexes());
+    valueIndex = layout.hasHashedTest() ? new BuildIndex(types, side.getKeyAndOperandIndexes()) : keyIndex;
+    payload = new BatchBuilder(ColumnLayout.getTypes(side.payload()));
+    distinctSelector = new RowSelector(types);
+  }
+
+  void addRows(Batch batch) {
+    Batch added = batch;
+    if (layout.ignoresDuplicates()) {
+      added = valueIndex.addDistinctRows(batch, distinctSelector);
+    } else {
+      valueIndex.addRows(batch);
+    }
+    if (layout.hasHashedTest()) {
+      keyIndex.addRows(added);
+    }
+    payload.appendAll(added.selectColumns(payloadIndexes));
+    rowCount += added.getRowCount();
+  }
+
+  /** Writes the rows added so far, in the layout of the build side. */
+  void spillRows(SpillPartitions partitions) {
+    Batch groupKeys = valueIndex.getTable().getGroupKeys();
+    BatchBuilder keys = new BatchBuilder(groupKeys.getTypes());
+    BatchBuilder values = new BatchBuilder(payload.toBatch().getTypes());
+    int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+    for (int start = 0; start < rowCount; start += groupIds.length) {
+      int count = Math.min(groupIds.length, rowCount - start);
+      for (int i = 0; i < count; i++) {
+        groupIds[i] = valueIndex.getGroupId(start + i);
+      }
+      keys.clear();
+      keys.appendSelected(groupKeys, groupIds, 0, count);
+      values.clear();
+      values.appendRange(payload.toBatch(), start, count);
+      partitions.writeBatch(keys.toBatch().appendColumns(values.toBatch()));
+    }
+  }
+
+  /** Prepares the table for probing. */
+  void finish() {
+    keyChains = keyIndex.createChains();
+    if (layout.hasHashedTest()) {
+      valueChains = valueIndex.createChains();
+      Batch groupKeys = valueIndex.getTable().getGroupKeys();
+      List<Vector> nullableOperands = IntStream.range(layout.build().keys().size(), groupKeys.getColumnCount()).mapToObj(groupKeys::getVector).filter(Vector::mayHaveNulls).toList();
+      if (!nullableOperands.isEmpty()) {
+        nullOperandChains = keyIndex.createChains(row -> hasNull(nullableOperands, valueIndex.getGroupId(row)));
+      }
+    }
+    if (layout.returnsPairs() && layout.tracksProbeRows()) {
+      payload.appendValues(Collections.nCopies(payloadIndexes.length, null));
+    }
+  }
+
+  private static boolean hasNull(List<Vector> vectors, int row) {
+    for (Vector vector : vectors) {
+      if (vector.isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Creates the node's runtime filters. The table must hold the whole build side. */
+  void createRuntimeFilters() {
+    for (RuntimeFilter filter : layout.node().runtimeFilters()) {
+      int keyPosition = ColumnLayout.getIndex(layout.build().keys(), filter.column());
+      FlatVector keys = keyIndex.getTable().getGroupKeys().getVector(keyPosition).flatten();
+      boolean matchesNull = layout.node().keys().get(keyPosition).isNullSafe() && keys.mayHaveNulls();
+      KeyFilter keyFilter = matchesNull ? null : KeyFilters.create(keys);
+      if (keyFilter != null) {
+        runtimeFilters.put(filter.filterId(), keyFilter);
+      }
+    }
+  }
+
+  Map<Integer, KeyFilter> getRuntimeFilters() {
+    return runtimeFilters;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the payload. If probe rows are NULL-extended, row {@link #getRowCount} is all NULL. */
+  Batch getPayload() {
+    return payload.toBatch();
+  }
+
+  GroupIdTable getKeyTable() {
+    return keyIndex.getTable();
+  }
+
+  GroupIdTable getValueTable() {
+    return valueIndex.getTable();
+  }
+
+  /** Returns all rows, by the groups of {@link #getKeyTable}. */
+  RowChains getKeyChains() {
+    return keyChains;
+  }
+
+  /** Returns all rows, by the groups of {@link #getValueTable}. */
+  RowChains getValueChains() {
+    return valueChains;
+  }
+
+  /** Returns the rows with a NULL operand by the groups of {@link #getKeyTable}, or null if none. */
+  @Nullable RowChains getNullOperandChains() {
+    return nullOperandChains;
+  }
+
+  long getRetainedBytes() {
+    return valueIndex.getRetainedBytes() + (layout.hasHashedTest() ? keyIndex.getRetainedBytes() + 4L * rowCount : 0) + payload.getRetainedBytes() + rowCount;
+  }
+}

@@ -1,0 +1,10 @@
+package dev.convoy.execution.join;
+
+/** The three-valued OR over a row's matches, as a byte that only grows. */
+final class MatchState {
+  static final byte FALSE = 0;
+  static final byte NULL = 1;
+  static final byte TRUE = 2;
+
+  private MatchState() {}
+}

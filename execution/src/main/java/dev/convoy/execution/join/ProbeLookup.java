@@ -1,0 +1,43 @@
+package dev.convoy.execution.join;
+
+import java.util.Arrays;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.plan.node.JoinKey;
+import java.util.List;
+import dev.convoy.types.vector.Vector;
+
+/** Finds the build groups of probe rows. A NULL finds nothing, except in a null-safe key. */
+final class ProbeLookup {
+  private final GroupIdTable.Finder finder;
+  private final int[] columnIndexes;
+  private final int[] strictIndexes;
+  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+
+  /** Looks up the leading probe columns {@code columnIndexes} in {@code table}. */
+  ProbeLookup(JoinLayout layout, GroupIdTable table, int[] columnIndexes) {
+    List<JoinKey> keys = layout.node().keys();
+    Batch groupKeys = table.getGroupKeys();
+    this.finder = table.createFinder();
+    this.columnIndexes = columnIndexes;
+    this.strictIndexes = Arrays.stream(columnIndexes).filter(index -> groupKeys.getVector(index).mayHaveNulls() && (index >= keys.size() || !keys.get(index).isNullSafe())).toArray();
+  }
+
+  /** Returns the group id of each row or {@link GroupIdTable#NOT_FOUND}, borrowed until the next call. */
+  int[] findGroups(Batch probe) {
+    finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
+    for (int index : strictIndexes) {
+      clearNullRows(probe.getVector(index), groupIds);
+    }
+    return groupIds;
+  }
+
+  /** Sets the group id of the NULL rows of {@code vector} to NOT_FOUND. */
+  static void clearNullRows(Vector vector, int[] groupIds) {
+    boolean[] nulls = vector.mayHaveNulls() ? vector.flatten().getNulls() : null;
+    int rowCount = vector.getRowCount();
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      groupIds[row] |= nulls[row] ? GroupIdTable.NOT_FOUND : 0;
+    }
+  }
+}

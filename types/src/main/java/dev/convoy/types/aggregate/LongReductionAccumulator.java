@@ -1,0 +1,129 @@
+package dev.convoy.types.aggregate;
+
+import java.util.Arrays;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import org.jspecify.annotations.Nullable;
+
+/** Minimum, maximum and bitwise reductions of values that are stored as longs, booleans included. */
+final class LongReductionAccumulator implements Accumulator {
+  /** An associative operation. */
+  enum Operation {
+    MIN,
+    MAX,
+    AND,
+    OR,
+    XOR
+  }
+
+  private final Operation operation;
+  private final long identity;
+  private long[] states = new long[0];
+  private boolean[] hasValue = new boolean[0];
+
+  LongReductionAccumulator(Operation operation) {
+    this.operation = operation;
+    this.identity = switch (operation) {
+      case MIN -> Long.MAX_VALUE;
+      case MAX -> Long.MIN_VALUE;
+      case AND -> -1;
+      case OR, XOR -> 0;
+    };
+  }
+
+  @Override
+  public void ensureGroupCount(int groupCount) {
+    int capacity = states.length;
+    if (groupCount > capacity) {
+      states = Arrays.copyOf(states, GroupCapacity.grow(capacity, groupCount));
+      Arrays.fill(states, capacity, states.length, identity);
+      hasValue = Arrays.copyOf(hasValue, states.length);
+    }
+  }
+
+  @Override
+  public void addRows(Batch arguments, int[] groupIds) {
+    LongVector vector = (LongVector) arguments.getVector(0).flatten();
+    long[] values = vector.getValues();
+    boolean[] nulls = vector.getNulls();
+    int rowCount = arguments.getRowCount();
+    switch (operation) {
+      case MIN -> addMinimums(values, nulls, groupIds, rowCount);
+      case MAX -> addMaximums(values, nulls, groupIds, rowCount);
+      case AND, OR, XOR -> {
+        for (int row = 0; row < rowCount; row++) {
+          if (nulls == null || !nulls[row]) {
+            addValue(groupIds[row], values[row]);
+          }
+        }
+      }
+    }
+  }
+
+  private void addMinimums(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
+    long[] states = this.states;
+    for (int row = 0; row < rowCount; row++) {
+      int groupId = groupIds[row];
+      if (values[row] <= states[groupId] && (nulls == null || !nulls[row])) {
+        states[groupId] = values[row];
+        hasValue[groupId] = true;
+      }
+    }
+  }
+
+  private void addMaximums(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
+    long[] states = this.states;
+    for (int row = 0; row < rowCount; row++) {
+      int groupId = groupIds[row];
+      if (values[row] >= states[groupId] && (nulls == null || !nulls[row])) {
+        states[groupId] = values[row];
+        hasValue[groupId] = true;
+      }
+    }
+  }
+
+  private void addValue(int groupId, long value) {
+    long state = states[groupId];
+    states[groupId] = switch (operation) {
+      case MIN -> Math.min(state, value);
+      case MAX -> Math.max(state, value);
+      case AND -> state & value;
+      case OR -> state | value;
+      case XOR -> state ^ value;
+    };
+    hasValue[groupId] = true;
+  }
+
+  @Override
+  public void mergeGroup(int groupId, Accumulator source, int sourceGroupId) {
+    LongReductionAccumulator other = (LongReductionAccumulator) source;
+    if (other.hasValue[sourceGroupId]) {
+      addValue(groupId, other.states[sourceGroupId]);
+    }
+  }
+
+  @Override
+  public void resetGroup(int groupId) {
+    states[groupId] = identity;
+    hasValue[groupId] = false;
+  }
+
+  @Override
+  public void appendResults(int firstGroupId, int count, FlatVector output) {
+    int start = output.extend(count);
+    long[] values = ((LongVector) output).getValues();
+    System.arraycopy(states, firstGroupId, values, start, count);
+    for (int i = 0; i < count; i++) {
+      if (!hasValue[firstGroupId + i]) {
+        values[start + i] = 0;
+        output.setNull(start + i);
+      }
+    }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return 9L * states.length;
+  }
+}
