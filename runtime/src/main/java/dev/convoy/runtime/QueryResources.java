@@ -80,6 +80,10 @@ public final class QueryResources implements AutoCloseable {
     return cpuNanos.get();
   }
 
+  public long getReservedBytes() {
+    return memory.getUsed();
+  }
+
   public long getPeakMemoryBytes() {
     return peakMemoryBytes.get();
   }

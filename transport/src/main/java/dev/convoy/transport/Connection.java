@@ -48,7 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean isGreeted;
   private List<ByteBuf> queue = new ArrayList<>();
   private long unwrittenBytes;
-  private CompletableFuture<Void> writability = WRITABLE;
+  private CompletableFuture<Void> writability = new CompletableFuture<>();
   private @Nullable Channel channel;
   private @Nullable SqlException failure;
 
@@ -91,8 +91,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Queues a frame; the future completes when the queue is short. Frames queued together share one
-   * system call.
+   * Queues a frame; the future completes when the connection is established and its queue is short.
+   * Frames queued together share one system call.
    */
   synchronized CompletableFuture<Void> write(ByteBuf frame) {
     if (failure != null) {

@@ -12,7 +12,7 @@ public final class DictionaryVector implements Vector {
   private final FlatVector dictionary;
   private final int[] indexes;
   private final int rowCount;
-  private @Nullable FlatVector flattened;
+  private volatile @Nullable FlatVector flattened;
 
   public DictionaryVector(FlatVector dictionary, int[] indexes, int rowCount) {
     this.dictionary = dictionary;
@@ -55,10 +55,12 @@ public final class DictionaryVector implements Vector {
 
   @Override
   public FlatVector flatten() {
-    if (flattened == null) {
-      flattened = FlatVector.create(getType());
-      flattened.appendAll(this);
+    FlatVector flat = flattened;
+    if (flat == null) {
+      flat = FlatVector.create(getType());
+      flat.appendAll(this);
+      flattened = flat;
     }
-    return flattened;
+    return flat;
   }
 }

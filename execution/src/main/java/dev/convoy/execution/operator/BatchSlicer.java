@@ -1,0 +1,46 @@
+package dev.convoy.execution.operator;
+
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import org.jspecify.annotations.Nullable;
+
+/** Returns the rows of one batch of any size in batches of the usual size. */
+public final class BatchSlicer implements BatchSource {
+  private final Batch batch;
+  private final int @Nullable [] rows;
+  private final int rowCount;
+  private final BatchBuilder output;
+  private int position;
+
+  public BatchSlicer(Batch batch) {
+    this(batch, null, batch.getRowCount());
+  }
+
+  /** Returns only the rows at the first {@code rowCount} indexes of {@code rows}, in that order. */
+  public BatchSlicer(Batch batch, int @Nullable [] rows, int rowCount) {
+    this.batch = batch;
+    this.rows = rows;
+    this.rowCount = rowCount;
+    this.output = new BatchBuilder(batch.getTypes());
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    int count = Math.min(Batch.MAX_ROW_COUNT, rowCount - position);
+    if (count == 0) {
+      return null;
+    }
+    output.clear();
+    if (rows == null) {
+      output.appendRange(batch, position, count);
+    } else {
+      output.appendSelected(batch, rows, position, count);
+    }
+    position += count;
+    return output.toBatch();
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,103 @@
+package dev.convoy.execution.operator;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.evaluation.CompiledExpression;
+import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.SetFunctionCall;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.SetFunctions;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates set-returning functions for each input row. */
+public final class ExpandOperator extends UnaryOperatorBase {
+  private final Expand node;
+  private final EvaluationContext context;
+  private final List<List<CompiledExpression>> arguments;
+  private final BatchBuilder output;
+  private final List<Iterator<@Nullable Object>> iterators = new ArrayList<>();
+  private List<Batch> argumentValues = List.of();
+  private Batch batch = new Batch(0);
+  private int row;
+  private long ordinal;
+
+  public ExpandOperator(Expand node, BatchSource input, EvaluationContext context) {
+    super(input);
+    this.node = node;
+    this.context = context;
+    List<Column> layout = node.input().getOutputColumns();
+    arguments =
+        node.calls().stream()
+            .map(
+                call ->
+                    call.arguments().stream()
+                        .map(argument -> ExpressionCompiler.compile(argument, layout, context))
+                        .toList())
+            .toList();
+    output = new BatchBuilder(ColumnLayout.getTypes(node.getOutputColumns()));
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    output.clear();
+    while (output.getRowCount() < Batch.MAX_ROW_COUNT) {
+      if (iterators.stream().anyMatch(Iterator::hasNext)) {
+        appendRow();
+      } else if (row + 1 < batch.getRowCount()) {
+        startRow(row + 1);
+      } else if (output.getRowCount() > 0) {
+        break;
+      } else if (!readInput()) {
+        return null;
+      }
+    }
+    return output.toBatch();
+  }
+
+  private boolean readInput() {
+    Batch next = input.readBatch();
+    if (next == null) {
+      return false;
+    }
+    batch = next;
+    argumentValues =
+        arguments.stream()
+            .map(
+                call ->
+                    new Batch(
+                        next.getRowCount(),
+                        call.stream()
+                            .map(argument -> argument.evaluate(next))
+                            .toArray(Vector[]::new)))
+            .toList();
+    startRow(0);
+    return true;
+  }
+
+  private void startRow(int nextRow) {
+    row = nextRow;
+    ordinal = 0;
+    iterators.clear();
+    for (int i = 0; i < arguments.size(); i++) {
+      SetFunctionCall call = node.calls().get(i);
+      iterators.add(
+          SetFunctions.createIterator(
+              call.name(), call.output().type(), argumentValues.get(i).getRow(row), context));
+    }
+  }
+
+  private void appendRow() {
+    List<@Nullable Object> values = batch.getRow(row);
+    iterators.forEach(iterator -> values.add(iterator.hasNext() ? iterator.next() : null));
+    values.add(++ordinal);
+    output.appendValues(values);
+  }
+}

@@ -1,0 +1,2 @@
+/** Operators that stream, and the spool. */
+package dev.convoy.execution.operator;

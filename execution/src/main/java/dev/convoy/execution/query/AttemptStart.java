@@ -1,0 +1,31 @@
+package dev.convoy.execution.query;
+
+import dev.convoy.execution.exchange.WorkerLayout;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.Map;
+
+/**
+ * The one request that a node gets for an attempt; its reply is the node's report. {@code
+ * readTokens} is keyed by shard.
+ */
+record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> readTokens) {
+  static final Endpoint<AttemptStart, NodeReport> ENDPOINT =
+      new Endpoint<>("query.start", TrafficClass.INTERACTIVE, AttemptStart.class, NodeReport.class);
+
+  /** The part that is equal for all nodes, and is encoded once. */
+  record Program(
+      PlanNode root,
+      WorkerLayout layout,
+      EvaluationContext evaluationContext,
+      long memoryLimitBytes,
+      boolean isProfiled) {}
+
+  /** Stops a node's tasks. */
+  record Stop(long attemptId) {
+    static final Endpoint<Stop, Void> ENDPOINT =
+        Endpoint.createOneWay("query.stop", TrafficClass.INTERACTIVE, Stop.class);
+  }
+}

@@ -1,0 +1,227 @@
+package dev.convoy.execution.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.execution.exchange.Fragment;
+import dev.convoy.execution.exchange.WorkerLayout;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt as the coordinator sees it: the root fragment, and the requests to the other nodes.
+ */
+final class CoordinatedAttempt implements BatchSource {
+  // The reports normally follow the last frames closely, so most attempts need no stop message.
+  private static final Executor STOP_DELAY =
+      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
+  private static final long PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  private final long attemptId = ThreadLocalRandom.current().nextLong();
+  private final Transport transport;
+  private final ReplicaSelector selector;
+  private final WorkerLayout layout;
+  private final NodeAttempt local;
+  private final TaskContext task;
+  private final long roundTripBound;
+  private final Map<Integer, CompletableFuture<NodeReport>> remoteReports = new HashMap<>();
+  private final Set<Integer> suspectNodeIds = ConcurrentHashMap.newKeySet();
+  private @Nullable BatchSource root;
+  private boolean isClosed;
+
+  CoordinatedAttempt(
+      QueryRequest request,
+      Map<Integer, Integer> suspicions,
+      Transport transport,
+      ReplicaSelector selector,
+      AttemptRegistry registry) {
+    this.transport = transport;
+    this.selector = selector;
+    List<Fragment> fragments = Fragment.collectFragments(request.plan().root());
+    layout = selector.assignWorkers(request, getShardIds(request, fragments), suspicions);
+    Set<Integer> remoteNodeIds = new TreeSet<>();
+    fragments.forEach(
+        fragment ->
+            Arrays.stream(layout.getNodeIds(fragment.exchange().source()))
+                .forEach(remoteNodeIds::add));
+    remoteNodeIds.remove(transport.getLocalNodeId());
+    roundTripBound =
+        remoteNodeIds.size()
+            + fragments.stream().mapToLong(fragment -> fragment.getStreamCount(layout)).sum();
+
+    AttemptStart.Program program =
+        new AttemptStart.Program(
+            request.plan().root(),
+            layout,
+            request.evaluationContext(),
+            request.memoryLimitBytes(),
+            request.isProfiled());
+    byte[] encodedProgram =
+        remoteNodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
+    local =
+        registry.start(
+            attemptId,
+            program,
+            getReadTokens(request, transport.getLocalNodeId()),
+            request.virtualTables());
+    task = local.getResources().createTask();
+    for (int nodeId : remoteNodeIds) {
+      CompletableFuture<NodeReport> report =
+          transport.call(
+              nodeId,
+              AttemptStart.ENDPOINT,
+              new AttemptStart(attemptId, encodedProgram, getReadTokens(request, nodeId)),
+              null,
+              local.getCounters());
+      remoteReports.put(nodeId, report);
+      var _ = report.whenComplete((result, failure) -> handleReport(nodeId, result, failure));
+    }
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    try {
+      task.acquirePermit();
+      if (root == null) {
+        root = local.createRoot(task);
+      }
+      return root.readBatch();
+    } catch (RuntimeException | Error e) {
+      local.fail(e);
+      NodeReport.Failure failure = requireNonNull(local.getFailure());
+      suspectNodeIds.add(failure.suspectNodeId());
+      throw new SqlException(failure.state(), failure.message());
+    } finally {
+      task.releasePermit();
+    }
+  }
+
+  /** Callable from any thread. */
+  void cancel(SqlException reason) {
+    local.fail(reason);
+  }
+
+  /** Returns the nodes involved in the failure. */
+  Set<Integer> getSuspectNodeIds() {
+    return suspectNodeIds;
+  }
+
+  void probeSlowNodes() {
+    if (local.getAgeNanos() > PROBE_AGE_NANOS) {
+      forEachUnreportedNode(transport::probe);
+    }
+  }
+
+  /** Completes when every node has reported or is lost. */
+  CompletableFuture<List<NodeReport>> collectReports() {
+    List<CompletableFuture<NodeReport>> reports = new ArrayList<>(remoteReports.values());
+    reports.add(local.getReport());
+    return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) ->
+                reports.stream()
+                    .filter(report -> !report.isCompletedExceptionally())
+                    .map(CompletableFuture::join)
+                    .toList());
+  }
+
+  long getRoundTripBound() {
+    return roundTripBound;
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    boolean hasFailed = local.getFailure() != null;
+    local.stop();
+    try {
+      if (root != null) {
+        root.close();
+      }
+    } finally {
+      local.release();
+      selector.releaseWorkers(layout);
+      Runnable stopNodes =
+          () ->
+              forEachUnreportedNode(
+                  nodeId ->
+                      transport.send(
+                          nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId)));
+      if (hasFailed) {
+        stopNodes.run();
+      } else if (!remoteReports.isEmpty()) {
+        STOP_DELAY.execute(stopNodes);
+      }
+    }
+  }
+
+  private void forEachUnreportedNode(IntConsumer action) {
+    remoteReports.forEach(
+        (nodeId, report) -> {
+          if (!report.isDone()) {
+            action.accept(nodeId);
+          }
+        });
+  }
+
+  private void handleReport(
+      int nodeId, @Nullable NodeReport report, @Nullable Throwable transportFailure) {
+    if (report == null) {
+      local.fail(requireNonNull(transportFailure), nodeId);
+      return;
+    }
+    selector.recordCoreCount(nodeId, report.coreCount());
+    NodeReport.Failure failure = report.failure();
+    if (failure != null && local.getFailure() == null) {
+      // Either end of a broken link may be the cause.
+      suspectNodeIds.add(nodeId);
+      local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
+    }
+  }
+
+  private Map<Integer, byte[]> getReadTokens(QueryRequest request, int nodeId) {
+    Map<Integer, byte[]> tokens = new HashMap<>();
+    for (WorkerLayout.Worker worker : layout.workers()) {
+      if (worker.nodeId() == nodeId) {
+        worker
+            .shardIds()
+            .forEach(shardId -> tokens.put(shardId, request.readTokens().apply(shardId)));
+      }
+    }
+    return tokens;
+  }
+
+  private static List<Integer> getShardIds(QueryRequest request, List<Fragment> fragments) {
+    if (fragments.isEmpty()) {
+      return List.of();
+    }
+    List<Integer> shardIds = request.plan().shardIds();
+    if (shardIds == null) {
+      return IntStream.range(0, request.shardCount()).boxed().toList();
+    }
+    return shardIds.isEmpty()
+        ? List.of(ThreadLocalRandom.current().nextInt(request.shardCount()))
+        : shardIds;
+  }
+}

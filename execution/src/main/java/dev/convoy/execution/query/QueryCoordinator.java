@@ -1,0 +1,89 @@
+package dev.convoy.execution.query;
+
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.transport.Transport;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's query service: coordinates its clients' queries, and runs fragments for other
+ * coordinators. One per node.
+ */
+public final class QueryCoordinator implements AutoCloseable {
+  private static final long PROBE_PERIOD_MILLIS = 100;
+  private static final long MAINTENANCE_PERIOD_MILLIS = 1000;
+  private static final int MIN_SLOT_COUNT = 16;
+
+  private final Transport transport;
+  private final NodeResources resources;
+  private final AttemptRegistry registry;
+  private final ReplicaSelector selector;
+  private final AdmissionQueue admissionQueue;
+  private final Set<CoordinatedAttempt> attempts = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("query-timer").factory());
+
+  /** Registers the query endpoints with {@code transport}. */
+  public QueryCoordinator(Transport transport, NodeResources resources, ShardOpener shardOpener) {
+    this.transport = transport;
+    this.resources = resources;
+    registry = new AttemptRegistry(transport, resources, shardOpener);
+    selector = new ReplicaSelector(transport, resources);
+    admissionQueue = new AdmissionQueue(Math.max(MIN_SLOT_COUNT, resources.getCoreCount()));
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> attempts.forEach(CoordinatedAttempt::probeSlowNodes),
+            PROBE_PERIOD_MILLIS,
+            PROBE_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            registry::maintain,
+            MAINTENANCE_PERIOD_MILLIS,
+            MAINTENANCE_PERIOD_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Returns the query, which starts at its first read. The snapshot must stay open until the query
+   * is closed.
+   */
+  public QueryExecution execute(QueryRequest request) {
+    return new QueryExecution(request, this, resources.openQuery(0).createTask());
+  }
+
+  /** Returns the number of attempts with tasks on this node. */
+  public int getRunningAttemptCount() {
+    return registry.getRunningCount();
+  }
+
+  public int getWaitingQueryCount() {
+    return admissionQueue.getWaitingCount();
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+
+  AdmissionQueue getAdmissionQueue() {
+    return admissionQueue;
+  }
+
+  ReplicaSelector getSelector() {
+    return selector;
+  }
+
+  CoordinatedAttempt startAttempt(QueryRequest request, Map<Integer, Integer> suspicions) {
+    CoordinatedAttempt attempt =
+        new CoordinatedAttempt(request, suspicions, transport, selector, registry);
+    attempts.add(attempt);
+    var _ = attempt.collectReports().thenRun(() -> attempts.remove(attempt));
+    return attempt;
+  }
+}

@@ -1,0 +1,199 @@
+package dev.convoy.execution.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayDeque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a running query. Read and close it on one thread at a time; cancel it from any. */
+public final class QueryExecution implements BatchSource {
+  // Results up to this size are complete before the first row is returned, so any failure can be
+  // retried.
+  private static final int WITHHELD_ROW_COUNT = 4096;
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long BACKOFF_MILLIS = 40;
+  private static final Set<SqlState> RETRYABLE_STATES =
+      EnumSet.of(
+          SqlState.CONNECTION_FAILURE,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.ADMIN_SHUTDOWN,
+          SqlState.IO_ERROR,
+          SqlState.DATA_CORRUPTED,
+          SqlState.SNAPSHOT_TOO_OLD);
+
+  private final QueryRequest request;
+  private final QueryCoordinator coordinator;
+  // Makes the waits outside an attempt cancellable.
+  private final TaskContext waiter;
+  private final Queue<Batch> withheld = new ArrayDeque<>();
+  private final CompletableFuture<QueryStatistics> statistics = new CompletableFuture<>();
+  private volatile @Nullable CoordinatedAttempt attempt;
+  private int attemptCount;
+  private boolean isStarted;
+  private boolean isEnded;
+
+  QueryExecution(QueryRequest request, QueryCoordinator coordinator, TaskContext waiter) {
+    this.request = request;
+    this.coordinator = coordinator;
+    this.waiter = waiter;
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    waiter.checkpoint();
+    if (!isStarted) {
+      isStarted = true;
+      AdmissionQueue.Ticket ticket = coordinator.getAdmissionQueue().requestSlot();
+      try {
+        waiter.await(ticket.admission());
+        runAttempts();
+      } finally {
+        ticket.release().complete(null);
+      }
+    }
+    if (!withheld.isEmpty()) {
+      return withheld.remove();
+    }
+    return isEnded ? null : readAttempt(requireNonNull(attempt));
+  }
+
+  /** Makes the current or next read raise {@code reason}. */
+  public void cancel(SqlException reason) {
+    waiter.getQuery().cancel(reason);
+    CoordinatedAttempt current = attempt;
+    if (current != null) {
+      current.cancel(reason);
+    }
+  }
+
+  /**
+   * Completes, never exceptionally, shortly after the last row or {@link #close}: when all nodes
+   * have reported.
+   */
+  public CompletableFuture<QueryStatistics> getStatistics() {
+    return statistics;
+  }
+
+  @Override
+  public void close() {
+    withheld.clear();
+    finish();
+  }
+
+  private void runAttempts() {
+    Map<Integer, Integer> suspicions = new HashMap<>();
+    long firstFailureNanos = 0;
+    while (true) {
+      try {
+        runAttempt(suspicions);
+        return;
+      } catch (SqlException e) {
+        withheld.clear();
+        firstFailureNanos = attemptCount == 1 ? System.nanoTime() : firstFailureNanos;
+        if (!RETRYABLE_STATES.contains(e.getState())
+            || attemptCount == MAX_ATTEMPT_COUNT
+            || System.nanoTime() - firstFailureNanos > RETRY_TIMEOUT_NANOS) {
+          finish();
+          throw e;
+        }
+        CoordinatedAttempt failed = attempt;
+        attempt = null;
+        if (failed != null) {
+          failed.close();
+          failed
+              .getSuspectNodeIds()
+              .forEach(
+                  nodeId -> {
+                    suspicions.merge(nodeId, 1, Integer::sum);
+                    coordinator.getSelector().recordFailure(nodeId);
+                  });
+        }
+        waiter.await(
+            new CompletableFuture<Boolean>()
+                .completeOnTimeout(
+                    true, BACKOFF_MILLIS * Math.max(0, attemptCount - 2), TimeUnit.MILLISECONDS));
+      }
+    }
+  }
+
+  private void runAttempt(Map<Integer, Integer> suspicions) {
+    attemptCount++;
+    CoordinatedAttempt current = coordinator.startAttempt(request, suspicions);
+    attempt = current;
+    waiter.checkpoint();
+    for (int rowCount = 0; rowCount < WITHHELD_ROW_COUNT; ) {
+      Batch batch = readAttempt(current);
+      if (batch == null) {
+        return;
+      }
+      withheld.add(batch.copy());
+      rowCount += batch.getRowCount();
+    }
+  }
+
+  private @Nullable Batch readAttempt(CoordinatedAttempt current) {
+    Batch batch = current.readBatch();
+    if (batch == null) {
+      finish();
+    }
+    return batch;
+  }
+
+  private void finish() {
+    if (isEnded) {
+      return;
+    }
+    isEnded = true;
+    isStarted = true;
+    CoordinatedAttempt last = attempt;
+    attempt = null;
+    if (last == null) {
+      statistics.complete(summarize(List.of(), 0));
+      return;
+    }
+    last.close();
+    var _ =
+        last.collectReports()
+            .thenAccept(
+                reports -> statistics.complete(summarize(reports, last.getRoundTripBound())));
+  }
+
+  private QueryStatistics summarize(List<NodeReport> reports, long roundTripBound) {
+    List<OperatorProfile> profiles =
+        reports.stream()
+            .map(NodeReport::profiles)
+            .reduce(
+                (first, second) ->
+                    IntStream.range(0, first.size())
+                        .mapToObj(i -> PlanProfiler.combine(first.get(i), second.get(i)))
+                        .toList())
+            .orElse(List.of());
+    return new QueryStatistics(
+        reports.stream().mapToLong(NodeReport::roundTripCount).sum(),
+        roundTripBound,
+        attemptCount,
+        reports.stream().mapToLong(NodeReport::frameCount).sum(),
+        reports.stream().mapToLong(NodeReport::networkBytes).sum(),
+        reports.stream().mapToLong(NodeReport::cpuNanos).sum(),
+        reports.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0),
+        reports.stream().mapToLong(NodeReport::peakMemoryBytes).max().orElse(0),
+        reports.stream().mapToLong(NodeReport::spilledBytes).sum(),
+        profiles);
+  }
+}

@@ -1,0 +1,28 @@
+package dev.convoy.execution.query;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * A query to run.
+ *
+ * @param replicaNodeIds the nodes that hold a shard, in placement order
+ * @param readTokens what a replica of a shard needs to read the snapshot
+ * @param virtualTables all rows and columns of a virtual table
+ * @param memoryLimitBytes the memory of the query on one node, past which operators spill
+ * @param isProfiled whether to measure each operator
+ */
+public record QueryRequest(
+    PhysicalPlan plan,
+    int shardCount,
+    IntFunction<List<Integer>> replicaNodeIds,
+    IntFunction<byte[]> readTokens,
+    Function<TableDescriptor, Batch> virtualTables,
+    EvaluationContext evaluationContext,
+    long memoryLimitBytes,
+    boolean isProfiled) {}

@@ -1,0 +1,276 @@
+package dev.convoy.execution.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.aggregate.AggregateOperator;
+import dev.convoy.execution.exchange.NodeExchanges;
+import dev.convoy.execution.join.HashJoinOperator;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.ExpandOperator;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.Spool;
+import dev.convoy.execution.operator.ValuesOperator;
+import dev.convoy.execution.range.RangeJoins;
+import dev.convoy.execution.sort.LimitOperator;
+import dev.convoy.execution.sort.SortOperator;
+import dev.convoy.execution.sort.TopRowsOperator;
+import dev.convoy.execution.window.WindowOperator;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.plan.node.RuntimeFilter;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.TableReader;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.KeyFilter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the tasks of one worker share, and the translation of plan nodes into operators. */
+final class WorkerState {
+  /**
+   * What the workers of one attempt on one node share. {@code shards} holds the local shards, by
+   * id.
+   */
+  record NodeState(
+      AttemptStart.Program program,
+      NodeExchanges exchanges,
+      Map<Integer, With> spoolDefinitions,
+      Map<Integer, CompletableFuture<TableReader>> shards,
+      Function<TableDescriptor, Batch> virtualTables,
+      Map<Object, CompletableFuture<Object>> values,
+      @Nullable PlanProfiler profiler) {}
+
+  private final NodeState node;
+  private final int workerIndex;
+  private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
+  private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
+
+  WorkerState(NodeState node, int workerIndex) {
+    this.node = node;
+    this.workerIndex = workerIndex;
+  }
+
+  BatchSource createFragment(PlanNode root, TaskContext task) {
+    return createOperator(root, createContext(task));
+  }
+
+  /** Returns this worker's spool, which the first caller fills. */
+  Spool getSpool(With definition, TaskContext task) {
+    OperatorContext context = createContext(task);
+    return context.shareOnNode(
+        spoolKeys.computeIfAbsent(definition.spoolId(), _ -> new Object()),
+        Spool.class,
+        () -> {
+          try (BatchSource input = createOperator(definition.producer(), context)) {
+            return new Spool(
+                input, ColumnLayout.getTypes(definition.producer().getOutputColumns()), context);
+          }
+        });
+  }
+
+  private OperatorContext createContext(TaskContext task) {
+    return new OperatorContext(
+        task, node.program().evaluationContext(), node.values(), runtimeFilters);
+  }
+
+  private BatchSource createOperator(PlanNode plan, OperatorContext context) {
+    EvaluationContext evaluation = context.getEvaluationContext();
+    BatchSource operator =
+        switch (plan) {
+          case Scan scan -> createScan(scan, context);
+          case Values values -> ValuesOperator.create(values, evaluation);
+          case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
+          case Project project -> createProjection(project, context);
+          case Aggregate aggregate ->
+              AggregateOperator.create(
+                  aggregate, createOperator(aggregate.input(), context), context);
+          case HashJoin join ->
+              HashJoinOperator.create(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case RangeGroupJoin join ->
+              RangeJoins.createGroupJoin(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case AsOfJoin join ->
+              RangeJoins.createAsOfJoin(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case Window window ->
+              WindowOperator.create(window, createOperator(window.input(), context), context);
+          case Sort sort ->
+              SortOperator.create(
+                  createOperator(sort.input(), context),
+                  sort.getOutputColumns(),
+                  sort.order(),
+                  context);
+          case Limit limit ->
+              LimitOperator.create(
+                  limit,
+                  createOperator(limit.input(), context),
+                  limit.input() instanceof Exchange exchange
+                      && exchange.routing().equals(new Routing.Merge(limit.order())),
+                  context);
+          case TopNPerKey top ->
+              TopRowsOperator.create(
+                  createOperator(top.input(), context),
+                  top.getOutputColumns(),
+                  top.keys(),
+                  top.order(),
+                  top.count(),
+                  context);
+          case UnionAll union ->
+              Concatenation.of(
+                  IntStream.range(0, union.inputs().size())
+                      .mapToObj(
+                          i ->
+                              MapOperator.selectColumns(
+                                  createOperator(union.inputs().get(i), context),
+                                  union.inputs().get(i).getOutputColumns(),
+                                  union.inputColumns().get(i)))
+                      .toList());
+          case Expand expand ->
+              new ExpandOperator(expand, createOperator(expand.input(), context), evaluation);
+          case With with -> createOperator(with.body(), context);
+          case SpoolScan scan -> createSpoolScan(scan, context);
+          case Exchange exchange ->
+              node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
+          case Join _, Apply _, Choice _ ->
+              throw new IllegalArgumentException(
+                  plan.getClass().getSimpleName() + " is not a physical operator");
+        };
+    return monitor(plan, operator, context);
+  }
+
+  private BatchSource monitor(PlanNode plan, BatchSource operator, OperatorContext context) {
+    return new MonitoredOperator(plan, operator, context.getTask(), node.profiler());
+  }
+
+  private BatchSource createFilter(Filter filter, List<Column> columns, OperatorContext context) {
+    return MapOperator.createFilter(
+        createOperator(filter.input(), context),
+        filter.getOutputColumns(),
+        filter.predicate(),
+        columns,
+        context.getEvaluationContext());
+  }
+
+  private BatchSource createProjection(Project project, OperatorContext context) {
+    if (!(project.input() instanceof Filter filter)) {
+      return MapOperator.createProjection(
+          createOperator(project.input(), context),
+          project.input().getOutputColumns(),
+          project.assignments(),
+          context.getEvaluationContext());
+    }
+    // The filter copies only the columns that the projection reads.
+    Set<Column> used = new LinkedHashSet<>();
+    project
+        .assignments()
+        .forEach(assignment -> Expressions.collectColumns(assignment.expression(), used));
+    List<Column> layout = List.copyOf(used);
+    return MapOperator.createProjection(
+        monitor(filter, createFilter(filter, layout, context), context),
+        layout,
+        project.assignments(),
+        context.getEvaluationContext());
+  }
+
+  private BatchSource createSpoolScan(SpoolScan scan, OperatorContext context) {
+    With definition = requireNonNull(node.spoolDefinitions().get(scan.spoolId()));
+    return MapOperator.selectColumns(
+        Concatenation.defer(() -> getSpool(definition, context.getTask()).openReader(), () -> {}),
+        definition.producer().getOutputColumns(),
+        scan.producerColumns());
+  }
+
+  private BatchSource createScan(Scan scan, OperatorContext context) {
+    if (scan.table().distribution() == TableDistribution.VIRTUAL) {
+      int[] ordinals = scan.ordinals().stream().mapToInt(Integer::intValue).toArray();
+      BatchSource rows =
+          Concatenation.defer(
+              () ->
+                  new BatchSlicer(node.virtualTables().apply(scan.table()).selectColumns(ordinals)),
+              () -> {});
+      return MapOperator.createFilter(
+          rows,
+          scan.columns(),
+          scan.filter(),
+          scan.getOutputColumns(),
+          context.getEvaluationContext());
+    }
+    List<Integer> shardIds = node.program().layout().workers().get(workerIndex).shardIds();
+    Iterator<Integer> remaining =
+        (scan.table().distribution() == TableDistribution.REPLICATED
+                ? shardIds.subList(0, 1)
+                : shardIds)
+            .iterator();
+    return new Concatenation(
+        () -> remaining.hasNext() ? scanShard(scan, remaining.next(), context) : null, () -> {});
+  }
+
+  private BatchSource scanShard(Scan scan, int shardId, OperatorContext context) {
+    List<ScanRequest.ColumnKeyFilter> keyFilters = new ArrayList<>();
+    for (RuntimeFilter runtimeFilter : scan.runtimeFilters()) {
+      KeyFilter filter = context.findRuntimeFilter(runtimeFilter.filterId());
+      if (filter != null) {
+        keyFilters.add(new ScanRequest.ColumnKeyFilter(runtimeFilter.column(), filter));
+      }
+    }
+    TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
+    return reader.scan(
+        new ScanRequest(
+            scan.table(),
+            scan.columns(),
+            scan.ordinals(),
+            scan.outputCount(),
+            scan.filter(),
+            keyFilters,
+            context.getEvaluationContext()));
+  }
+}

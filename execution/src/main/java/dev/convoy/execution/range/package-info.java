@@ -1,0 +1,2 @@
+/** Joins and aggregates over ranges of sorted rows. */
+package dev.convoy.execution.range;

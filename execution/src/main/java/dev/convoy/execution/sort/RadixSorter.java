@@ -1,0 +1,98 @@
+package dev.convoy.execution.sort;
+
+import java.util.Arrays;
+
+/** A stable sort of row indexes by signed long keys, which move with them. */
+final class RadixSorter {
+  private static final int INSERTION_SORT_LIMIT = 32;
+  private static final int MAX_DIGIT_BITS = 11;
+
+  private final int[] counts = new int[(1 << MAX_DIGIT_BITS) + 1];
+  private long[] spareKeys = new long[0];
+  private int[] spareRows = new int[0];
+
+  void sort(long[] keys, int[] rows, int from, int to) {
+    int count = to - from;
+    if (count <= INSERTION_SORT_LIMIT) {
+      sortByInsertion(keys, rows, from, to);
+      return;
+    }
+    long minimum = keys[from];
+    long maximum = minimum;
+    long differingBits = 0;
+    int descentCount = 0;
+    for (int i = from + 1; i < to; i++) {
+      minimum = Math.min(minimum, keys[i]);
+      maximum = Math.max(maximum, keys[i]);
+      differingBits |= keys[i] - keys[from];
+      descentCount += keys[i] < keys[i - 1] ? 1 : 0;
+    }
+    if (descentCount == 0) {
+      return;
+    }
+    // One pass on the leading digit; the buckets are small enough for the cache and are sorted
+    // recursively.
+    int rangeBits = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int digitBits = Math.min(MAX_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(count));
+    int shift = Math.max(0, rangeBits - digitBits);
+    distribute(keys, rows, from, to, minimum, shift, 1 << digitBits);
+    if (shift > Long.numberOfTrailingZeros(differingBits)) {
+      sortBuckets(keys, rows, from, to, minimum, shift);
+    }
+  }
+
+  private void distribute(
+      long[] keys, int[] rows, int from, int to, long minimum, int shift, int bucketCount) {
+    int count = to - from;
+    if (spareKeys.length < count) {
+      spareKeys = new long[count];
+      spareRows = new int[count];
+    }
+    long[] sourceKeys = spareKeys;
+    int[] sourceRows = spareRows;
+    System.arraycopy(keys, from, sourceKeys, 0, count);
+    System.arraycopy(rows, from, sourceRows, 0, count);
+    Arrays.fill(counts, 0, bucketCount + 1, 0);
+    for (int i = 0; i < count; i++) {
+      counts[(int) ((sourceKeys[i] - minimum) >>> shift) + 1]++;
+    }
+    counts[0] = from;
+    for (int bucket = 1; bucket < bucketCount; bucket++) {
+      counts[bucket] += counts[bucket - 1];
+    }
+    for (int i = 0; i < count; i++) {
+      int target = counts[(int) ((sourceKeys[i] - minimum) >>> shift)]++;
+      keys[target] = sourceKeys[i];
+      rows[target] = sourceRows[i];
+    }
+  }
+
+  private void sortBuckets(long[] keys, int[] rows, int from, int to, long minimum, int shift) {
+    int start = from;
+    while (start < to) {
+      long bucket = (keys[start] - minimum) >>> shift;
+      int end = start + 1;
+      while (end < to && (keys[end] - minimum) >>> shift == bucket) {
+        end++;
+      }
+      if (end - start > 1) {
+        sort(keys, rows, start, end);
+      }
+      start = end;
+    }
+  }
+
+  private static void sortByInsertion(long[] keys, int[] rows, int from, int to) {
+    for (int i = from + 1; i < to; i++) {
+      long key = keys[i];
+      int row = rows[i];
+      int target = i;
+      for (; target > from && keys[target - 1] > key; target--) {
+        keys[target] = keys[target - 1];
+        rows[target] = rows[target - 1];
+      }
+      keys[target] = key;
+      rows[target] = row;
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.convoy.execution.sort;
+
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.ObjectVector;
+import dev.convoy.types.vector.TextVector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * Sorts the row indexes of one batch, stably and one column at a time: a range is radix-sorted on a
+ * long that preserves the order, and each run of ties is then sorted on the rest.
+ */
+public final class RowSorter {
+  /** The working memory of a sort. */
+  public static final int BYTES_PER_ROW = 24;
+
+  private static final int TEXT_PREFIX_BYTES = 7;
+  private static final int MAX_TEXT_DEPTH = 8 * TEXT_PREFIX_BYTES;
+  private static final int CHECKPOINT_ROW_COUNT = 1 << 16;
+
+  private final RowOrder order;
+  private final FlatVector[] vectors;
+  private final int[] rows;
+  private final long[] keys;
+  private final RadixSorter radixSorter = new RadixSorter();
+  private final OperatorContext context;
+  private int uncheckedRowCount;
+
+  private RowSorter(Batch batch, RowOrder order, int[] rows, OperatorContext context) {
+    this.order = order;
+    this.vectors = order.getKeyVectors(batch);
+    this.rows = rows;
+    this.keys = new long[rows.length];
+    this.context = context;
+  }
+
+  /**
+   * Row indexes ordered by group and then by the sort keys; group {@code g} is {@code
+   * rows[starts[g], starts[g + 1])}.
+   */
+  public record SortedGroups(int[] rows, int[] starts) {
+    public int getGroupCount() {
+      return starts.length - 1;
+    }
+  }
+
+  public static int[] sortRows(Batch batch, RowOrder order, OperatorContext context) {
+    int[] rows = IntStream.range(0, batch.getRowCount()).toArray();
+    new RowSorter(batch, order, rows, context).sortRange(0, rows.length, 0);
+    return rows;
+  }
+
+  /** Sorts within groups. Rows with a negative group id are left out. */
+  public static SortedGroups sortGroups(
+      Batch batch, int[] groupIds, int groupCount, RowOrder order, OperatorContext context) {
+    int[] starts = new int[groupCount + 1];
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (groupIds[row] >= 0) {
+        starts[groupIds[row] + 1]++;
+      }
+    }
+    for (int group = 0; group < groupCount; group++) {
+      starts[group + 1] += starts[group];
+    }
+    int[] rows = new int[starts[groupCount]];
+    int[] positions = starts.clone();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (groupIds[row] >= 0) {
+        rows[positions[groupIds[row]]++] = row;
+      }
+    }
+    RowSorter sorter = new RowSorter(batch, order, rows, context);
+    for (int group = 0; group < groupCount; group++) {
+      sorter.sortRange(starts[group], starts[group + 1], 0);
+    }
+    return new SortedGroups(rows, starts);
+  }
+
+  private void sortRange(int from, int to, int keyIndex) {
+    if (to - from < 2 || keyIndex == vectors.length) {
+      return;
+    }
+    uncheckedRowCount += to - from;
+    if (uncheckedRowCount > CHECKPOINT_ROW_COUNT) {
+      uncheckedRowCount = 0;
+      context.checkpoint();
+    }
+    if (!vectors[keyIndex].mayHaveNulls()) {
+      sortValues(from, to, keyIndex, 0);
+      return;
+    }
+    boolean isNullsFirst = order.getKey(keyIndex).isNullsFirst();
+    int boundary = separateNulls(from, to, vectors[keyIndex], isNullsFirst);
+    sortRange(isNullsFirst ? from : boundary, isNullsFirst ? boundary : to, keyIndex + 1);
+    sortValues(isNullsFirst ? boundary : from, isNullsFirst ? to : boundary, keyIndex, 0);
+  }
+
+  /** Moves the NULL rows to one end, stably, and returns where the second part starts. */
+  private int separateNulls(int from, int to, FlatVector vector, boolean isNullsFirst) {
+    int boundary = from;
+    int deferredEnd = from;
+    for (int i = from; i < to; i++) {
+      if (vector.isNull(rows[i]) == isNullsFirst) {
+        rows[boundary++] = rows[i];
+      } else {
+        keys[deferredEnd++] = rows[i];
+      }
+    }
+    for (int i = from; i < deferredEnd; i++) {
+      rows[boundary + i - from] = (int) keys[i];
+    }
+    return boundary;
+  }
+
+  private void sortValues(int from, int to, int keyIndex, int textDepth) {
+    if (to - from < 2) {
+      return;
+    }
+    FlatVector vector = vectors[keyIndex];
+    if (!loadKeys(vector, from, to, textDepth)) {
+      sortByComparison(from, to);
+      return;
+    }
+    long inversion = order.getKey(keyIndex).isDescending() ? -1 : 0;
+    for (int i = from; inversion != 0 && i < to; i++) {
+      keys[i] = ~keys[i];
+    }
+    radixSorter.sort(keys, rows, from, to);
+    boolean isText = vector instanceof TextVector;
+    int start = from;
+    while (start < to && (isText || keyIndex + 1 < vectors.length)) {
+      int end = start + 1;
+      while (end < to && keys[end] == keys[start]) {
+        end++;
+      }
+      if (isText && ((keys[start] ^ inversion) & 0xFF) > TEXT_PREFIX_BYTES) {
+        sortValues(start, end, keyIndex, textDepth + TEXT_PREFIX_BYTES);
+      } else {
+        sortRange(start, end, keyIndex + 1);
+      }
+      start = end;
+    }
+  }
+
+  /** Returns false if the values have no order-preserving long. */
+  private boolean loadKeys(FlatVector vector, int from, int to, int textDepth) {
+    switch (vector) {
+      case LongVector longs -> {
+        long[] values = longs.getValues();
+        for (int i = from; i < to; i++) {
+          keys[i] = values[rows[i]];
+        }
+      }
+      case DoubleVector doubles -> {
+        for (int i = from; i < to; i++) {
+          long bits = Double.doubleToLongBits(doubles.getValues()[rows[i]] + 0.0);
+          keys[i] = bits ^ ((bits >> 63) >>> 1);
+        }
+      }
+      case TextVector text -> {
+        for (int i = from; i < to; i++) {
+          keys[i] = getTextKey(text, rows[i], textDepth);
+        }
+        return textDepth < MAX_TEXT_DEPTH;
+      }
+      case NumericVector numerics -> {
+        byte scale = numerics.getScales()[rows[from]];
+        for (int i = from; i < to; i++) {
+          if (scale == NumericVector.WIDE || numerics.getScales()[rows[i]] != scale) {
+            return false;
+          }
+          keys[i] = numerics.getUnscaled()[rows[i]];
+        }
+      }
+      case ObjectVector _ -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns seven bytes from {@code depth}, then the remaining length, which is 8 if more follows.
+   */
+  private static long getTextKey(TextVector text, int row, int depth) {
+    int start = text.getOffsets()[row] + depth;
+    int length = Math.min(text.getOffsets()[row + 1] - start, TEXT_PREFIX_BYTES + 1);
+    long key = 0;
+    for (int i = 0; i < TEXT_PREFIX_BYTES; i++) {
+      key = (key << 8) | (i < length ? text.getBytes()[start + i] & 0xFF : 0);
+    }
+    return ((key << 8) | length) ^ Long.MIN_VALUE;
+  }
+
+  private void sortByComparison(int from, int to) {
+    Integer[] boxed = new Integer[to - from];
+    Arrays.setAll(boxed, i -> rows[from + i]);
+    Arrays.sort(boxed, (left, right) -> order.compareRows(vectors, left, vectors, right));
+    for (int i = from; i < to; i++) {
+      rows[i] = boxed[i - from];
+    }
+  }
+}

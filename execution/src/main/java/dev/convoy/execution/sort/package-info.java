@@ -1,0 +1,2 @@
+/** Sorting, merging and limits. */
+package dev.convoy.execution.sort;

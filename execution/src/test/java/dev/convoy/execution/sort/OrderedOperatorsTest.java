@@ -1,0 +1,190 @@
+package dev.convoy.execution.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.range.RangeJoins;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the sorting operators with naive evaluation, in memory and spilling. */
+class OrderedOperatorsTest {
+  private static final Column KEY = new Column(0, "key", SqlType.INTEGER);
+  private static final Column TEXT = new Column(1, "text", SqlType.TEXT);
+  private static final Column AMOUNT = new Column(2, "amount", SqlType.BIGINT);
+  private static final List<Column> LAYOUT = List.of(KEY, TEXT, AMOUNT);
+  private static final List<SortKey> ORDER =
+      List.of(
+          new SortKey(TEXT, true, true),
+          new SortKey(AMOUNT, false, false),
+          new SortKey(KEY, false, false));
+  private static final Comparator<List<Object>> COMPARATOR =
+      compareColumn(1).reversed().thenComparing(compareColumn(2)).thenComparing(compareColumn(0));
+
+  @TempDir Path directory;
+
+  private static Comparator<List<Object>> compareColumn(int index) {
+    return (left, right) -> BoxedValues.compare(left.get(index), right.get(index));
+  }
+
+  private static List<List<Object>> createRows(int count, long seed) {
+    Random random = new Random(seed);
+    return Stream.generate(
+            () -> {
+              List<Object> row =
+                  Arrays.asList(
+                      (long) random.nextInt(50),
+                      "prefix-é".repeat(random.nextInt(10)) + random.nextInt(20),
+                      (long) (random.nextInt() >> random.nextInt(32)));
+              if (random.nextInt(10) == 0) {
+                row.set(random.nextInt(3), null);
+              }
+              return row;
+            })
+        .limit(count)
+        .toList();
+  }
+
+  private static BatchSource createSource(List<List<Object>> rows) {
+    BatchBuilder builder = new BatchBuilder(ColumnLayout.getTypes(LAYOUT));
+    rows.forEach(builder::appendValues);
+    return new BatchSlicer(builder.toBatch());
+  }
+
+  private static List<List<Object>> readRows(BatchSource source) {
+    List<List<Object>> rows = new ArrayList<>();
+    try (source) {
+      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          rows.add(batch.getRow(row));
+        }
+      }
+    }
+    return rows;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 1 << 30})
+  void sortMatchesComparator(long memoryLimit) {
+    List<List<Object>> rows = createRows(80_000, 1);
+    assertThat(
+            readRows(
+                SortOperator.create(
+                    createSource(rows),
+                    LAYOUT,
+                    ORDER,
+                    OperatorContext.createStandalone(memoryLimit, directory))))
+        .isEqualTo(rows.stream().sorted(COMPARATOR).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 1 << 30})
+  void topRowsAreKeptPerKey(long memoryLimit) {
+    List<List<Object>> rows = createRows(20_000, 2);
+    List<SortKey> order = List.of(new SortKey(AMOUNT, true, true), new SortKey(TEXT, false, false));
+    List<List<Object>> expected =
+        rows.stream()
+            .collect(Collectors.groupingBy(row -> Optional.ofNullable(row.getFirst())))
+            .values()
+            .stream()
+            .flatMap(
+                group ->
+                    group.stream()
+                        .sorted(compareColumn(2).reversed().thenComparing(compareColumn(1)))
+                        .limit(45))
+            .toList();
+    assertThat(
+            readRows(
+                TopRowsOperator.create(
+                    createSource(rows),
+                    LAYOUT,
+                    List.of(KEY),
+                    order,
+                    45,
+                    OperatorContext.createStandalone(memoryLimit, directory))))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 1 << 30})
+  void rangeGroupJoinMatchesNestedLoop(long memoryLimit) {
+    List<List<Object>> leftRows = createRows(500, 3);
+    List<List<Object>> rightRows = createRows(10_000, 4);
+    List<Column> right =
+        LAYOUT.stream()
+            .map(column -> new Column(column.id() + 3, column.name(), column.type()))
+            .toList();
+    RangeGroupJoin join =
+        new RangeGroupJoin(
+            new Values(LAYOUT, List.of()),
+            new Values(right, List.of()),
+            List.of(new JoinKey(KEY, right.get(0), false)),
+            right.get(2),
+            new RangeBound(KEY, true),
+            new RangeBound(AMOUNT, false),
+            List.of(
+                new AggregateCall(new Column(6, "count", SqlType.BIGINT), "count", List.of()),
+                new AggregateCall(
+                    new Column(7, "max", SqlType.TEXT), "max", List.of(right.get(1)))));
+    List<List<Object>> expected =
+        leftRows.stream()
+            .map(
+                left -> {
+                  List<List<Object>> matches =
+                      rightRows.stream()
+                          .filter(
+                              row ->
+                                  left.get(0) instanceof Long key
+                                      && left.get(2) instanceof Long bound
+                                      && key.equals(row.get(0))
+                                      && row.get(2) instanceof Long position
+                                      && position >= key
+                                      && position < bound)
+                          .toList();
+                  return Arrays.asList(
+                      left.get(0),
+                      left.get(1),
+                      left.get(2),
+                      (long) matches.size(),
+                      matches.stream()
+                          .map(row -> row.get(1))
+                          .filter(Objects::nonNull)
+                          .max(BoxedValues::compare)
+                          .orElse(null));
+                })
+            .toList();
+    assertThat(
+            readRows(
+                RangeJoins.createGroupJoin(
+                    join,
+                    createSource(leftRows),
+                    createSource(rightRows),
+                    OperatorContext.createStandalone(memoryLimit, directory))))
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+}
