@@ -1,9 +1,18 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.memo.MemoSearch;
+import dev.convoy.optimizer.physical.Candidate;
+import dev.convoy.optimizer.physical.PlanExtractor;
+import dev.convoy.optimizer.physical.PlanningContext;
+import dev.convoy.optimizer.physical.ShardPruner;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.function.EvaluationContext;
+import java.util.List;
 
 /** Turns a bound logical plan into a distributed physical plan. */
 public final class Optimizer {
@@ -18,11 +27,21 @@ public final class Optimizer {
       Catalog catalog,
       OptimizerSettings settings,
       EvaluationContext context) {
-    return new OptimizedPlan(
-        new dev.convoy.plan.node.PhysicalPlan(boundPlan, null),
-        java.util.List.of(),
-        0,
-        java.util.List.of(),
-        new OptimizedPlan.SearchCounters(0, 0, 0, false));
+    PlanNode plan = boundPlan;
+    List<Integer> shardIds = ShardPruner.findShards(plan, settings.shardCount());
+    int workerCount =
+        shardIds == null
+            ? settings.workerCount()
+            : Math.min(settings.workerCount(), shardIds.size());
+    PlanningContext planning =
+        new PlanningContext(
+            new CostModel(workerCount, settings.nodeCount()),
+            ids,
+            new PlanProperties(),
+            new ExpressionFactory(context));
+    MemoSearch search = new MemoSearch(planning, catalog, settings);
+    Candidate best = search.findBestPlan(plan);
+    return PlanExtractor.extractPlan(
+        best, boundPlan.getOutputColumns(), shardIds, search.getCounters(), context);
   }
 }

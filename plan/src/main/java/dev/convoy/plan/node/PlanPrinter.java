@@ -32,10 +32,19 @@ public final class PlanPrinter {
     return printer.text.toString();
   }
 
+  /** Returns the line for {@code node} alone. */
+  public static String describe(PlanNode node) {
+    return new PlanPrinter(Column::name).formatLine(node);
+  }
+
+  private String formatLine(PlanNode node) {
+    return (node.getClass().getSimpleName() + " " + describeNode(node)).strip();
+  }
+
   private void appendNode(PlanNode node, int depth) {
     boolean isRepeated = !printed.add(node) && !node.getInputs().isEmpty();
     text.append("  ".repeat(depth))
-        .append((node.getClass().getSimpleName() + " " + describeNode(node)).strip())
+        .append(formatLine(node))
         .append(isRepeated ? " (shared)\n" : "\n");
     if (!isRepeated) {
       node.getInputs().forEach(input -> appendNode(input, depth + 1));

@@ -1,0 +1,258 @@
+package dev.convoy.optimizer.cost;
+
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SetFunctionCall;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.With;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Estimates the output of one operator from the estimates of its inputs. */
+public final class CardinalityEstimator {
+  /** The distinct count of a column that has no statistics. */
+  private static final double DEFAULT_DISTINCT_COUNT = 200;
+
+  private static final double SET_FUNCTION_ROW_COUNT = 10;
+
+  private final Catalog catalog;
+  private final int workerCount;
+
+  public CardinalityEstimator(Catalog catalog, int workerCount) {
+    this.catalog = catalog;
+    this.workerCount = workerCount;
+  }
+
+  /** Returns the estimate for a logical {@code node}. The input of a SpoolScan is its producer. */
+  public RelationEstimate estimateNode(PlanNode node, List<RelationEstimate> inputs) {
+    return switch (node) {
+      case Scan scan ->
+          FilterEstimator.estimateFilter(
+              estimateTable(scan), Expressions.getConjuncts(scan.filter()));
+      case Values values ->
+          appendColumns(new RelationEstimate(values.rows().size(), Map.of()), values.columns());
+      case Filter filter ->
+          FilterEstimator.estimateFilter(
+              inputs.getFirst(), Expressions.getConjuncts(filter.predicate()));
+      case Project project -> estimateProject(inputs.getFirst(), project.assignments());
+      case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1));
+      case Choice choice -> renameColumns(inputs.getLast(), choice.columns(), choice.columns());
+      case Aggregate aggregate ->
+          estimateAggregate(aggregate, inputs.getFirst(), aggregate.isPartial() ? workerCount : 1);
+      case Window window ->
+          appendColumns(
+              inputs.getFirst(), window.calls().stream().map(WindowCall::output).toList());
+      case Sort _ -> inputs.getFirst();
+      case With _ -> inputs.getLast();
+      case Limit limit ->
+          estimateTop(
+              inputs.getFirst(), List.of(), getLimitValue(limit.count(), Double.MAX_VALUE), 1);
+      case TopNPerKey top -> estimateTop(inputs.getFirst(), top.keys(), (double) top.count(), 1);
+      case UnionAll union -> estimateUnion(union, inputs);
+      case Expand expand -> estimateExpand(expand, inputs.getFirst());
+      case SpoolScan scan ->
+          renameColumns(inputs.getFirst(), scan.producerColumns(), scan.columns());
+      case RangeGroupJoin join ->
+          appendColumns(
+              inputs.getFirst(), join.aggregates().stream().map(AggregateCall::output).toList());
+      case AsOfJoin join ->
+          JoinEstimator.combine(
+              inputs.get(0).rowCount() * Math.min((double) join.count(), inputs.get(1).rowCount()),
+              inputs.get(0),
+              inputs.get(1));
+      case Apply _, HashJoin _, Exchange _ ->
+          throw new IllegalArgumentException(
+              "not a node of an unnested logical plan: " + node.getClass().getSimpleName());
+    };
+  }
+
+  /** Returns the estimate for the columns of {@code scan} over the whole table. */
+  public RelationEstimate estimateTable(Scan scan) {
+    TableStatistics statistics = catalog.getStatistics(scan.table().tableId());
+    // A table that was empty when it was last measured may have been loaded since.
+    double rowCount =
+        statistics.rowCount() > 0 ? statistics.rowCount() : TableStatistics.UNKNOWN.rowCount();
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (int index = 0; index < scan.columns().size(); index++) {
+      Column column = scan.columns().get(index);
+      int ordinal = scan.ordinals().get(index);
+      boolean isUnique =
+          ordinal == TableDescriptor.ROW_ID_ORDINAL
+              || scan.table().primaryKey().equals(List.of(ordinal));
+      ColumnEstimate estimate =
+          ordinal >= 0 && ordinal < statistics.columns().size() && statistics.rowCount() > 0
+              ? ColumnEstimate.createFromStatistics(
+                  column.type(), statistics.columns().get(ordinal))
+              : ColumnEstimate.createUniform(
+                  column.type(), isUnique ? rowCount : DEFAULT_DISTINCT_COUNT);
+      columns.put(
+          column,
+          estimate.withDistinctCount(
+              isUnique ? rowCount : Math.min(rowCount, estimate.distinctCount())));
+    }
+    return new RelationEstimate(rowCount, columns);
+  }
+
+  public static RelationEstimate estimateProject(
+      RelationEstimate input, List<Assignment> assignments) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    assignments.forEach(
+        assignment ->
+            columns.put(assignment.column(), input.estimateExpression(assignment.expression())));
+    return new RelationEstimate(input.rowCount(), columns);
+  }
+
+  /**
+   * Returns the estimate for {@code aggregate} run separately on {@code partitionCount} random
+   * partitions of its input.
+   */
+  public static RelationEstimate estimateAggregate(
+      Aggregate aggregate, RelationEstimate input, int partitionCount) {
+    double rowCount =
+        aggregate.keys().isEmpty()
+            ? partitionCount
+            : countPartitionGroups(input, aggregate.keys(), partitionCount);
+    double groupCount = input.getDistinctCount(aggregate.keys());
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (Column key : aggregate.keys()) {
+      ColumnEstimate estimate = input.getColumn(key);
+      double distinctCount = Math.min(estimate.distinctCount(), groupCount);
+      // One value occurs in at most as many groups as the other keys have combinations.
+      double otherCount =
+          input.getDistinctCount(
+              aggregate.keys().stream().filter(other -> !other.equals(key)).toList());
+      double maxFrequency =
+          Math.max(
+              1 / distinctCount,
+              Math.min(estimate.maxFrequency(), otherCount * partitionCount / rowCount));
+      columns.put(
+          key,
+          estimate
+              .withDistinctCount(distinctCount)
+              .withMaxFrequency(maxFrequency)
+              .withNullFraction(Math.min(estimate.nullFraction(), maxFrequency)));
+    }
+    return appendColumns(
+        new RelationEstimate(rowCount, columns),
+        aggregate.aggregates().stream().map(AggregateCall::output).toList());
+  }
+
+  /**
+   * Returns the estimate for keeping {@code count} rows per key in each of {@code partitionCount}
+   * random partitions.
+   */
+  public static RelationEstimate estimateTop(
+      RelationEstimate input, List<Column> keys, double count, int partitionCount) {
+    return input.withRowCount(
+        Math.min(input.rowCount(), count * countPartitionGroups(input, keys, partitionCount)));
+  }
+
+  /**
+   * Returns the value of the count or offset of a Limit, or {@code defaultValue} if it is NULL or
+   * not a constant.
+   */
+  public static double getLimitValue(Expression expression, double defaultValue) {
+    return expression instanceof Constant constant && constant.value() instanceof Long value
+        ? (double) Math.max(0, value)
+        : defaultValue;
+  }
+
+  private static double countPartitionGroups(
+      RelationEstimate input, List<Column> keys, int partitionCount) {
+    double groupCount = input.getDistinctCount(keys);
+    double partitionGroupCount =
+        groupCount * (1 - Math.pow(1 - 1.0 / partitionCount, input.rowCount() / groupCount));
+    return Math.min(input.rowCount(), partitionGroupCount * partitionCount);
+  }
+
+  /** Appends computed columns about whose values nothing is known. */
+  static RelationEstimate appendColumns(RelationEstimate input, List<Column> added) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(input.columns());
+    added.forEach(
+        column ->
+            columns.put(column, ColumnEstimate.createUniform(column.type(), input.rowCount())));
+    return new RelationEstimate(input.rowCount(), columns);
+  }
+
+  private static RelationEstimate renameColumns(
+      RelationEstimate input, List<Column> sources, List<Column> targets) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (int index = 0; index < targets.size(); index++) {
+      columns.put(targets.get(index), input.getColumn(sources.get(index)));
+    }
+    return new RelationEstimate(input.rowCount(), columns);
+  }
+
+  private static RelationEstimate estimateUnion(UnionAll union, List<RelationEstimate> inputs) {
+    double rowCount = inputs.stream().mapToDouble(RelationEstimate::rowCount).sum();
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
+    for (int index = 0; index < union.columns().size(); index++) {
+      double distinctCount = 1;
+      double maxRepeats = 0;
+      for (int branch = 0; branch < inputs.size(); branch++) {
+        ColumnEstimate source =
+            inputs.get(branch).getColumn(union.inputColumns().get(branch).get(index));
+        distinctCount =
+            source.distinctCount() <= 1 && branch > 0
+                ? distinctCount + 1
+                : Math.max(distinctCount, source.distinctCount());
+        maxRepeats = Math.max(maxRepeats, source.maxFrequency() * inputs.get(branch).rowCount());
+      }
+      Column column = union.columns().get(index);
+      columns.put(
+          column,
+          ColumnEstimate.createUniform(column.type(), distinctCount)
+              .withMaxFrequency(Math.max(1 / distinctCount, maxRepeats / rowCount)));
+    }
+    return new RelationEstimate(rowCount, columns);
+  }
+
+  private static RelationEstimate estimateExpand(Expand expand, RelationEstimate input) {
+    double setSize = 1;
+    for (SetFunctionCall call : expand.calls()) {
+      double callSize = SET_FUNCTION_ROW_COUNT;
+      List<Expression> arguments = call.arguments();
+      if (arguments.size() == 2
+          && arguments.get(0) instanceof Constant(_, Long first)
+          && arguments.get(1) instanceof Constant(_, Long last)) {
+        callSize = (double) last - (double) first + 1;
+      }
+      setSize = Math.max(setSize, callSize);
+    }
+    List<Column> added =
+        new ArrayList<>(expand.calls().stream().map(SetFunctionCall::output).toList());
+    if (expand.ordinality() != null) {
+      added.add(expand.ordinality());
+    }
+    return appendColumns(input.withRowCount(input.rowCount() * setSize), added);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.convoy.optimizer.cost;
+
+import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The estimated values of one column of a relation.
+ *
+ * @param maxFrequency the fraction of rows that hold the most frequent non-NULL value
+ * @param minimum the inclusive lower bound that filters have established, as a {@link Histogram}
+ *     position
+ * @param maximum the exclusive upper bound
+ * @param statistics those of the table column that supplies the values
+ */
+public record ColumnEstimate(
+    double distinctCount,
+    double nullFraction,
+    double byteCount,
+    double maxFrequency,
+    double minimum,
+    double maximum,
+    @Nullable ColumnStatistics statistics) {
+  static ColumnEstimate createUniform(SqlType type, double distinctCount) {
+    double count =
+        Math.max(1, type.kind() == TypeKind.BOOLEAN ? Math.min(2, distinctCount) : distinctCount);
+    return new ColumnEstimate(
+        count,
+        0,
+        getDefaultByteCount(type),
+        1 / count,
+        Double.NEGATIVE_INFINITY,
+        Double.POSITIVE_INFINITY,
+        null);
+  }
+
+  static ColumnEstimate createFromStatistics(SqlType type, ColumnStatistics statistics) {
+    double count = Math.max(1, statistics.distinctCount());
+    double maxFrequency = 1 / count;
+    for (ColumnStatistics.FrequentValue value : statistics.frequentValues()) {
+      maxFrequency = Math.max(maxFrequency, value.fraction());
+    }
+    double byteCount =
+        type.getPhysicalType() == PhysicalType.TEXT
+            ? statistics.averageByteCount() + 1
+            : getDefaultByteCount(type);
+    return new ColumnEstimate(
+        count,
+        statistics.nullFraction(),
+        byteCount,
+        maxFrequency,
+        Double.NEGATIVE_INFINITY,
+        Double.POSITIVE_INFINITY,
+        statistics);
+  }
+
+  /** Returns the bytes of one value in an exchange, which bit-packs integers. */
+  private static double getDefaultByteCount(SqlType type) {
+    return switch (type.getPhysicalType()) {
+      case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 4;
+      case NUMERIC -> 6;
+      case DOUBLE -> 8;
+      case TEXT, OBJECT -> 20;
+    };
+  }
+
+  public boolean isClustered() {
+    return statistics != null && statistics.isClustered();
+  }
+
+  ColumnEstimate withDistinctCount(double newCount) {
+    double count = Math.max(1, newCount);
+    return count == distinctCount
+        ? this
+        : new ColumnEstimate(
+            count,
+            nullFraction,
+            byteCount,
+            Math.max(maxFrequency, 1 / count),
+            minimum,
+            maximum,
+            statistics);
+  }
+
+  ColumnEstimate withNullFraction(double newFraction) {
+    return new ColumnEstimate(
+        distinctCount, newFraction, byteCount, maxFrequency, minimum, maximum, statistics);
+  }
+
+  ColumnEstimate withMaxFrequency(double newFrequency) {
+    return new ColumnEstimate(
+        distinctCount, nullFraction, byteCount, newFrequency, minimum, maximum, statistics);
+  }
+
+  ColumnEstimate withRange(double newMinimum, double newMaximum) {
+    return new ColumnEstimate(
+        distinctCount, 0, byteCount, maxFrequency, newMinimum, newMaximum, statistics);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.convoy.optimizer.cost;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.types.PhysicalType;
+
+/**
+ * Converts row counts to work, and work to cost, for one cluster shape. All figures are
+ * nanoseconds.
+ */
+public final class CostModel {
+  /** How much the mean work per worker counts, relative to the work of the busiest one. */
+  private static final double LOAD_WEIGHT = 2;
+
+  /** Creating one operator on one worker. */
+  private static final double OPERATOR_WORK = 5_000;
+
+  private static final double DECODE_WORK_PER_BYTE = 0.4;
+  private static final double EXPRESSION_WORK = 1;
+  private static final double COPY_WORK_PER_BYTE = 0.5;
+
+  /**
+   * A lookup in a hash table that fits in the L2 cache, and the extra for one that is far larger.
+   */
+  private static final double CACHED_LOOKUP_WORK = 5;
+
+  private static final double CACHE_MISS_WORK = 35;
+  private static final double CACHED_ENTRY_COUNT = 50_000;
+  private static final double INSERT_WORK = 15;
+  private static final double PAIR_WORK = 4;
+  private static final double ACCUMULATE_WORK = 2;
+  private static final double SORT_WORK_PER_LEVEL = 5;
+  private static final double PARTITION_WORK = 8;
+
+  /** One stream or one byte, at each end of an exchange within a node and between nodes. */
+  private static final double LOCAL_STREAM_WORK = 3_000;
+
+  private static final double REMOTE_STREAM_WORK = 100_000;
+  private static final double LOCAL_BYTE_WORK = 0.7;
+  private static final double REMOTE_BYTE_WORK = 3;
+
+  /** The delay that one more stage adds to a query, within a node and between nodes. */
+  private static final double LOCAL_STAGE_DELAY = 100_000;
+
+  private static final double REMOTE_STAGE_DELAY = 1_000_000;
+
+  private final int workerCount;
+  private final double remoteFraction;
+  private final double workersPerNode;
+
+  public CostModel(int workerCount, int nodeCount) {
+    this.workerCount = workerCount;
+    int usedNodeCount = Math.clamp(nodeCount, 1, workerCount);
+    remoteFraction = 1 - 1.0 / usedNodeCount;
+    workersPerNode = (double) workerCount / usedNodeCount;
+  }
+
+  public int getWorkerCount() {
+    return workerCount;
+  }
+
+  public int getWidth(Placement placement) {
+    return switch (placement) {
+      case Placement.AllWorkers _ -> workerCount;
+      case Placement.SomeWorkers some -> Math.min(some.width(), workerCount);
+      case Placement.Coordinator _ -> 1;
+    };
+  }
+
+  /**
+   * Returns the cost of {@code work} that is done {@code copyCount} times, with {@code
+   * busiestFraction} of one copy on the busiest worker.
+   */
+  public double getCost(double work, double busiestFraction, int copyCount) {
+    return work * (busiestFraction + LOAD_WEIGHT * copyCount / workerCount);
+  }
+
+  /** Returns the fixed cost of one operator. */
+  public double getOperatorCost(Placement placement) {
+    return getCost(OPERATOR_WORK, 1, getWidth(placement));
+  }
+
+  /**
+   * Returns the cost of an exchange that does not depend on its rows. Workers of one node share
+   * their messages.
+   */
+  public double getStreamCost(Placement source, Placement target) {
+    int senderCount = getWidth(source);
+    int receiverCount = getWidth(target);
+    double streamWork = LOCAL_STREAM_WORK + remoteFraction * REMOTE_STREAM_WORK / workersPerNode;
+    return LOCAL_STAGE_DELAY
+        + remoteFraction * REMOTE_STAGE_DELAY
+        + getCost(streamWork * receiverCount, 1, senderCount)
+        + getCost(streamWork * senderCount, 1, receiverCount);
+  }
+
+  /** Returns the work at one end of an exchange for one copy of {@code rows}. */
+  public double getTransferWork(RelationEstimate rows) {
+    return rows.rowCount()
+        * rows.getRowByteCount()
+        * (LOCAL_BYTE_WORK + remoteFraction * REMOTE_BYTE_WORK);
+  }
+
+  public static double getPartitionWork(RelationEstimate rows) {
+    return rows.rowCount() * PARTITION_WORK + getCopyWork(rows);
+  }
+
+  public static double getCopyWork(RelationEstimate rows) {
+    return rows.rowCount() * rows.getRowByteCount() * COPY_WORK_PER_BYTE;
+  }
+
+  public static double getDecodeWork(double rowCount, double rowByteCount) {
+    return rowCount * rowByteCount * DECODE_WORK_PER_BYTE;
+  }
+
+  public static double getExpressionWork(Expression expression, double rowCount) {
+    if (expression instanceof Column || expression instanceof Constant) {
+      return 0;
+    }
+    double work =
+        rowCount
+            * EXPRESSION_WORK
+            * (expression.type().getPhysicalType() == PhysicalType.LONG ? 1 : 4);
+    for (Expression operand : expression.getOperands()) {
+      work += getExpressionWork(operand, rowCount);
+    }
+    return work;
+  }
+
+  /**
+   * Returns the work of {@code rowCount} lookups in a hash table with {@code entryCount} entries.
+   */
+  public static double getLookupWork(double rowCount, double entryCount, int keyCount) {
+    double missFraction = entryCount / (entryCount + 4 * CACHED_ENTRY_COUNT);
+    return rowCount
+        * (CACHED_LOOKUP_WORK * (0.5 + 0.5 * keyCount) + CACHE_MISS_WORK * missFraction);
+  }
+
+  public static double getInsertWork(RelationEstimate rows) {
+    return rows.rowCount() * INSERT_WORK + getCopyWork(rows);
+  }
+
+  public static double getPairWork(double pairCount) {
+    return pairCount * PAIR_WORK;
+  }
+
+  public static double getAccumulateWork(double rowCount, int callCount) {
+    return rowCount * callCount * ACCUMULATE_WORK;
+  }
+
+  /** Returns the work of sorting {@code rows} in runs of {@code runLength}. */
+  public static double getSortWork(RelationEstimate rows, double runLength) {
+    return rows.rowCount() * SORT_WORK_PER_LEVEL * Math.log(2 + runLength) / Math.log(2)
+        + 2 * getCopyWork(rows);
+  }
+
+  /** Returns the work of selecting {@code output} from {@code input} with a heap per key. */
+  public static double getTopWork(RelationEstimate input, RelationEstimate output) {
+    return input.rowCount() * PAIR_WORK + getSortWork(output, output.rowCount());
+  }
+}

@@ -1,0 +1,204 @@
+package dev.convoy.optimizer.cost;
+
+import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.BoxedValues;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates predicates. Conjuncts are independent, except for the bounds on one column, which form
+ * one range.
+ */
+public final class FilterEstimator {
+  static final double INEQUALITY_SELECTIVITY = 1.0 / 3;
+  private static final double FUNCTION_SELECTIVITY = 0.2;
+  private static final double UNKNOWN_SELECTIVITY = 0.5;
+
+  private final RelationEstimate input;
+  private final Map<Column, ColumnEstimate> restricted = new LinkedHashMap<>();
+  private double selectivity = 1;
+
+  private FilterEstimator(RelationEstimate input, List<Expression> conjuncts) {
+    this.input = input;
+    for (Expression conjunct : conjuncts) {
+      selectivity *= Math.clamp(applyConjunct(conjunct), 0, 1);
+    }
+    restricted.forEach((column, estimate) -> selectivity *= applyRange(column, estimate));
+  }
+
+  /** Returns the estimate for the rows of {@code input} that satisfy {@code conjuncts}. */
+  public static RelationEstimate estimateFilter(
+      RelationEstimate input, List<Expression> conjuncts) {
+    if (conjuncts.isEmpty()) {
+      return input;
+    }
+    FilterEstimator estimator = new FilterEstimator(input, conjuncts);
+    RelationEstimate sample = input.withRowCount(input.rowCount() * estimator.selectivity);
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(sample.columns());
+    estimator.restricted.forEach(
+        (column, estimate) ->
+            columns.computeIfPresent(
+                column,
+                (_, sampled) ->
+                    estimate.withDistinctCount(
+                        Math.min(estimate.distinctCount(), sampled.distinctCount()))));
+    return new RelationEstimate(sample.rowCount(), columns);
+  }
+
+  public static double estimateSelectivity(RelationEstimate input, List<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? 1 : new FilterEstimator(input, conjuncts).selectivity;
+  }
+
+  private double estimateOperand(Expression predicate) {
+    return estimateSelectivity(input, Expressions.getConjuncts(predicate));
+  }
+
+  private double applyConjunct(Expression conjunct) {
+    return switch (conjunct) {
+      case Constant constant -> Boolean.TRUE.equals(constant.value()) ? 1 : 0;
+      case Comparison comparison when comparison.left() instanceof Constant ->
+          applyComparison(comparison.operator().commute(), comparison.right(), comparison.left());
+      case Comparison comparison ->
+          applyComparison(comparison.operator(), comparison.left(), comparison.right());
+      case InList list -> applyValues(list.operand(), list.values());
+      case IsNull isNull ->
+          Math.max(input.estimateExpression(isNull.operand()).nullFraction(), 0.001);
+      case Not not -> Math.max(1 - estimateOperand(not.operand()), 0.05);
+      case And and -> estimateOperand(and);
+      case Or or -> {
+        double rejected = 1;
+        for (Expression operand : or.operands()) {
+          rejected *= 1 - estimateOperand(operand);
+        }
+        yield 1 - rejected;
+      }
+      case Call _ -> FUNCTION_SELECTIVITY;
+      case Column _, Cast _, Case _, Coalesce _ -> UNKNOWN_SELECTIVITY;
+    };
+  }
+
+  private double applyComparison(ComparisonOperator operator, Expression left, Expression right) {
+    return switch (operator) {
+      case EQUAL, NOT_DISTINCT, IDENTICAL ->
+          right instanceof Constant constant
+              ? applyValues(left, List.of(constant))
+              : estimateEquality(left, right);
+      case NOT_EQUAL ->
+          Math.max(
+              1 - estimateOperand(new Comparison(ComparisonOperator.EQUAL, left, right)), 0.05);
+      case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL ->
+          left instanceof Column column && right instanceof Constant constant
+              ? applyBound(column, operator, constant)
+              : INEQUALITY_SELECTIVITY;
+    };
+  }
+
+  private double estimateEquality(Expression left, Expression right) {
+    return 1
+        / Math.max(
+            input.estimateExpression(left).distinctCount(),
+            input.estimateExpression(right).distinctCount());
+  }
+
+  /** Restricts {@code operand} to {@code values}, and returns the selectivity. */
+  private double applyValues(Expression operand, List<Constant> values) {
+    if (!(operand instanceof Column column)) {
+      // A function of a column often has far fewer values than the column.
+      return values.size() / Math.min(input.estimateExpression(operand).distinctCount(), 200);
+    }
+    ColumnEstimate estimate = restricted.getOrDefault(column, input.getColumn(column));
+    if (estimate.distinctCount() <= 1 && estimate.maxFrequency() >= 1) {
+      return 1 - estimate.nullFraction();
+    }
+    double fraction = 0;
+    for (Constant value : values) {
+      fraction += estimateValue(estimate, value.value());
+    }
+    restricted.put(
+        column,
+        estimate
+            .withNullFraction(0)
+            .withDistinctCount(Math.min(values.size(), estimate.distinctCount())));
+    return fraction;
+  }
+
+  private static double estimateValue(ColumnEstimate estimate, @Nullable Object value) {
+    ColumnStatistics statistics = estimate.statistics();
+    double remainingFraction = 1 - estimate.nullFraction();
+    if (statistics == null
+        || value == null
+        || estimate.distinctCount() < statistics.distinctCount() / 2) {
+      return remainingFraction / estimate.distinctCount();
+    }
+    for (ColumnStatistics.FrequentValue frequent : statistics.frequentValues()) {
+      if (frequent.value().getClass() == value.getClass()
+          && BoxedValues.compare(frequent.value(), value) == 0) {
+        return frequent.fraction();
+      }
+      remainingFraction -= frequent.fraction();
+    }
+    double remainingCount =
+        Math.max(1, estimate.distinctCount() - statistics.frequentValues().size());
+    return Math.max(remainingFraction / remainingCount, 0.01 / estimate.distinctCount());
+  }
+
+  /**
+   * Narrows the range of {@code column}; {@link #applyRange} accounts for it once all bounds are
+   * known.
+   */
+  private double applyBound(Column column, ComparisonOperator operator, Constant bound) {
+    ColumnEstimate estimate = restricted.getOrDefault(column, input.getColumn(column));
+    boolean isAbove =
+        operator == ComparisonOperator.GREATER || operator == ComparisonOperator.LESS_OR_EQUAL;
+    double position =
+        isAbove ? Histogram.getNextPosition(bound.value()) : Histogram.getPosition(bound.value());
+    if (Double.isNaN(position)
+        || Double.isNaN(Histogram.getFraction(estimate.statistics(), position, position))) {
+      return INEQUALITY_SELECTIVITY;
+    }
+    boolean isLower =
+        operator == ComparisonOperator.GREATER || operator == ComparisonOperator.GREATER_OR_EQUAL;
+    restricted.put(
+        column,
+        isLower
+            ? estimate.withRange(Math.max(estimate.minimum(), position), estimate.maximum())
+            : estimate.withRange(estimate.minimum(), Math.min(estimate.maximum(), position)));
+    return 1 - estimate.nullFraction();
+  }
+
+  private double applyRange(Column column, ColumnEstimate narrowed) {
+    ColumnEstimate original = input.getColumn(column);
+    boolean isUnchanged =
+        narrowed.minimum() == original.minimum() && narrowed.maximum() == original.maximum();
+    if (isUnchanged || narrowed.distinctCount() < original.distinctCount()) {
+      return 1;
+    }
+    double fraction =
+        Histogram.getFraction(original.statistics(), narrowed.minimum(), narrowed.maximum())
+            / Histogram.getFraction(original.statistics(), original.minimum(), original.maximum());
+    // Stale statistics do not cover the newest values, so a range keeps at least one value.
+    double kept =
+        Double.isNaN(fraction)
+            ? 1
+            : Math.clamp(fraction, Math.min(1 / original.distinctCount(), 0.1), 1);
+    restricted.put(column, narrowed.withDistinctCount(narrowed.distinctCount() * kept));
+    return kept;
+  }
+}

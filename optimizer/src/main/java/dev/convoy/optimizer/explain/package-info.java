@@ -1,0 +1,2 @@
+/** The text of EXPLAIN. */
+package dev.convoy.optimizer.explain;

@@ -1,0 +1,107 @@
+package dev.convoy.optimizer.memo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.physical.PlanningContext;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.With;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The groups of one search, and its task budget. */
+final class Memo {
+  private record DistinctKey(Group input, List<Column> keys, boolean isPartial) {}
+
+  final PlanningContext context;
+  final CardinalityEstimator estimator;
+  private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
+  private final Map<Integer, With> spools = new HashMap<>();
+  private final Map<DistinctKey, PlanNode> distinctNodes = new HashMap<>();
+  private final int taskBudget;
+  private int groupCount;
+  private int expressionCount;
+  private int taskCount;
+
+  Memo(PlanningContext context, CardinalityEstimator estimator, int taskBudget) {
+    this.context = context;
+    this.estimator = estimator;
+    this.taskBudget = taskBudget;
+  }
+
+  /** Returns the group of {@code node}, inserting the subtree if it is new. */
+  Group getGroup(PlanNode node) {
+    Group group = groups.get(node);
+    if (group == null) {
+      List<PlanNode> sources =
+          switch (node) {
+            case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
+            case Choice choice -> List.of(choice.forms().getLast());
+            case With with -> {
+              spools.putIfAbsent(with.spoolId(), with);
+              context.properties().registerSpool(with.spoolId(), with.producer());
+              yield List.of(with.body());
+            }
+            default -> node.getInputs();
+          };
+      List<Group> inputs = new ArrayList<>();
+      List<RelationEstimate> estimates = new ArrayList<>();
+      for (PlanNode source : sources) {
+        inputs.add(getGroup(source));
+        estimates.add(inputs.getLast().estimate);
+      }
+      group = new Group(node, estimator.estimateNode(node, estimates), inputs);
+      groups.put(node, group);
+      groupCount++;
+      addExpression(group, node);
+    }
+    return group;
+  }
+
+  RelationEstimate getEstimate(PlanNode node) {
+    return getGroup(node).estimate;
+  }
+
+  /** Adds {@code expression}, which returns the rows of {@code group} and possibly more columns. */
+  void addExpression(Group group, PlanNode expression) {
+    group.expressions.add(expression);
+    expressionCount++;
+  }
+
+  /**
+   * Returns the removal of duplicate {@code keys} from {@code input}: one node for all join orders
+   * that ask for it.
+   */
+  PlanNode getDistinct(PlanNode input, List<Column> keys, boolean isPartial) {
+    return distinctNodes.computeIfAbsent(
+        new DistinctKey(getGroup(input), keys, isPartial),
+        _ -> new Aggregate(input, keys, List.of(), isPartial));
+  }
+
+  With getSpool(int spoolId) {
+    return requireNonNull(
+        spools.get(spoolId), () -> "spool " + spoolId + " is read outside its With node");
+  }
+
+  void countTask() {
+    taskCount++;
+  }
+
+  int getRemainingTaskCount() {
+    return taskBudget - taskCount;
+  }
+
+  OptimizedPlan.SearchCounters getCounters() {
+    return new OptimizedPlan.SearchCounters(
+        groupCount, expressionCount, taskCount, getRemainingTaskCount() <= 0);
+  }
+}

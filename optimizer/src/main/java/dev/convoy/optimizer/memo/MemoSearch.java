@@ -1,0 +1,278 @@
+package dev.convoy.optimizer.memo;
+
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.SubqueryStrategy;
+import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.physical.Candidate;
+import dev.convoy.optimizer.physical.ChoicePlanner;
+import dev.convoy.optimizer.physical.Distribution;
+import dev.convoy.optimizer.physical.JoinMovement;
+import dev.convoy.optimizer.physical.JoinPlanner;
+import dev.convoy.optimizer.physical.KeyedPlanner;
+import dev.convoy.optimizer.physical.LeafPlanner;
+import dev.convoy.optimizer.physical.OrderPlanner;
+import dev.convoy.optimizer.physical.PlanSet;
+import dev.convoy.optimizer.physical.PlanningContext;
+import dev.convoy.optimizer.physical.RowwisePlanner;
+import dev.convoy.optimizer.physical.SpoolPlanner;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Explores and costs groups top-down, each once per subquery strategy that affects it. */
+public final class MemoSearch {
+  private static final List<ExplorationRule> RULES =
+      List.of(
+          new DeduplicateExistenceInput(),
+          new SplitDistinctAggregate(),
+          new PushAggregateBelowJoin(),
+          new PushLimitBelowJoin(),
+          new ReplaceWindowByJoin(),
+          new SummarizeMarkNulls());
+
+  private final Memo memo;
+  private final PlanningContext context;
+  private final SubqueryStrategy forcedStrategy;
+  private final Map<Integer, Integer> readerCounts = new HashMap<>();
+
+  public MemoSearch(PlanningContext context, Catalog catalog, OptimizerSettings settings) {
+    this.context = context;
+    memo =
+        new Memo(
+            context,
+            new CardinalityEstimator(catalog, context.model().getWorkerCount()),
+            settings.taskBudget());
+    forcedStrategy = settings.strategy();
+  }
+
+  /** Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. */
+  public Candidate findBestPlan(PlanNode root) {
+    return optimizeGroup(root, SubqueryStrategy.AUTO).enforceDistribution(Distribution.COORDINATOR);
+  }
+
+  public OptimizedPlan.SearchCounters getCounters() {
+    return memo.getCounters();
+  }
+
+  /**
+   * Returns the plans for the group of {@code node} in which joins with a domain follow {@code
+   * enclosingStrategy}.
+   */
+  private PlanSet optimizeGroup(PlanNode node, SubqueryStrategy enclosingStrategy) {
+    Group group = memo.getGroup(node);
+    SubqueryStrategy strategy = group.containsDomain ? enclosingStrategy : SubqueryStrategy.AUTO;
+    PlanSet plans = group.plans.get(strategy);
+    if (plans != null) {
+      return plans;
+    }
+    exploreGroup(group);
+    plans = new PlanSet(context.model());
+    for (PlanNode expression : group.expressions) {
+      if (plans.isEmpty() || memo.getRemainingTaskCount() > 0) {
+        memo.countTask();
+        implementExpression(expression, group.estimate, strategy, plans);
+      }
+    }
+    plans.pruneCandidates();
+    group.plans.put(strategy, plans);
+    return plans;
+  }
+
+  private void exploreGroup(Group group) {
+    if (group.isExplored) {
+      return;
+    }
+    group.isExplored = true;
+    if (!group.isJoinOrdered) {
+      JoinEnumerator.enumerateOrders(group, memo);
+    }
+    for (PlanNode expression : List.copyOf(group.expressions)) {
+      for (ExplorationRule rule : RULES) {
+        List<PlanNode> alternatives =
+            memo.getRemainingTaskCount() > 0
+                ? rule.deriveAlternatives(expression, memo)
+                : List.of();
+        for (PlanNode alternative : alternatives) {
+          memo.countTask();
+          memo.addExpression(group, alternative);
+        }
+      }
+    }
+  }
+
+  private void implementExpression(
+      PlanNode expression, RelationEstimate estimate, SubqueryStrategy strategy, PlanSet output) {
+    switch (expression) {
+      case Scan scan ->
+          LeafPlanner.planScan(
+              scan, Constant.TRUE, memo.estimator.estimateTable(scan), estimate, output);
+      case Filter(Scan scan, Expression predicate) ->
+          LeafPlanner.planScan(scan, predicate, memo.getEstimate(scan), estimate, output);
+      case Values values -> LeafPlanner.planValues(values, estimate, output);
+      case Filter _, Project _, Expand _ ->
+          RowwisePlanner.planOperator(
+              expression,
+              optimizeGroup(expression.getInputs().getFirst(), strategy),
+              estimate,
+              output);
+      case UnionAll union ->
+          RowwisePlanner.planUnion(
+              union,
+              union.inputs().stream().map(input -> optimizeGroup(input, strategy)).toList(),
+              estimate,
+              output);
+      case Aggregate aggregate ->
+          KeyedPlanner.planAggregate(
+              aggregate,
+              optimizeGroup(aggregate.input(), strategy),
+              estimate,
+              context.ids(),
+              output);
+      case TopNPerKey top ->
+          KeyedPlanner.planTopN(top, optimizeGroup(top.input(), strategy), estimate, output);
+      case Window window ->
+          KeyedPlanner.planWindow(
+              window, optimizeGroup(window.input(), strategy), estimate, output);
+      case Sort sort ->
+          OrderPlanner.planSort(sort, optimizeGroup(sort.input(), strategy), estimate, output);
+      case Limit limit ->
+          OrderPlanner.planLimit(limit, optimizeGroup(limit.input(), strategy), estimate, output);
+      case Join join ->
+          JoinPlanner.planJoin(
+              join,
+              optimizeGroup(join.left(), strategy),
+              optimizeGroup(join.right(), strategy),
+              estimate,
+              getMovement(join, strategy),
+              context,
+              output);
+      case RangeGroupJoin join ->
+          JoinPlanner.planRangeJoin(
+              join,
+              join.keys(),
+              optimizeGroup(join.left(), strategy),
+              optimizeGroup(join.right(), strategy),
+              estimate,
+              output);
+      case AsOfJoin join ->
+          JoinPlanner.planRangeJoin(
+              join,
+              join.keys(),
+              optimizeGroup(join.left(), strategy),
+              optimizeGroup(join.right(), strategy),
+              estimate,
+              output);
+      case Choice choice ->
+          ChoicePlanner.planChoice(choice, optimizeForms(choice), estimate, output);
+      case With with -> {
+        memo.getGroup(with);
+        output.addCandidates(optimizeGroup(with.body(), strategy));
+      }
+      case SpoolScan scan -> implementReader(scan, estimate, output);
+      case Apply _, HashJoin _, Exchange _ ->
+          throw new IllegalArgumentException(
+              "not a node of an unnested logical plan: " + expression.getClass().getSimpleName());
+    }
+  }
+
+  /** Batched apply sends the domain to the inner rows. A magic set partitions both. */
+  private JoinMovement getMovement(Join join, SubqueryStrategy strategy) {
+    boolean isRightDomain = memo.getGroup(join.right()).isDomain;
+    boolean isLeftDomain = memo.getGroup(join.left()).isDomain;
+    if (isLeftDomain == isRightDomain
+        || !(join.kind() == JoinKind.INNER || (join.kind() == JoinKind.SEMI && isRightDomain))) {
+      return JoinMovement.ANY;
+    }
+    return switch (strategy) {
+      case BATCHED_APPLY -> isRightDomain ? JoinMovement.RIGHT_TO_LEFT : JoinMovement.LEFT_TO_RIGHT;
+      case MAGIC_SET -> JoinMovement.PARTITIONED;
+      case AUTO, UNNEST -> JoinMovement.ANY;
+    };
+  }
+
+  /**
+   * Costs the forms that the forced strategy allows, last first. Past the budget, that is the only
+   * one.
+   */
+  private List<Map.Entry<String, PlanSet>> optimizeForms(Choice choice) {
+    boolean isForced =
+        choice.strategies().stream()
+            .anyMatch(name -> SubqueryStrategy.classifyForm(name) == forcedStrategy);
+    List<Map.Entry<String, PlanSet>> forms = new ArrayList<>();
+    for (int index = choice.forms().size() - 1; index >= 0; index--) {
+      String name = choice.strategies().get(index);
+      SubqueryStrategy strategy = SubqueryStrategy.classifyForm(name);
+      if ((!isForced || strategy == forcedStrategy)
+          && (forms.isEmpty() || memo.getRemainingTaskCount() > 0)) {
+        forms.addFirst(
+            Map.entry(
+                name,
+                optimizeGroup(
+                    choice.forms().get(index),
+                    strategy == SubqueryStrategy.UNNEST ? SubqueryStrategy.AUTO : strategy)));
+      }
+    }
+    return forms;
+  }
+
+  private void implementReader(SpoolScan scan, RelationEstimate estimate, PlanSet output) {
+    With spool = memo.getSpool(scan.spoolId());
+    PlanSet producer = optimizeGroup(spool.producer(), SubqueryStrategy.AUTO);
+    int readerCount =
+        readerCounts.computeIfAbsent(
+            scan.spoolId(),
+            spoolId -> Math.max(1, countReaders(spool.body(), spoolId, new IdentityHashMap<>())));
+    if (memo.getGroup(spool.producer()).isDeterministic
+        && SpoolPlanner.isRescanCheaper(producer, readerCount)) {
+      RowwisePlanner.planOperator(
+          SpoolPlanner.createInlinedReader(scan, spool.producer()), producer, estimate, output);
+    } else {
+      SpoolPlanner.planReader(scan, producer, readerCount, estimate, output);
+    }
+  }
+
+  /** Returns the most readers of a spool that one plan for {@code node} can have. */
+  private static int countReaders(
+      PlanNode node, int spoolId, IdentityHashMap<PlanNode, Integer> counts) {
+    Integer known = counts.get(node);
+    if (known != null) {
+      return known;
+    }
+    int count = node instanceof SpoolScan scan && scan.spoolId() == spoolId ? 1 : 0;
+    for (PlanNode input : node.getInputs()) {
+      int inputCount = countReaders(input, spoolId, counts);
+      count = node instanceof Choice ? Math.max(count, inputCount) : count + inputCount;
+    }
+    counts.put(node, count);
+    return count;
+  }
+}

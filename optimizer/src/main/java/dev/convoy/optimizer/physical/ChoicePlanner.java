@@ -1,0 +1,48 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.node.Choice;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lets the forms of a subquery compete for each distribution, and records their costs for EXPLAIN.
+ */
+public final class ChoicePlanner {
+  private ChoicePlanner() {}
+
+  /** Plans {@code choice}, whose costed forms are {@code forms} by name. */
+  public static void planChoice(
+      Choice choice,
+      List<Map.Entry<String, PlanSet>> forms,
+      RelationEstimate estimate,
+      PlanSet output) {
+    for (Map.Entry<String, PlanSet> chosen : forms) {
+      List<OptimizedPlan.CostedForm> costs =
+          forms.stream()
+              .map(
+                  form ->
+                      new OptimizedPlan.CostedForm(
+                          form.getKey(),
+                          form.getValue().getCheapest().getCost() / 1e6,
+                          form.equals(chosen)))
+              .toList();
+      var alternatives = new OptimizedPlan.SubqueryAlternatives(choice.description(), costs);
+      for (Candidate candidate : chosen.getValue().getCandidates()) {
+        Distribution distribution =
+            candidate.distribution.renameColumns(choice.columns(), choice.columns());
+        output.addCandidate(
+            new Candidate(
+                choice,
+                List.of(candidate),
+                distribution,
+                estimate,
+                candidate.busiestFraction,
+                0,
+                RuntimeFilterEffect.NONE,
+                alternatives));
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Window;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import java.util.Set;
+
+/**
+ * Decides which operators may be evaluated twice, or on each copy of replicated rows, with equal
+ * results.
+ */
+public final class Determinism {
+  private static final Set<String> ORDER_INDEPENDENT_NAMES =
+      Set.of(
+          "count",
+          "min",
+          "max",
+          "sum",
+          "avg",
+          "bool_and",
+          "bool_or",
+          "every",
+          "bit_and",
+          "bit_or",
+          "bit_xor",
+          AggregateRegistry.SUM_COUNTS,
+          AggregateRegistry.SUM_BIGINTS);
+
+  private Determinism() {}
+
+  /**
+   * Returns whether {@code node} returns the same bag of rows for the same bags of input rows, in
+   * any order.
+   */
+  public static boolean isDeterministic(PlanNode node) {
+    return switch (node) {
+      case Limit _, TopNPerKey _, AsOfJoin _, Window _ -> false;
+      case Aggregate aggregate ->
+          !aggregate.isPartial()
+              && aggregate.aggregates().stream().allMatch(Determinism::isOrderIndependent);
+      case RangeGroupJoin join ->
+          join.aggregates().stream().allMatch(Determinism::isOrderIndependent);
+      default -> NodeExpressions.getExpressions(node).stream().noneMatch(Expressions::isVolatile);
+    };
+  }
+
+  private static boolean isOrderIndependent(AggregateCall call) {
+    return ORDER_INDEPENDENT_NAMES.contains(call.name())
+        && call.output().type().getPhysicalType() != PhysicalType.DOUBLE;
+  }
+}

@@ -1,0 +1,11 @@
+package dev.convoy.optimizer.physical;
+
+/** A restriction on which inputs of a join may move between workers. */
+public enum JoinMovement {
+  ANY,
+  /** The left input stays where it is, and the right one is sent to it. */
+  RIGHT_TO_LEFT,
+  LEFT_TO_RIGHT,
+  /** Both inputs are partitioned on the join keys. */
+  PARTITIONED
+}

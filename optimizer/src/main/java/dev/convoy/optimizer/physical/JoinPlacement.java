@@ -1,0 +1,99 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Placement;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Two inputs placed so that each pair of rows with equal keys meets on exactly one worker, or on
+ * all of them if both are replicated.
+ */
+record JoinPlacement(Candidate left, Candidate right) {
+  /**
+   * Returns the co-located, broadcast, repartitioned and gathered placements. An input whose
+   * unmatched rows matter is replicated only together with the other.
+   */
+  static Set<JoinPlacement> enumeratePlacements(
+      JoinKind kind,
+      PlanSet left,
+      PlanSet right,
+      List<JoinKey> keys,
+      boolean isDeterministic,
+      JoinMovement movement) {
+    List<Column> leftKeys = keys.stream().map(JoinKey::left).toList();
+    List<Column> rightKeys = keys.stream().map(JoinKey::right).toList();
+    boolean allowsBroadcast = movement != JoinMovement.PARTITIONED || keys.isEmpty();
+    Set<JoinPlacement> placements = new LinkedHashSet<>();
+    if (movement != JoinMovement.LEFT_TO_RIGHT) {
+      for (Candidate fixed : left.getCandidates()) {
+        if (!fixed.distribution.isReplicated()) {
+          listPartners(fixed, leftKeys, right, rightKeys, allowsBroadcast && kind != JoinKind.FULL)
+              .forEach(moved -> placements.add(new JoinPlacement(fixed, moved)));
+        } else if (isDeterministic && right.hasReplicatedCandidate()) {
+          placements.add(new JoinPlacement(fixed, right.enforceDistribution(fixed.distribution)));
+        }
+      }
+    }
+    if (movement != JoinMovement.RIGHT_TO_LEFT) {
+      for (Candidate fixed : right.getCandidates()) {
+        if (!fixed.distribution.isReplicated()) {
+          listPartners(fixed, rightKeys, left, leftKeys, allowsBroadcast && kind == JoinKind.INNER)
+              .forEach(moved -> placements.add(new JoinPlacement(moved, fixed)));
+        }
+      }
+    }
+    if (movement == JoinMovement.ANY
+        || movement == JoinMovement.PARTITIONED
+        || placements.isEmpty()) {
+      for (Distribution target : PlanSet.getColocatingDistributions(leftKeys, left.model)) {
+        placements.add(
+            new JoinPlacement(
+                left.enforceDistribution(target),
+                right.enforceDistribution(
+                    Distribution.createHashed(target.placement(), rightKeys))));
+      }
+    }
+    return placements;
+  }
+
+  /** Returns the ways to bring {@code other} to the workers of {@code fixed}. */
+  private static List<Candidate> listPartners(
+      Candidate fixed,
+      List<Column> fixedKeys,
+      PlanSet other,
+      List<Column> otherKeys,
+      boolean allowsBroadcast) {
+    Placement placement = fixed.distribution.placement();
+    List<Candidate> partners = new ArrayList<>(2);
+    if (allowsBroadcast || fixed.distribution.isSingleton()) {
+      partners.add(other.enforceDistribution(Distribution.createReplicated(placement)));
+    }
+    List<Integer> indexes = fixed.distribution.findKeyIndexes(fixedKeys);
+    if (indexes != null) {
+      partners.add(
+          other.enforceDistribution(
+              Distribution.createHashed(placement, indexes.stream().map(otherKeys::get).toList())));
+    }
+    return partners;
+  }
+
+  /** Returns the input that decides on which worker an output row is. */
+  Candidate getDriver() {
+    return left.distribution.isReplicated() ? right : left;
+  }
+
+  Distribution getOutputDistribution(JoinKind kind, List<JoinKey> keys) {
+    Distribution driver = getDriver().distribution;
+    return switch (kind) {
+      case INNER -> driver.addEqualities(keys);
+      case FULL ->
+          driver.isReplicated() ? driver : Distribution.createArbitrary(driver.placement());
+      case LEFT, SEMI, ANTI, SINGLE, MARK -> driver;
+    };
+  }
+}

@@ -1,0 +1,213 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.JoinEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Plans joins: each placement of the inputs and, for a hash join, each build side. */
+public final class JoinPlanner {
+  private final Join join;
+  private final JoinCondition condition;
+  private final RelationEstimate estimate;
+  private final CostModel model;
+  private final List<JoinKey> commutedKeys;
+  private final double matchWork;
+
+  private JoinPlanner(
+      Join join,
+      JoinCondition condition,
+      RelationEstimate left,
+      RelationEstimate right,
+      RelationEstimate estimate,
+      CostModel model) {
+    this.join = join;
+    this.condition = condition;
+    this.estimate = estimate;
+    this.model = model;
+    commutedKeys =
+        condition.keys().stream()
+            .map(key -> new JoinKey(key.right(), key.left(), key.isNullSafe()))
+            .toList();
+    matchWork = getMatchWork(left, right);
+  }
+
+  public static void planJoin(
+      Join join,
+      PlanSet left,
+      PlanSet right,
+      RelationEstimate estimate,
+      JoinMovement movement,
+      PlanningContext context,
+      PlanSet output) {
+    JoinCondition condition =
+        JoinCondition.analyzeJoin(
+            join, left.getCheapest().estimate, right.getCheapest().estimate, context);
+    PlanSet keyedLeft = appendColumns(left, join.left(), condition.leftAssignments());
+    PlanSet keyedRight = appendColumns(right, join.right(), condition.rightAssignments());
+    JoinPlanner planner =
+        new JoinPlanner(
+            join,
+            condition,
+            keyedLeft.getCheapest().estimate,
+            keyedRight.getCheapest().estimate,
+            estimate,
+            context.model());
+    for (JoinPlacement placement :
+        JoinPlacement.enumeratePlacements(
+            join.kind(),
+            keyedLeft,
+            keyedRight,
+            condition.keys(),
+            Determinism.isDeterministic(join),
+            movement)) {
+      Distribution distribution = placement.getOutputDistribution(join.kind(), condition.keys());
+      Candidate buildingRight = planner.createHashJoin(placement, distribution, false);
+      Candidate buildingLeft = planner.createHashJoin(placement, distribution, true);
+      output.addCandidate(
+          buildingLeft.getCost() < buildingRight.getCost() ? buildingLeft : buildingRight);
+    }
+  }
+
+  /** Plans a RangeGroupJoin or AsOfJoin, which sort the right input within each of {@code keys}. */
+  public static void planRangeJoin(
+      PlanNode join,
+      List<JoinKey> keys,
+      PlanSet left,
+      PlanSet right,
+      RelationEstimate estimate,
+      PlanSet output) {
+    CostModel model = output.model;
+    for (JoinPlacement placement :
+        JoinPlacement.enumeratePlacements(
+            JoinKind.LEFT, left, right, keys, false, JoinMovement.ANY)) {
+      RelationEstimate sorted = placement.right().estimate;
+      double keyCount = sorted.getDistinctCount(keys.stream().map(JoinKey::right).toList());
+      double runLength = sorted.rowCount() / keyCount;
+      double buildWork =
+          CostModel.getLookupWork(sorted.rowCount(), keyCount, keys.size())
+              + CostModel.getSortWork(sorted, runLength);
+      double probeWork =
+          CostModel.getLookupWork(estimate.rowCount(), keyCount, keys.size())
+              + CostModel.getSortWork(estimate, runLength);
+      Candidate driver = placement.left();
+      double cost =
+          placement.right().getCostOfWork(buildWork, model)
+              + driver.getCostOfWork(probeWork, model)
+              + model.getOperatorCost(driver.distribution.placement());
+      output.addCandidate(
+          new Candidate(
+              join,
+              List.of(driver, placement.right()),
+              driver.distribution,
+              estimate,
+              driver.busiestFraction,
+              cost));
+    }
+  }
+
+  private static PlanSet appendColumns(PlanSet input, PlanNode node, List<Assignment> added) {
+    if (added.isEmpty()) {
+      return input;
+    }
+    RelationEstimate estimate = input.getCheapest().estimate;
+    List<Assignment> assignments = new ArrayList<>(added);
+    estimate.columns().keySet().forEach(column -> assignments.add(new Assignment(column, column)));
+    PlanSet output = new PlanSet(input.model);
+    RowwisePlanner.planOperator(
+        new Project(node, assignments),
+        input,
+        CardinalityEstimator.estimateProject(estimate, assignments),
+        output);
+    return output;
+  }
+
+  /** Returns the work of visiting the pairs with equal keys and of producing the output. */
+  private double getMatchWork(RelationEstimate left, RelationEstimate right) {
+    List<Column> leftKeys = new ArrayList<>(condition.keys().stream().map(JoinKey::left).toList());
+    List<Column> rightKeys =
+        new ArrayList<>(condition.keys().stream().map(JoinKey::right).toList());
+    for (Comparison test : condition.testKeys()) {
+      leftKeys.addAll(Expressions.getColumns(test.left()));
+      rightKeys.addAll(Expressions.getColumns(test.right()));
+    }
+    boolean testsPairs =
+        !condition.residual().equals(Constant.TRUE)
+            || (condition.mark() != null
+                && Expressions.getConjuncts(condition.mark().test()).size()
+                    > condition.testKeys().size());
+    double pairCount =
+        testsPairs
+            ? JoinEstimator.estimatePairCount(left, leftKeys, right, rightKeys)
+            : estimate.rowCount();
+    return CostModel.getPairWork(pairCount)
+        + CostModel.getExpressionWork(condition.residual(), pairCount)
+        + CostModel.getCopyWork(estimate);
+  }
+
+  private Candidate createHashJoin(
+      JoinPlacement placement, Distribution distribution, boolean buildsLeft) {
+    Candidate build = buildsLeft ? placement.left() : placement.right();
+    Candidate probe = buildsLeft ? placement.right() : placement.left();
+    JoinKind kind = join.kind();
+    boolean preservesProbe =
+        kind == JoinKind.FULL || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI);
+    RuntimeFilterEffect effect =
+        preservesProbe
+            ? RuntimeFilterEffect.NONE
+            : RuntimeFilterEffect.estimateEffect(
+                probe, build, buildsLeft ? commutedKeys : condition.keys());
+
+    int keyCount = condition.keys().size() + condition.testKeys().size();
+    double entryCount = build.estimate.rowCount() * build.busiestFraction;
+    double buildWork =
+        CostModel.getLookupWork(build.estimate.rowCount(), entryCount, keyCount)
+            + CostModel.getInsertWork(build.estimate);
+    double probeWork =
+        CostModel.getLookupWork(
+            probe.estimate.rowCount() * effect.passFraction(), entryCount, keyCount);
+    Candidate driver = placement.getDriver();
+    double cost =
+        build.getCostOfWork(buildWork, model)
+            + probe.getCostOfWork(probeWork, model)
+            + driver.getCostOfWork(matchWork, model)
+            + model.getOperatorCost(distribution.placement());
+
+    boolean isBuildShared = build.node instanceof Exchange && build.distribution.isReplicated();
+    HashJoin node =
+        new HashJoin(
+            kind,
+            placement.left().node,
+            placement.right().node,
+            condition.keys(),
+            condition.residual(),
+            condition.mark(),
+            buildsLeft,
+            isBuildShared,
+            List.of(),
+            List.of());
+    return new Candidate(
+        node,
+        List.of(placement.left(), placement.right()),
+        distribution,
+        estimate,
+        driver.busiestFraction,
+        cost,
+        effect,
+        null);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Window;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Plans the operators that need the rows of a key on one worker: Aggregate, TopNPerKey and Window.
+ * The first two can also reduce their input before the exchange.
+ */
+public final class KeyedPlanner {
+  private KeyedPlanner() {}
+
+  public static void planAggregate(
+      Aggregate aggregate,
+      PlanSet input,
+      RelationEstimate estimate,
+      IdAllocator ids,
+      PlanSet output) {
+    CostModel model = output.model;
+    if (aggregate.isPartial()) {
+      Aggregate complete =
+          new Aggregate(aggregate.input(), aggregate.keys(), aggregate.aggregates(), false);
+      for (Candidate candidate : input.getCandidates()) {
+        if (!candidate.distribution.isReplicated()) {
+          output.addCandidate(
+              addAggregate(
+                  candidate.distribution.colocates(aggregate.keys()) ? complete : aggregate,
+                  candidate,
+                  estimate,
+                  model));
+        }
+      }
+      return;
+    }
+    planColocated(
+        aggregate,
+        aggregate.keys(),
+        input,
+        candidate -> addAggregate(aggregate, candidate, estimate, model),
+        output);
+    AggregateSplit split = AggregateSplit.splitCalls(aggregate.aggregates(), ids);
+    if (split != null) {
+      Aggregate partial =
+          new Aggregate(aggregate.input(), aggregate.keys(), split.partialCalls(), true);
+      Aggregate merging = new Aggregate(partial, aggregate.keys(), split.mergingCalls(), false);
+      planTwoPhases(
+          aggregate.keys(),
+          input,
+          candidate ->
+              addAggregate(
+                  partial,
+                  candidate,
+                  CardinalityEstimator.estimateAggregate(
+                      partial,
+                      candidate.estimate,
+                      model.getWidth(candidate.distribution.placement())),
+                  model),
+          candidate -> addAggregate(merging, candidate, estimate, model),
+          output);
+    }
+  }
+
+  public static void planTopN(
+      TopNPerKey top, PlanSet input, RelationEstimate estimate, PlanSet output) {
+    CostModel model = output.model;
+    UnaryOperator<Candidate> global = candidate -> addTopN(top, candidate, estimate, model);
+    planColocated(top, top.keys(), input, global, output);
+    planTwoPhases(
+        top.keys(),
+        input,
+        candidate ->
+            addTopN(
+                top,
+                candidate,
+                CardinalityEstimator.estimateTop(
+                    candidate.estimate,
+                    top.keys(),
+                    (double) top.count(),
+                    model.getWidth(candidate.distribution.placement())),
+                model),
+        global,
+        output);
+  }
+
+  public static void planWindow(
+      Window window, PlanSet input, RelationEstimate estimate, PlanSet output) {
+    double work =
+        CostModel.getSortWork(estimate, estimate.rowCount())
+            + CostModel.getAccumulateWork(estimate.rowCount(), 4 * window.calls().size());
+    planColocated(
+        window,
+        window.partitionKeys(),
+        input,
+        candidate ->
+            candidate.addOperator(window, candidate.distribution, estimate, work, output.model),
+        output);
+  }
+
+  private static void planColocated(
+      PlanNode node,
+      List<Column> keys,
+      PlanSet input,
+      UnaryOperator<Candidate> operator,
+      PlanSet output) {
+    for (Candidate candidate : input.getCandidates()) {
+      if (candidate.distribution.colocates(keys)
+          && (!candidate.distribution.isReplicated() || Determinism.isDeterministic(node))) {
+        output.addCandidate(operator.apply(candidate));
+      }
+    }
+    planAfterExchange(keys, input, operator, output);
+  }
+
+  private static void planTwoPhases(
+      List<Column> keys,
+      PlanSet input,
+      UnaryOperator<Candidate> local,
+      UnaryOperator<Candidate> global,
+      PlanSet output) {
+    PlanSet reduced = new PlanSet(output.model);
+    for (Candidate candidate : input.getCandidates()) {
+      if (!candidate.distribution.colocates(keys)) {
+        reduced.addCandidate(local.apply(candidate));
+      }
+    }
+    if (!reduced.isEmpty()) {
+      planAfterExchange(keys, reduced, global, output);
+    }
+  }
+
+  /** Hashes on all keys and, because a later join may need it, on the key with the most values. */
+  private static void planAfterExchange(
+      List<Column> keys, PlanSet input, UnaryOperator<Candidate> operator, PlanSet output) {
+    Set<Distribution> targets =
+        new LinkedHashSet<>(PlanSet.getColocatingDistributions(keys, output.model));
+    if (keys.size() > 1) {
+      RelationEstimate estimate = input.getCheapest().estimate;
+      Column widestKey =
+          Collections.max(
+              keys, Comparator.comparingDouble(key -> estimate.getColumn(key).distinctCount()));
+      targets.addAll(PlanSet.getColocatingDistributions(List.of(widestKey), output.model));
+    }
+    targets.forEach(
+        target -> output.addCandidate(operator.apply(input.enforceDistribution(target))));
+  }
+
+  private static Candidate addAggregate(
+      Aggregate aggregate, Candidate input, RelationEstimate estimate, CostModel model) {
+    double rowCount = input.estimate.rowCount();
+    double work = CostModel.getAccumulateWork(rowCount, aggregate.aggregates().size());
+    if (!aggregate.keys().isEmpty()) {
+      work +=
+          CostModel.getLookupWork(
+                  rowCount, countWorkerRows(input, estimate, model), aggregate.keys().size())
+              + CostModel.getInsertWork(estimate);
+    }
+    for (AggregateCall call : aggregate.aggregates()) {
+      if (call.isDistinct() || !call.order().isEmpty()) {
+        work +=
+            CostModel.getLookupWork(
+                rowCount,
+                input.estimate.getDistinctCount(call.arguments()) * estimate.rowCount(),
+                2);
+      }
+    }
+    return input.addOperator(
+        aggregate,
+        input.distribution.renameColumns(aggregate.keys(), aggregate.keys()),
+        estimate,
+        work,
+        model);
+  }
+
+  private static Candidate addTopN(
+      TopNPerKey top, Candidate input, RelationEstimate estimate, CostModel model) {
+    double work =
+        CostModel.getLookupWork(
+                input.estimate.rowCount(),
+                countWorkerRows(input, estimate, model),
+                top.keys().size())
+            + CostModel.getPairWork(input.estimate.rowCount())
+            + 2 * CostModel.getInsertWork(estimate);
+    return input.addOperator(top, input.distribution, estimate, work, model);
+  }
+
+  private static double countWorkerRows(Candidate input, RelationEstimate output, CostModel model) {
+    return output.rowCount()
+        / (input.distribution.isReplicated() ? 1 : model.getWidth(input.distribution.placement()));
+  }
+}

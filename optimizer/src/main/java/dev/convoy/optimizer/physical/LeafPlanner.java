@@ -1,0 +1,132 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.FilterEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Plans scans of tables and literal rows. */
+public final class LeafPlanner {
+  private LeafPlanner() {}
+
+  /**
+   * Plans {@code scan} with the filter {@code predicate}; {@code table} estimates the whole table.
+   */
+  public static void planScan(
+      Scan scan,
+      Expression predicate,
+      RelationEstimate table,
+      RelationEstimate estimate,
+      PlanSet output) {
+    List<Expression> pushed = new ArrayList<>(Expressions.getConjuncts(scan.filter()));
+    List<Expression> kept = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(predicate)) {
+      // Storage may evaluate a filter on deleted rows, and once per dictionary entry.
+      boolean isPushable =
+          !ExpressionFailures.canFail(conjunct) && !Expressions.isVolatile(conjunct);
+      (isPushable ? pushed : kept).add(conjunct);
+    }
+    Scan filtered =
+        new Scan(
+            scan.table(),
+            scan.columns(),
+            scan.ordinals(),
+            scan.outputCount(),
+            Expressions.createConjunction(pushed),
+            List.of());
+    RelationEstimate scanned =
+        kept.isEmpty() ? estimate : FilterEstimator.estimateFilter(table, pushed);
+    double work = getScanWork(filtered, table, scanned);
+    PlanSet scans = kept.isEmpty() ? output : new PlanSet(output.model);
+    switch (scan.table().distribution()) {
+      case SHARDED -> {
+        int keyIndex = scan.ordinals().indexOf(scan.table().shardKey());
+        List<Column> keys = keyIndex < 0 ? List.of() : List.of(scan.columns().get(keyIndex));
+        double frequency = keys.isEmpty() ? 0 : scanned.getMaxFrequency(keys);
+        double busiestFraction = frequency + (1 - frequency) / output.model.getWorkerCount();
+        addLeaf(
+            filtered,
+            Distribution.createHashed(Distribution.ALL_WORKERS, keys),
+            scanned,
+            busiestFraction,
+            work,
+            scans);
+      }
+      case REPLICATED -> addWorkerCopies(filtered, scanned, work, scans);
+      case VIRTUAL -> addLeaf(filtered, Distribution.COORDINATOR, scanned, 1, work, scans);
+    }
+    if (!kept.isEmpty()) {
+      RowwisePlanner.planOperator(
+          new Filter(filtered, Expressions.createConjunction(kept)), scans, estimate, output);
+    }
+  }
+
+  public static void planValues(Values values, RelationEstimate estimate, PlanSet output) {
+    double work = 20 * CostModel.getCopyWork(estimate);
+    addLeaf(values, Distribution.COORDINATOR, estimate, 1, work, output);
+    if (Determinism.isDeterministic(values)) {
+      addWorkerCopies(values, estimate, work, output);
+    }
+  }
+
+  private static void addWorkerCopies(
+      PlanNode node, RelationEstimate estimate, double work, PlanSet output) {
+    for (Placement placement : PlanSet.getTargetPlacements(output.model)) {
+      if (!(placement instanceof Placement.Coordinator)) {
+        addLeaf(node, Distribution.createReplicated(placement), estimate, 1, work, output);
+      }
+    }
+  }
+
+  private static void addLeaf(
+      PlanNode node,
+      Distribution distribution,
+      RelationEstimate estimate,
+      double busiestFraction,
+      double work,
+      PlanSet output) {
+    CostModel model = output.model;
+    int copyCount = distribution.isReplicated() ? model.getWidth(distribution.placement()) : 1;
+    double cost =
+        model.getCost(work, busiestFraction, copyCount)
+            + model.getOperatorCost(distribution.placement());
+    output.addCandidate(
+        new Candidate(node, List.of(), distribution, estimate, busiestFraction, cost));
+  }
+
+  /**
+   * Conjuncts on clustered columns skip blocks. The filter's columns are decoded for the remaining
+   * rows.
+   */
+  private static double getScanWork(Scan scan, RelationEstimate table, RelationEstimate scanned) {
+    List<Expression> pruning = new ArrayList<>();
+    List<Expression> evaluated = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(scan.filter())) {
+      Set<Column> columns = Expressions.getColumns(conjunct);
+      (columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered()
+              ? pruning
+              : evaluated)
+          .add(conjunct);
+    }
+    double readRowCount = table.rowCount() * FilterEstimator.estimateSelectivity(table, pruning);
+    double work = CostModel.getDecodeWork(scanned.rowCount(), scanned.getRowByteCount());
+    for (Expression conjunct : evaluated) {
+      work += CostModel.getExpressionWork(conjunct, readRowCount);
+      for (Column column : Expressions.getColumns(conjunct)) {
+        work += CostModel.getDecodeWork(readRowCount, table.getColumn(column).byteCount());
+      }
+    }
+    return work;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.convoy.optimizer.physical;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Placement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The cheapest candidates of one relation, one for each useful distribution. At least one is not
+ * replicated.
+ */
+public final class PlanSet {
+  /** Bounds the work of each consumer. */
+  private static final int MAX_CANDIDATE_COUNT = 8;
+
+  final CostModel model;
+  private final List<Candidate> candidates = new ArrayList<>();
+  private final Map<Distribution, Candidate> enforced = new HashMap<>();
+
+  public PlanSet(CostModel model) {
+    this.model = model;
+  }
+
+  /** Returns the candidates, cheapest first. */
+  List<Candidate> getCandidates() {
+    return candidates;
+  }
+
+  public boolean isEmpty() {
+    return candidates.isEmpty();
+  }
+
+  boolean hasReplicatedCandidate() {
+    return candidates.stream().anyMatch(candidate -> candidate.distribution.isReplicated());
+  }
+
+  /** Keeps {@code candidate} unless one that costs no more delivers its distribution. */
+  void addCandidate(Candidate candidate) {
+    int index = 0;
+    for (;
+        index < candidates.size() && candidates.get(index).getCost() <= candidate.getCost();
+        index++) {
+      if (candidates.get(index).distribution.satisfies(candidate.distribution)) {
+        return;
+      }
+    }
+    candidates
+        .subList(index, candidates.size())
+        .removeIf(other -> candidate.distribution.satisfies(other.distribution));
+    candidates.add(index, candidate);
+  }
+
+  /**
+   * Drops the candidates that cost more than the cheapest one and an exchange. Call it after the
+   * last addition.
+   */
+  public void pruneCandidates() {
+    Candidate cheapest = getCheapest();
+    candidates.removeIf(
+        candidate ->
+            candidate != cheapest
+                && candidate.getCost()
+                    > cheapest.addExchange(candidate.distribution, model).getCost());
+    for (int index = candidates.size() - 1; candidates.size() > MAX_CANDIDATE_COUNT; index--) {
+      if (candidates.get(index) != cheapest) {
+        candidates.remove(index);
+      }
+    }
+  }
+
+  /** Returns the cheapest candidate that holds each row once. */
+  public Candidate getCheapest() {
+    for (Candidate candidate : candidates) {
+      if (!candidate.distribution.isReplicated()) {
+        return candidate;
+      }
+    }
+    throw new IllegalStateException("the plan set has no candidate that holds each row once");
+  }
+
+  /**
+   * Returns the cheapest plan that delivers {@code required}, which is replicated, hashed or on one
+   * worker.
+   */
+  public Candidate enforceDistribution(Distribution required) {
+    return enforced.computeIfAbsent(required, this::findCheapest);
+  }
+
+  private Candidate findCheapest(Distribution required) {
+    Candidate best = null;
+    for (Candidate candidate : candidates) {
+      if (best != null && candidate.getCost() >= best.getCost()) {
+        break;
+      }
+      if (candidate.distribution.satisfies(required)) {
+        return candidate;
+      }
+      if (!candidate.distribution.isReplicated()) {
+        Candidate moved = candidate.addExchange(required, model);
+        best = best == null || moved.getCost() < best.getCost() ? moved : best;
+      }
+    }
+    return requireNonNull(best);
+  }
+
+  public void addCandidates(PlanSet other) {
+    other.candidates.forEach(this::addCandidate);
+  }
+
+  /** Returns the placements that an exchange may target. Their widths are a cost decision. */
+  static List<Placement> getTargetPlacements(CostModel model) {
+    int narrowWidth = model.getWorkerCount() / 8;
+    return narrowWidth < 2
+        ? List.of(
+            Distribution.ALL_WORKERS, Distribution.ONE_WORKER, Distribution.COORDINATOR.placement())
+        : List.of(
+            Distribution.ALL_WORKERS,
+            new Placement.SomeWorkers(narrowWidth),
+            Distribution.ONE_WORKER,
+            Distribution.COORDINATOR.placement());
+  }
+
+  /**
+   * Returns the distributions to request so that rows with equal {@code keys} meet on one worker.
+   */
+  static List<Distribution> getColocatingDistributions(List<Column> keys, CostModel model) {
+    List<Distribution> distributions = new ArrayList<>();
+    for (Placement placement : getTargetPlacements(model)) {
+      if (Distribution.isSingleton(placement) || !keys.isEmpty()) {
+        distributions.add(Distribution.createHashed(placement, keys));
+      }
+    }
+    return distributions;
+  }
+}

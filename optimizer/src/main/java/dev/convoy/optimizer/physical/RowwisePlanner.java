@@ -1,0 +1,120 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.UnionAll;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the operators that need no particular distribution: Filter, Project, Expand and UnionAll.
+ */
+public final class RowwisePlanner {
+  private RowwisePlanner() {}
+
+  /** Plans a Filter, Project or Expand over each candidate of {@code input}. */
+  public static void planOperator(
+      PlanNode node, PlanSet input, RelationEstimate estimate, PlanSet output) {
+    boolean isDeterministic = Determinism.isDeterministic(node);
+    double workPerRow = 0;
+    for (Expression expression : NodeExpressions.getExpressions(node)) {
+      workPerRow += CostModel.getExpressionWork(expression, 1);
+    }
+    double copyWork = node instanceof Project ? 0 : CostModel.getCopyWork(estimate);
+    for (Candidate candidate : input.getCandidates()) {
+      if (isDeterministic || !candidate.distribution.isReplicated()) {
+        Distribution distribution =
+            node instanceof Project project
+                ? projectDistribution(candidate.distribution, project)
+                : candidate.distribution;
+        output.addCandidate(
+            candidate.addOperator(
+                node,
+                distribution,
+                estimate,
+                workPerRow * candidate.estimate.rowCount() + copyWork,
+                output.model));
+      }
+    }
+  }
+
+  private static Distribution projectDistribution(Distribution input, Project project) {
+    return input.hashKeys().isEmpty()
+        ? input
+        : input.renameColumns(
+            project.assignments().stream().map(Assignment::expression).toList(),
+            project.getOutputColumns());
+  }
+
+  /** Plans a union on each placement. A branch that is elsewhere is moved there. */
+  public static void planUnion(
+      UnionAll union, List<PlanSet> inputs, RelationEstimate estimate, PlanSet output) {
+    boolean isReplicable = inputs.stream().allMatch(PlanSet::hasReplicatedCandidate);
+    for (Placement placement : PlanSet.getTargetPlacements(output.model)) {
+      List<Candidate> branches = new ArrayList<>();
+      for (int index = 0; index < inputs.size(); index++) {
+        Candidate branch =
+            findPartitionedBranch(inputs.get(index), union.inputColumns().get(index), placement);
+        if (branch != null) {
+          branches.add(branch);
+        }
+      }
+      if (branches.size() == inputs.size()) {
+        addUnion(union, branches, Distribution.createArbitrary(placement), estimate, output);
+      }
+      if (isReplicable && !Distribution.isSingleton(placement)) {
+        Distribution replicated = Distribution.createReplicated(placement);
+        addUnion(
+            union,
+            inputs.stream().map(input -> input.enforceDistribution(replicated)).toList(),
+            replicated,
+            estimate,
+            output);
+      }
+    }
+  }
+
+  private static @Nullable Candidate findPartitionedBranch(
+      PlanSet input, List<Column> columns, Placement placement) {
+    if (!Distribution.isSingleton(placement)) {
+      for (Candidate candidate : input.getCandidates()) {
+        if (candidate.distribution.satisfies(Distribution.createArbitrary(placement))) {
+          return candidate;
+        }
+      }
+      if (columns.isEmpty()) {
+        return null;
+      }
+    }
+    return input.enforceDistribution(
+        Distribution.createHashed(placement, columns.stream().distinct().toList()));
+  }
+
+  private static void addUnion(
+      UnionAll union,
+      List<Candidate> branches,
+      Distribution distribution,
+      RelationEstimate estimate,
+      PlanSet output) {
+    double busiestRowCount =
+        branches.stream()
+            .mapToDouble(branch -> branch.estimate.rowCount() * branch.busiestFraction)
+            .sum();
+    output.addCandidate(
+        new Candidate(
+            union,
+            branches,
+            distribution,
+            estimate,
+            Math.min(1, busiestRowCount / estimate.rowCount()),
+            output.model.getOperatorCost(distribution.placement())));
+  }
+}

@@ -1,0 +1,89 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.vector.ShardFunction;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the shards that a plan can read, from the constants that its filters compare with shard
+ * keys.
+ */
+public final class ShardPruner {
+  private final int shardCount;
+  private final Set<PlanNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Integer> shardIds = new TreeSet<>();
+
+  private ShardPruner(int shardCount) {
+    this.shardCount = shardCount;
+  }
+
+  /**
+   * Returns the shards that hold all rows that {@code plan} reads from sharded tables, or null for
+   * all shards.
+   */
+  public static @Nullable List<Integer> findShards(PlanNode plan, int shardCount) {
+    ShardPruner pruner = new ShardPruner(shardCount);
+    return pruner.collectShards(plan) && !pruner.shardIds.isEmpty()
+        ? List.copyOf(pruner.shardIds)
+        : null;
+  }
+
+  /** Returns whether every sharded scan below {@code node} is restricted. */
+  private boolean collectShards(PlanNode node) {
+    return !visited.add(node)
+        || switch (node) {
+          case Filter(Scan scan, Expression predicate) -> collectShards(scan, predicate);
+          case Scan scan -> collectShards(scan, scan.filter());
+          default -> node.getInputs().stream().allMatch(this::collectShards);
+        };
+  }
+
+  private boolean collectShards(Scan scan, Expression predicate) {
+    if (scan.table().distribution() != TableDistribution.SHARDED) {
+      return true;
+    }
+    int keyIndex = scan.ordinals().indexOf(scan.table().shardKey());
+    if (keyIndex < 0) {
+      return false;
+    }
+    for (Expression conjunct : Expressions.getConjuncts(predicate)) {
+      List<Constant> values = findKeyValues(conjunct, scan.columns().get(keyIndex));
+      if (!values.isEmpty()) {
+        values.forEach(
+            value ->
+                shardIds.add(
+                    ShardFunction.getShardOfValue(value.type(), value.value(), shardCount)));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Constant> findKeyValues(Expression conjunct, Column key) {
+    return switch (conjunct) {
+      case Comparison(var operator, Column column, Constant value)
+          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
+          List.of(value);
+      case Comparison(var operator, Constant value, Column column)
+          when operator == ComparisonOperator.EQUAL && column.equals(key) ->
+          List.of(value);
+      case InList(Column column, List<Constant> values) when column.equals(key) -> values;
+      default -> List.of();
+    };
+  }
+}
