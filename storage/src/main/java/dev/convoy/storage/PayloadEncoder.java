@@ -1,13 +1,34 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.SegmentWriter;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.BoxedValueCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
 
-/** Encodes inserted rows once, on the gateway. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Encodes inserted rows once, on the gateway. A payload is a segment or a list of rows, then one
+ * byte that says which.
+ */
 public final class PayloadEncoder {
   /** The most rows in a payload. Larger payloads scan faster and need less compaction. */
   public static final int MAX_ROW_COUNT = 1 << 18;
+
+  private static final byte ROWS = 1;
+  private static final byte SEGMENT = 2;
+  private static final int MIN_SEGMENT_ROW_COUNT = 512;
+  private static final int MIN_SEGMENT_BYTES = 1 << 18;
 
   private PayloadEncoder() {}
 
@@ -17,6 +38,102 @@ public final class PayloadEncoder {
    * primary key.
    */
   public static byte[] encodeRows(TableDescriptor table, Batch rows, long firstRowId) {
-    throw new UnsupportedOperationException();
+    int rowCount = rows.getRowCount();
+    if (rowCount == 0) {
+      return new byte[0];
+    }
+    checkDistinctKeys(table, rows);
+    long decodedBytes = SegmentWriter.estimateDecodedBytes(rows);
+    boolean isSegment = rowCount >= MIN_SEGMENT_ROW_COUNT || decodedBytes >= MIN_SEGMENT_BYTES;
+    RowLayout layout = isSegment ? RowLayout.compute(table, rows, RowLayout.NONE) : null;
+    LongVector rowIds = new LongVector(SqlType.BIGINT);
+    rowIds.reset(rowCount);
+    // Ids follow the stored order, so they take no space.
+    for (int position = 0; position < rowCount; position++) {
+      rowIds.getValues()[layout == null ? position : layout.rows()[position]] =
+          firstRowId + position;
+    }
+    ByteWriter output = new ByteWriter(Math.toIntExact(256 + decodedBytes / 4));
+    if (layout == null) {
+      writeRowList(appendColumns(rows, rowIds), output);
+    } else {
+      LongVector versions = new LongVector(SqlType.BIGINT);
+      versions.reset(rowCount);
+      SegmentWriter.writeSegment(
+          appendColumns(rows, rowIds, versions),
+          layout,
+          ValueSet.ofRange(firstRowId, firstRowId + rowCount - 1),
+          output);
+    }
+    output.writeByte(isSegment ? SEGMENT : ROWS);
+    return output.toByteArray();
+  }
+
+  static Batch appendColumns(Batch rows, Vector... columns) {
+    Vector[] vectors = new Vector[rows.getColumnCount() + columns.length];
+    Arrays.setAll(
+        vectors,
+        i -> i < rows.getColumnCount() ? rows.getVector(i) : columns[i - rows.getColumnCount()]);
+    return new Batch(rows.getRowCount(), vectors);
+  }
+
+  static Batch selectPrimaryKey(TableDescriptor table, Batch rows) {
+    return rows.selectColumns(table.primaryKey().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static void checkDistinctKeys(TableDescriptor table, Batch rows) {
+    Batch keys = selectPrimaryKey(table, rows);
+    if (keys.getColumnCount() == 0 || isAscending(keys)) {
+      return;
+    }
+    int row = new KeyIndex(keys).getDuplicateRow();
+    if (row != KeyIndex.NOT_FOUND) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION, ConflictChecks.describeDuplicateKey(table, keys, row));
+    }
+  }
+
+  /** Returns whether any one key column ascends strictly, which makes all keys distinct. */
+  private static boolean isAscending(Batch keys) {
+    for (int i = 0; i < keys.getColumnCount(); i++) {
+      FlatVector key = keys.getVector(i).flatten();
+      int row = 1;
+      while (row < keys.getRowCount() && key.compareRows(row - 1, key, row) < 0) {
+        row++;
+      }
+      if (row == keys.getRowCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether {@code payload}, without its last byte, is a segment. Otherwise it is a row
+   * list.
+   */
+  static boolean isSegment(byte[] payload) {
+    return payload[payload.length - 1] == SEGMENT;
+  }
+
+  static void writeRowList(Batch rows, ByteWriter output) {
+    output.writeVarLong(rows.getRowCount());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      for (int i = 0; i < rows.getColumnCount(); i++) {
+        BoxedValueCodec.write(rows.getVector(i).getValue(row), output);
+      }
+    }
+  }
+
+  static Batch readRowList(byte[] bytes, List<SqlType> types) {
+    ByteReader input = new ByteReader(bytes);
+    int rowCount = input.readVarInt();
+    FlatVector[] vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    for (int row = 0; row < rowCount; row++) {
+      for (FlatVector vector : vectors) {
+        vector.appendValue(BoxedValueCodec.read(input));
+      }
+    }
+    return new Batch(rowCount, vectors);
   }
 }

@@ -1,73 +1,227 @@
 package dev.convoy.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One shard replica. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * One shard replica. Thread-safe. Scans never wait for commands, and commands never wait for a
+ * merge.
+ */
 public final class ReplicaStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+  private final SegmentFiles files;
+  private final Executor compactionExecutor;
+  private final Consumer<SqlException> corruptionListener;
+  // Held by whatever changes the state or needs all of it.
+  private final Object commandLock = new Object();
+  private volatile ReplicaState state;
+  private boolean isCompacting;
+  private boolean isClosed;
+
   /**
    * Creates an empty store and clears {@code directory}: durable state is a checkpoint plus the log
    * after it.
+   *
+   * @param corruptionListener is told when a stored block fails its checksum; it must not block
    */
   public ReplicaStore(
-      Path directory, Executor compactionExecutor, Consumer<SqlException> corruptionListener) {}
-
-  public CommandResult apply(ShardCommand command) {
-    throw new UnsupportedOperationException();
+      Path directory, Executor compactionExecutor, Consumer<SqlException> corruptionListener) {
+    this.files = new SegmentFiles(directory, corruptionListener);
+    this.compactionExecutor = compactionExecutor;
+    this.corruptionListener = corruptionListener;
+    this.state = new ReplicaState(files);
   }
 
+  /**
+   * Applies the next command of the log. After an exception (XX001, or an I/O failure) the store
+   * must be restored.
+   */
+  public CommandResult apply(ShardCommand command) {
+    CommandResult result;
+    synchronized (commandLock) {
+      if (isClosed) {
+        throw new IllegalStateException("the store is closed");
+      }
+      result = state.apply(command);
+    }
+    if (command instanceof ShardCommand.Compact || command instanceof ShardCommand.Resolve) {
+      scheduleCompaction();
+    }
+    return result;
+  }
+
+  /** The caller ensures that this replica has applied every prepare that {@code snapshot} sees. */
   public TableReader createReader(ReadSnapshot snapshot) {
-    throw new UnsupportedOperationException();
+    return (request, yieldPoint) -> state.startScan(snapshot, request, yieldPoint);
   }
 
   public long getResolvedVersion() {
-    throw new UnsupportedOperationException();
+    return state.resolvedVersion;
   }
 
   public long getHorizon() {
-    throw new UnsupportedOperationException();
+    return state.horizon;
   }
 
   public List<TransactionId> getPendingTransactions() {
-    throw new UnsupportedOperationException();
+    return state.transactions.entrySet().stream()
+        .filter(entry -> entry.getValue().isPending())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public Set<Long> getTableIds() {
-    throw new UnsupportedOperationException();
+    return Set.copyOf(state.tables.keySet());
   }
 
-  public Optional<ShardCommand.Compact> planCompaction() {
-    throw new UnsupportedOperationException();
-  }
-
+  /** See {@link StoredTable#estimateRowCount}. */
   public long estimateRowCount(long tableId) {
-    throw new UnsupportedOperationException();
+    StoredTable table = state.tables.get(tableId);
+    return table != null ? table.estimateRowCount() : 0;
   }
 
+  /** Returns the size of all segment files. */
   public long getStoredBytes() {
-    throw new UnsupportedOperationException();
+    return files.getStoredBytes();
   }
 
   public TableSummary summarizeTable(TableDescriptor table) {
-    throw new UnsupportedOperationException();
+    return TableSummarizer.summarize(
+        Objects.requireNonNullElseGet(
+            state.tables.get(table.tableId()), () -> new StoredTable(table, files)));
   }
 
+  /**
+   * Returns a compaction for the leader to log, unless none is due or the previous one is still
+   * running here.
+   */
+  public Optional<ShardCommand.Compact> planCompaction() {
+    return planCompaction(SETTLING_TIME);
+  }
+
+  Optional<ShardCommand.Compact> planCompaction(Duration settlingTime) {
+    synchronized (commandLock) {
+      ReplicaState current = state;
+      if (!current.compactionJobs.isEmpty()) {
+        return Optional.empty();
+      }
+      long settledBeforeNanos = System.nanoTime() - settlingTime.toNanos();
+      List<CompactionPlanner> planners =
+          current.tables.values().stream()
+              .filter(table -> !current.dropVersions.containsKey(table.getDescriptor().tableId()))
+              .map(table -> new CompactionPlanner(table, current, settledBeforeNanos))
+              .toList();
+      return planners.stream()
+          .flatMap(planner -> planner.planFlush().stream())
+          .findFirst()
+          .or(() -> planners.stream().flatMap(planner -> planner.planMerge().stream()).findFirst());
+    }
+  }
+
+  /**
+   * Starts the next job, unless one is running. A job that failed is tried again after the next
+   * resolution.
+   */
+  private void scheduleCompaction() {
+    synchronized (commandLock) {
+      if (isCompacting || state.compactionJobs.isEmpty()) {
+        return;
+      }
+      isCompacting = true;
+    }
+    compactionExecutor.execute(
+        () -> {
+          try {
+            runNextCompaction();
+          } catch (SqlException e) {
+            corruptionListener.accept(e);
+            return;
+          } catch (UncheckedIOException e) {
+            LOGGER.warn("compaction failed", e);
+            return;
+          } finally {
+            synchronized (commandLock) {
+              isCompacting = false;
+            }
+          }
+          scheduleCompaction();
+        });
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // A restored checkpoint can hold an equal job for other table objects.
+  private void runNextCompaction() {
+    CompactionJob job;
+    Compaction compaction;
+    synchronized (commandLock) {
+      job = state.compactionJobs.peek();
+      if (job == null) {
+        return;
+      }
+      compaction =
+          new Compaction(job, requireNonNull(state.tables.get(job.command().tableId())), files);
+    }
+    try (compaction) {
+      compaction.merge();
+      synchronized (commandLock) {
+        if (state.compactionJobs.peek() == job) {
+          compaction.install();
+          state.compactionJobs.remove();
+        }
+      }
+    }
+  }
+
+  /** Captures the state after the last applied command. */
   public Checkpoint createCheckpoint() {
-    throw new UnsupportedOperationException();
+    synchronized (commandLock) {
+      return new Checkpoint(state);
+    }
   }
 
+  /**
+   * Replaces the state by that of a checkpoint on the same file system. Running scans are not
+   * affected.
+   */
   public void restoreCheckpoint(Path checkpointDirectory) throws IOException {
-    throw new UnsupportedOperationException();
+    ReplicaState restored = new ReplicaState(files);
+    ReplicaState discarded = restored;
+    try {
+      Manifest.read(checkpointDirectory).restore(restored, checkpointDirectory);
+      synchronized (commandLock) {
+        if (!isClosed) {
+          discarded = state;
+          state = restored;
+        }
+      }
+    } finally {
+      discarded.discard();
+    }
+    scheduleCompaction();
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    synchronized (commandLock) {
+      isClosed = true;
+      state.discard();
+    }
+  }
 }

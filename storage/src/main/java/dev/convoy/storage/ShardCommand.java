@@ -13,7 +13,6 @@ public sealed interface ShardCommand {
    *
    * @param writeNumber unique among the prepares of the transaction on this shard; a retry repeats
    *     it
-   * @param outcomes applied first, also if the prepare is rejected
    * @param chunkCount how many {@link PayloadChunk} commands precede {@code payload}
    * @param payload the result of {@link PayloadEncoder#encodeRows}, or its last chunk; empty for no
    *     rows
@@ -23,7 +22,6 @@ public sealed interface ShardCommand {
       int statementNumber,
       int writeNumber,
       TableDescriptor table,
-      List<Outcome> outcomes,
       long[] deletedRowIds,
       int chunkCount,
       byte[] payload)

@@ -271,6 +271,7 @@ final class WorkerState {
             scan.outputCount(),
             scan.filter(),
             keyFilters,
-            context.getEvaluationContext()));
+            context.getEvaluationContext()),
+        context::checkpoint);
   }
 }

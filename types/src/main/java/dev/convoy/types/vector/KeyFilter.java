@@ -1,5 +1,7 @@
 package dev.convoy.types.vector;
 
+import org.jspecify.annotations.Nullable;
+
 /** An immutable runtime filter: a superset of the non-NULL values of one join key. Thread-safe. */
 public interface KeyFilter {
   /** Returns false only if no key lies in the inclusive range of stored values of a LONG column. */
@@ -10,4 +12,11 @@ public interface KeyFilter {
    * count. NULL never matches.
    */
   int selectRows(Vector keys, int[] rows);
+
+  /**
+   * Returns all keys if they are few, so that a scan can test them against stored Bloom filters.
+   */
+  default @Nullable FlatVector getKeys() {
+    return null;
+  }
 }

@@ -1,0 +1,192 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentWriter;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a {@link CompactionJob}. Creating and installing it must exclude commands; merging
+ * need not.
+ */
+final class Compaction implements AutoCloseable {
+  private static final int MAX_ROW_ID_RANGE_COUNT = 32;
+  private static final int DROPPED = -1;
+
+  private final CompactionJob job;
+  private final StoredTable table;
+  private final SegmentFiles files;
+  private final SegmentFiles.Pin pin;
+  private final List<StoredSegment> inputs = new ArrayList<>();
+  private final List<SqlType> types;
+  // The surviving recent rows, then those of each input.
+  private final BatchBuilder rows;
+  private final int[] recentRows;
+  // For each input, the index in rows of each position.
+  private final List<int[]> rowsByPosition = new ArrayList<>();
+  private int[] outputPositions = new int[0];
+  private @Nullable Segment output;
+  private String outputChecksum = "";
+
+  Compaction(CompactionJob job, StoredTable table, SegmentFiles files) {
+    this.job = job;
+    this.table = table;
+    this.files = files;
+    for (long id : job.command().segmentIds()) {
+      inputs.add(findSegment(id));
+    }
+    types =
+        Stream.concat(
+                StoredTable.getTypesWithRowId(table.getDescriptor()).stream(),
+                Stream.of(SqlType.BIGINT))
+            .toList();
+    rows = new BatchBuilder(types);
+    RecentRows recent = table.getRecentRows();
+    recentRows =
+        IntStream.range(0, recent.getRowCount())
+            .filter(
+                row ->
+                    recent.getInsertStamp(row).isCommittedThrough(job.command().recentRowsVersion())
+                        && !isCollectable(recent.findDeleteStamp(row)))
+            .toArray();
+    LongVector versions = new LongVector(SqlType.BIGINT);
+    IntStream.range(0, recent.getRowCount())
+        .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
+    rows.appendSelected(
+        PayloadEncoder.appendColumns(recent.getRows(), versions), recentRows, 0, recentRows.length);
+    pin = files.pin();
+  }
+
+  private StoredSegment findSegment(long id) {
+    return table.getSegments().stream()
+        .filter(stored -> stored.id() == id && stored.stamp().isCommitted())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.DATA_CORRUPTED,
+                    "table " + table.getDescriptor().name() + " has no committed segment " + id));
+  }
+
+  private boolean isCollectable(@Nullable WriteStamp delete) {
+    return delete != null && delete.isCommittedThrough(job.horizon());
+  }
+
+  /** Writes the output segment, unless no row survives. */
+  void merge() {
+    TableDescriptor descriptor = table.getDescriptor();
+    long[] recentIds =
+        ((LongVector) rows.getVector(StoredTable.getRowIdOrdinal(descriptor))).getValues();
+    ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
+    for (StoredSegment input : inputs) {
+      appendSurvivors(input);
+      rowIdRanges = rowIdRanges.union(input.segment().getRowIdRanges());
+    }
+    if (rows.getRowCount() == 0) {
+      return;
+    }
+    // No snapshot can tell versions through the horizon apart, and a constant column takes no
+    // space.
+    long[] versions =
+        ((LongVector) rows.getVector(StoredTable.getVersionOrdinal(descriptor))).getValues();
+    Arrays.setAll(versions, row -> versions[row] <= job.horizon() ? 0 : versions[row]);
+    RowLayout layout =
+        RowLayout.compute(descriptor, rows.toBatch(), job.command().clusteringOrdinal());
+    outputPositions = new int[rows.getRowCount()];
+    for (int position = 0; position < outputPositions.length; position++) {
+      outputPositions[layout.rows()[position]] = position;
+    }
+    ByteWriter bytes = new ByteWriter();
+    SegmentWriter.writeSegment(
+        rows.toBatch(), layout, rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT), bytes);
+    outputChecksum = Checkpoint.computeChecksum(bytes.getBuffer(), bytes.getSize());
+    output = files.create(bytes.getBuffer(), bytes.getSize());
+  }
+
+  private void appendSurvivors(StoredSegment input) {
+    Batch batch =
+        TableScan.readSegment(
+            input.segment(), IntStream.range(0, types.size()).boxed().toList(), types);
+    long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
+    long segmentVersion = input.stamp().getVersion();
+    Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));
+    int[] rowIndexes = new int[batch.getRowCount()];
+    for (int i = 0; i < input.marks().positions().length; i++) {
+      rowIndexes[input.marks().positions()[i]] =
+          isCollectable(input.marks().stamps()[i]) ? DROPPED : 0;
+    }
+    for (int start = 0, end; start < rowIndexes.length; start = end + 1) {
+      for (end = start; end < rowIndexes.length && rowIndexes[end] != DROPPED; end++) {
+        rowIndexes[end] = rows.getRowCount() + end - start;
+      }
+      rows.appendRange(batch, start, end - start);
+    }
+    rowsByPosition.add(rowIndexes);
+  }
+
+  /**
+   * Replaces the inputs by the output, which takes over their delete marks, including those added
+   * since.
+   */
+  void install() {
+    RecentRows recent = table.getRecentRows();
+    List<StoredSegment> added =
+        output == null
+            ? List.of()
+            : List.of(
+                new StoredSegment(
+                    job.outputSegmentId(),
+                    output,
+                    outputChecksum,
+                    WriteStamp.MERGED,
+                    moveMarks(recent),
+                    System.nanoTime()));
+    Set<Long> inputIds = inputs.stream().map(StoredSegment::id).collect(Collectors.toSet());
+    table.replaceContents(
+        stored -> inputIds.contains(stored.id()),
+        added,
+        recent.copyUnflushedRows(job.command().recentRowsVersion()));
+    output = null;
+  }
+
+  private DeleteMarks moveMarks(RecentRows recent) {
+    @Nullable WriteStamp[] stampsByPosition = new WriteStamp[outputPositions.length];
+    for (int i = 0; i < recentRows.length; i++) {
+      stampsByPosition[outputPositions[i]] = recent.findDeleteStamp(recentRows[i]);
+    }
+    for (int input = 0; input < inputs.size(); input++) {
+      DeleteMarks marks = findSegment(inputs.get(input).id()).marks();
+      for (int i = 0; i < marks.positions().length; i++) {
+        int row = rowsByPosition.get(input)[marks.positions()[i]];
+        if (row != DROPPED) {
+          stampsByPosition[outputPositions[row]] = marks.stamps()[i];
+        }
+      }
+    }
+    return DeleteMarks.collect(stampsByPosition);
+  }
+
+  @Override
+  public void close() {
+    if (output != null) {
+      files.delete(output);
+    }
+    pin.close();
+  }
+}

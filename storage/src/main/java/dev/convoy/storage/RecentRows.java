@@ -1,0 +1,148 @@
+package dev.convoy.storage;
+
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a table's small inserts, in log order, until compaction moves them to a segment. Not
+ * thread-safe.
+ */
+final class RecentRows {
+  // The table's columns, then the row id.
+  private final List<SqlType> types;
+  private final BatchBuilder rows;
+  private final List<WriteStamp> insertStamps = new ArrayList<>();
+  private final List<@Nullable WriteStamp> deleteStamps = new ArrayList<>();
+  private final long[] minimums;
+  private final long[] maximums;
+
+  RecentRows(List<SqlType> types) {
+    this.types = types;
+    rows = new BatchBuilder(types);
+    minimums = new long[types.size()];
+    maximums = new long[types.size()];
+    Arrays.fill(minimums, Long.MAX_VALUE);
+    Arrays.fill(maximums, Long.MIN_VALUE);
+  }
+
+  int getRowCount() {
+    return rows.getRowCount();
+  }
+
+  /** Returns a view that is valid until the next append. */
+  Batch getRows() {
+    return rows.toBatch();
+  }
+
+  WriteStamp getInsertStamp(int row) {
+    return insertStamps.get(row);
+  }
+
+  @Nullable WriteStamp findDeleteStamp(int row) {
+    return DeleteMarks.isPresent(deleteStamps.get(row)) ? deleteStamps.get(row) : null;
+  }
+
+  void markDeleted(int row, WriteStamp stamp) {
+    deleteStamps.set(row, stamp);
+  }
+
+  void appendRow(Batch batch, int row, WriteStamp insertStamp, @Nullable WriteStamp deleteStamp) {
+    rows.appendRow(batch, row);
+    insertStamps.add(insertStamp);
+    deleteStamps.add(deleteStamp);
+    int lastRow = rows.getRowCount() - 1;
+    for (int i = 0; i < types.size(); i++) {
+      if (rows.getVector(i) instanceof LongVector longs && !longs.isNull(lastRow)) {
+        minimums[i] = Math.min(minimums[i], longs.getValues()[lastRow]);
+        maximums[i] = Math.max(maximums[i], longs.getValues()[lastRow]);
+      }
+    }
+  }
+
+  /** Returns whether a LONG column may have a non-NULL value in {@code values}. */
+  boolean mayOverlap(int storedOrdinal, ValueSet values) {
+    return values.overlaps(minimums[storedOrdinal], maximums[storedOrdinal]);
+  }
+
+  /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
+  int[] findRows(int storedOrdinal, ValueSet values) {
+    if (!values.containsNull() && !mayOverlap(storedOrdinal, values)) {
+      return new int[0];
+    }
+    int[] selected = new int[getRowCount()];
+    return Arrays.copyOf(
+        selected,
+        values.selectRows(
+            (LongVector) rows.getVector(storedOrdinal),
+            minimums[storedOrdinal],
+            maximums[storedOrdinal],
+            selected));
+  }
+
+  /**
+   * Returns a copy of the columns at {@code storedOrdinals}, for the visible rows within {@code
+   * valueSets}, which are keyed by column index.
+   */
+  Batch copyVisibleRows(
+      int[] storedOrdinals, Map<Integer, ValueSet> valueSets, Visibility visibility) {
+    int[] candidates = null;
+    for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
+      int[] matches = findRows(storedOrdinals[entry.getKey()], entry.getValue());
+      candidates = candidates == null ? matches : intersectRows(candidates, matches);
+      if (candidates.length == 0) {
+        return new Batch(0);
+      }
+    }
+    int[] selected = candidates == null ? IntStream.range(0, getRowCount()).toArray() : candidates;
+    int count = 0;
+    for (int row : selected) {
+      if (visibility.seesRow(insertStamps.get(row), deleteStamps.get(row))) {
+        selected[count++] = row;
+      }
+    }
+    BatchBuilder copy =
+        new BatchBuilder(Arrays.stream(storedOrdinals).mapToObj(types::get).toList());
+    copy.appendSelected(rows.toBatch().selectColumns(storedOrdinals), selected, 0, count);
+    return copy.toBatch();
+  }
+
+  private static int[] intersectRows(int[] left, int[] right) {
+    int count = 0;
+    int index = 0;
+    for (int row : left) {
+      while (index < right.length && right[index] < row) {
+        index++;
+      }
+      if (index < right.length && right[index] == row) {
+        left[count++] = row;
+      }
+    }
+    return Arrays.copyOf(left, count);
+  }
+
+  /** Returns whether a flush through {@code version} moves or drops {@code row}. */
+  boolean isFlushable(int row, long version) {
+    return getInsertStamp(row).isAborted() || getInsertStamp(row).isCommittedThrough(version);
+  }
+
+  /** Returns the rows that remain after a flush through {@code version}. */
+  RecentRows copyUnflushedRows(long version) {
+    RecentRows remaining = new RecentRows(types);
+    Batch batch = getRows();
+    for (int row = 0; row < getRowCount(); row++) {
+      if (!isFlushable(row, version)) {
+        remaining.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row));
+      }
+    }
+    return remaining;
+  }
+}

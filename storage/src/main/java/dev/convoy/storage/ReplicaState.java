@@ -1,0 +1,299 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The state that commands change. One thread at a time applies commands; scans may start
+ * concurrently.
+ */
+final class ReplicaState {
+  final SegmentFiles files;
+  final Map<Long, StoredTable> tables = new ConcurrentHashMap<>();
+  final Map<TransactionId, TransactionState> transactions = new ConcurrentHashMap<>();
+  final Map<Long, Long> dropVersions = new TreeMap<>();
+
+  /** The logged compactions that are not finished, in log order. */
+  final Deque<CompactionJob> compactionJobs = new ArrayDeque<>();
+
+  volatile long resolvedVersion;
+  volatile long horizon;
+  long nextSegmentId;
+  long compactionCount;
+
+  ReplicaState(SegmentFiles files) {
+    this.files = files;
+  }
+
+  CommandResult apply(ShardCommand command) {
+    switch (command) {
+      case ShardCommand.Prepare prepare -> {
+        return applyPrepare(prepare);
+      }
+      case ShardCommand.PayloadChunk chunk ->
+          getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
+      case ShardCommand.Rollback rollback -> applyRollback(rollback);
+      case ShardCommand.Resolve resolve -> applyResolve(resolve);
+      case ShardCommand.DropTable drop -> {
+        dropVersions.putIfAbsent(drop.tableId(), drop.version());
+        removeDroppedTables();
+      }
+      case ShardCommand.Compact compact -> applyCompact(compact);
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private TransactionState getOrCreateTransaction(TransactionId id) {
+    return transactions.computeIfAbsent(id, _ -> new TransactionState());
+  }
+
+  private CommandResult applyPrepare(ShardCommand.Prepare prepare) {
+    TransactionState transaction =
+        Objects.requireNonNullElseGet(
+            transactions.get(prepare.transaction()), TransactionState::new);
+    if (transaction.isRolledBack(prepare.statementNumber())) {
+      return new CommandResult.Failed(
+          SqlState.SERIALIZATION_FAILURE,
+          "statement "
+              + prepare.statementNumber()
+              + " of "
+              + prepare.transaction()
+              + " was rolled back");
+    }
+    if (transaction.stampsByWriteNumber.containsKey(prepare.writeNumber())) {
+      return CommandResult.ACCEPTED;
+    }
+    byte[] payload = transaction.assemblePayload(prepare);
+    if (payload == null || !transaction.isPending()) {
+      return new CommandResult.Failed(
+          SqlState.SERIALIZATION_FAILURE,
+          prepare.transaction() + " ended before write " + prepare.writeNumber());
+    }
+    StoredTable table =
+        tables.computeIfAbsent(
+            prepare.table().tableId(), _ -> new StoredTable(prepare.table(), files));
+    WriteStamp stamp =
+        new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
+    CommandResult result = deleteRows(table, prepare.deletedRowIds(), stamp);
+    if (result instanceof CommandResult.Accepted && payload.length > 0) {
+      result =
+          PayloadEncoder.isSegment(payload)
+              ? insertSegment(table, payload, stamp, transaction)
+              : insertRows(table, payload, stamp);
+    }
+    if (result instanceof CommandResult.Accepted) {
+      transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
+      transaction.chunksByWriteNumber.remove(prepare.writeNumber());
+      transactions.put(prepare.transaction(), transaction);
+    } else {
+      stamp.decide(Outcome.ABORTED);
+    }
+    return result;
+  }
+
+  private static CommandResult deleteRows(StoredTable table, long[] rowIds, WriteStamp stamp) {
+    if (rowIds.length == 0) {
+      return CommandResult.ACCEPTED;
+    }
+    RowLocations locations = RowLocations.find(table, rowIds);
+    CommandResult result =
+        ConflictChecks.checkDeletes(table, rowIds, locations, stamp.getTransaction());
+    if (result instanceof CommandResult.Accepted) {
+      table.markDeleted(locations, stamp);
+    }
+    return result;
+  }
+
+  private static CommandResult insertRows(StoredTable table, byte[] payload, WriteStamp stamp) {
+    Batch rows =
+        PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(table.getDescriptor()));
+    CommandResult result =
+        ConflictChecks.checkPrimaryKeys(
+            table,
+            PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows),
+            stamp.getTransaction());
+    if (result instanceof CommandResult.Accepted) {
+      table.appendRows(rows, stamp);
+    }
+    return result;
+  }
+
+  private CommandResult insertSegment(
+      StoredTable table, byte[] payload, WriteStamp stamp, TransactionState transaction) {
+    TableDescriptor descriptor = table.getDescriptor();
+    Segment segment = files.create(payload, payload.length - 1);
+    Batch keys =
+        TableScan.readSegment(segment, descriptor.primaryKey(), descriptor.getColumnTypes());
+    CommandResult result = ConflictChecks.checkPrimaryKeys(table, keys, stamp.getTransaction());
+    if (result instanceof CommandResult.Accepted) {
+      String checksum = Checkpoint.computeChecksum(payload, payload.length - 1);
+      table.addSegment(
+          new StoredSegment(
+              nextSegmentId++, segment, checksum, stamp, DeleteMarks.NONE, System.nanoTime()));
+      transaction.segmentTableIds.add(descriptor.tableId());
+    } else {
+      files.delete(segment);
+    }
+    return result;
+  }
+
+  private void applyRollback(ShardCommand.Rollback rollback) {
+    TransactionState transaction = getOrCreateTransaction(rollback.transaction());
+    if (!transaction.isPending() || transaction.rollbacks.contains(rollback)) {
+      return;
+    }
+    transaction.rollbacks.add(rollback);
+    for (WriteStamp stamp : transaction.stampsByWriteNumber.values()) {
+      if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
+          && stamp.getStatementNumber() <= rollback.lastStatementNumber()) {
+        stamp.decide(Outcome.ABORTED);
+      }
+    }
+    removeAbortedSegments(transaction);
+  }
+
+  private void removeAbortedSegments(TransactionState transaction) {
+    for (long tableId : transaction.segmentTableIds) {
+      StoredTable table = tables.get(tableId);
+      if (table != null) {
+        table.removeSegments(stored -> stored.stamp().isAborted());
+      }
+    }
+  }
+
+  private void applyResolve(ShardCommand.Resolve resolve) {
+    resolve.outcomes().forEach(this::applyOutcome);
+    if (resolve.resolvedVersion() > resolvedVersion) {
+      // Raised before transactions are forgotten: a starting scan relies on that order.
+      resolvedVersion = resolve.resolvedVersion();
+      transactions.values().removeIf(transaction -> transaction.version <= resolvedVersion);
+    }
+    horizon = Math.max(horizon, Math.min(resolve.horizon(), resolvedVersion));
+    removeDroppedTables();
+  }
+
+  private void applyOutcome(Outcome outcome) {
+    TransactionState transaction = transactions.get(outcome.transaction());
+    // A transaction that is pending below the resolved version consists of late duplicates.
+    boolean isCommit = outcome.isCommitted() && outcome.version() > resolvedVersion;
+    if (transaction == null && isCommit) {
+      throw createMissingPrepareError(outcome);
+    }
+    if (transaction == null || !transaction.isPending()) {
+      return;
+    }
+    transaction
+        .stampsByWriteNumber
+        .values()
+        .forEach(stamp -> stamp.decide(isCommit ? outcome.version() : Outcome.ABORTED));
+    if (isCommit) {
+      transaction.version = outcome.version();
+      transaction.chunksByWriteNumber.clear();
+    } else {
+      transactions.remove(outcome.transaction());
+      removeAbortedSegments(transaction);
+    }
+  }
+
+  private static SqlException createMissingPrepareError(Outcome outcome) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        outcome.transaction()
+            + " committed at version "
+            + outcome.version()
+            + ", but this replica has no prepare of it");
+  }
+
+  private void removeDroppedTables() {
+    dropVersions
+        .entrySet()
+        .removeIf(
+            drop -> {
+              if (drop.getValue() > horizon) {
+                return false;
+              }
+              compactionJobs.removeIf(job -> job.command().tableId() == drop.getKey());
+              StoredTable table = tables.remove(drop.getKey());
+              if (table != null) {
+                table.removeSegments(_ -> true);
+              }
+              return true;
+            });
+  }
+
+  private void applyCompact(ShardCommand.Compact compact) {
+    if (compact.compactionNumber() == compactionCount
+        && compact.recentRowsVersion() <= resolvedVersion
+        && tables.containsKey(compact.tableId())) {
+      compactionCount++;
+      compactionJobs.add(new CompactionJob(compact, horizon, nextSegmentId++));
+    }
+  }
+
+  /** Starts a scan without blocking commands. */
+  BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, Runnable yieldPoint) {
+    TransactionId own = snapshot.transaction();
+    TransactionState ownState = own == null ? null : transactions.get(own);
+    if (own != null && (ownState == null || !ownState.isPending())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, own + " is no longer pending on this shard");
+    }
+    ScanFilter filter = new ScanFilter(request);
+    while (true) {
+      long initialResolvedVersion = resolvedVersion;
+      Visibility visibility =
+          Visibility.forSnapshot(snapshot, findUnresolvedCommits(snapshot, initialResolvedVersion));
+      StoredTable table =
+          Objects.requireNonNullElseGet(
+              tables.get(request.table().tableId()), () -> new StoredTable(request.table(), files));
+      StoredTable.Contents contents = table.captureContents(filter, visibility);
+      // Both versions are read again after the capture. Rows are removed only after the horizon has
+      // passed
+      // them, and a duplicate of a carried transaction can appear only after that transaction is
+      // resolved.
+      if (snapshot.version() < horizon) {
+        contents.pin().close();
+        throw new SqlException(
+            SqlState.SNAPSHOT_TOO_OLD,
+            "snapshot too old: version " + snapshot.version() + " is below the horizon " + horizon);
+      }
+      if (resolvedVersion == initialResolvedVersion) {
+        return new TableScan(filter, visibility, contents, yieldPoint);
+      }
+      contents.pin().close();
+    }
+  }
+
+  private Set<TransactionId> findUnresolvedCommits(ReadSnapshot snapshot, long resolvedThrough) {
+    Set<TransactionId> committed = new HashSet<>();
+    for (Outcome outcome : snapshot.outcomes()) {
+      if (outcome.version() > resolvedThrough && outcome.version() <= snapshot.version()) {
+        if (!transactions.containsKey(outcome.transaction())
+            && outcome.version() > resolvedVersion) {
+          throw createMissingPrepareError(outcome);
+        }
+        committed.add(outcome.transaction());
+      }
+    }
+    return committed;
+  }
+
+  /** Deletes all segments once running scans have ended, and fails the scans that start later. */
+  void discard() {
+    horizon = Long.MAX_VALUE;
+    compactionJobs.clear();
+    tables.values().forEach(table -> table.removeSegments(_ -> true));
+  }
+}

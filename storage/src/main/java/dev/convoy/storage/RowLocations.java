@@ -1,0 +1,90 @@
+package dev.convoy.storage;
+
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where the rows with some ids are stored in a table. Positions and indexes ascend. */
+record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentIndex, int rowCount) {
+  static RowLocations find(StoredTable table, long[] rowIds) {
+    ValueSet ids = ValueSet.ofValues(rowIds);
+    int rowIdOrdinal = StoredTable.getRowIdOrdinal(table.getDescriptor());
+    RecentRows recent = table.getRecentRows();
+    int[] recentRows =
+        Arrays.stream(recent.findRows(rowIdOrdinal, ids))
+            .filter(row -> !recent.getInsertStamp(row).isAborted())
+            .toArray();
+    int rowCount = recentRows.length;
+    Map<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
+    ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
+    List<StoredSegment> segments = table.getSegments();
+    for (int index = segments.size() - 1; index >= 0 && rowCount < rowIds.length; index--) {
+      Segment segment = segments.get(index).segment();
+      int[] positions =
+          ids.overlaps(segment.getRowIdRanges())
+              ? findPositions(segment, reader, ids, rowIds.length - rowCount)
+              : null;
+      if (positions != null && positions.length > 0) {
+        positionsBySegmentIndex.put(index, positions);
+        rowCount += positions.length;
+      }
+    }
+    return new RowLocations(recentRows, positionsBySegmentIndex, rowCount);
+  }
+
+  private static int[] findPositions(
+      Segment segment, ColumnReader reader, ValueSet ids, int maxCount) {
+    reader.open(segment);
+    RowSelection selection = new RowSelection();
+    int[] rows = new int[Batch.MAX_ROW_COUNT];
+    IntStream.Builder positions = IntStream.builder();
+    for (int block = 0, foundCount = 0;
+        block < segment.getBlockCount() && foundCount < maxCount;
+        block++) {
+      if (ids.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
+        selection.selectBlock(block, segment.getBlockRowCount(block));
+        int count =
+            ids.selectRows(
+                reader.readCodes(selection),
+                reader.getMinimum(block),
+                reader.getMaximum(block),
+                rows);
+        for (int i = 0; i < count; i++) {
+          positions.add(segment.getBlockStart(block) + rows[i]);
+        }
+        foundCount += count;
+      }
+    }
+    return positions.build().toArray();
+  }
+
+  /** The insert and the delete mark of one row. */
+  record RowStamps(WriteStamp insert, @Nullable WriteStamp delete) {}
+
+  Stream<RowStamps> streamStamps(StoredTable table) {
+    RecentRows recent = table.getRecentRows();
+    return Stream.concat(
+        Arrays.stream(recentRows)
+            .mapToObj(
+                row -> new RowStamps(recent.getInsertStamp(row), recent.findDeleteStamp(row))),
+        positionsBySegmentIndex.entrySet().stream()
+            .flatMap(
+                entry -> {
+                  StoredSegment stored = table.getSegments().get(entry.getKey());
+                  return Arrays.stream(entry.getValue())
+                      .mapToObj(
+                          position ->
+                              new RowStamps(stored.stamp(), stored.marks().findStamp(position)));
+                }));
+  }
+}

@@ -1,0 +1,155 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.evaluation.CompiledFilter;
+import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scan's filter, split by how each conjunct can be evaluated. A <em>column index</em> is an index
+ * into the request's columns.
+ */
+final class ScanFilter {
+  private final ScanRequest request;
+  private final int[] storedOrdinals;
+  private final Map<Integer, ValueSet> valueSets = new LinkedHashMap<>();
+  private final List<KeyHint> keyHints = new ArrayList<>();
+  private final List<Residual> residuals = new ArrayList<>();
+
+  ScanFilter(ScanRequest request) {
+    this.request = request;
+    storedOrdinals =
+        request.ordinals().stream()
+            .mapToInt(
+                ordinal ->
+                    ordinal == TableDescriptor.ROW_ID_ORDINAL
+                        ? StoredTable.getRowIdOrdinal(request.table())
+                        : ordinal)
+            .toArray();
+    Expressions.getConjuncts(request.filter()).forEach(this::addConjunct);
+    valueSets.forEach(
+        (columnIndex, values) -> {
+          long[] points = values.listValues(KeyHint.MAX_BLOOM_KEY_COUNT);
+          if (points != null) {
+            LongVector keys = new LongVector(request.columns().get(columnIndex).type());
+            Arrays.stream(points).forEach(keys::appendLong);
+            keyHints.add(new KeyHint(columnIndex, keys));
+          }
+        });
+    for (ScanRequest.ColumnKeyFilter keyFilter : request.keyFilters()) {
+      FlatVector keys = keyFilter.filter().getKeys();
+      if (keys != null) {
+        keyHints.add(new KeyHint(getColumnIndex(keyFilter.column()), keys));
+      }
+    }
+  }
+
+  private void addConjunct(Expression conjunct) {
+    List<Column> columns = List.copyOf(Expressions.getColumns(conjunct));
+    if (columns.size() == 1) {
+      int columnIndex = getColumnIndex(columns.getFirst());
+      ValueSet values =
+          columns.getFirst().type().getPhysicalType() == PhysicalType.LONG
+              ? PredicateSets.findValues(conjunct, true)
+              : null;
+      if (values != null) {
+        valueSets.merge(columnIndex, values, ValueSet::intersect);
+        return;
+      }
+      FlatVector keys = PredicateSets.findKeys(conjunct);
+      if (keys != null) {
+        keyHints.add(new KeyHint(columnIndex, keys));
+      }
+    }
+    residuals.add(new Residual(conjunct, columns));
+  }
+
+  /** See {@link KeyHint}. */
+  void addKeyHint(int columnIndex, FlatVector keys) {
+    keyHints.add(new KeyHint(columnIndex, keys));
+    if (keys instanceof LongVector longs) {
+      valueSets.merge(
+          columnIndex,
+          ValueSet.ofValues(Arrays.copyOf(longs.getValues(), longs.getRowCount()))
+              .coarsen(KeyHint.MAX_RANGE_COUNT),
+          ValueSet::intersect);
+    }
+  }
+
+  ScanRequest getRequest() {
+    return request;
+  }
+
+  int getColumnIndex(Column column) {
+    return request.columns().indexOf(column);
+  }
+
+  int[] getStoredOrdinals() {
+    return storedOrdinals;
+  }
+
+  /** Returns the values that LONG columns must have, by column index. */
+  Map<Integer, ValueSet> getValueSets() {
+    return valueSets;
+  }
+
+  List<KeyHint> getKeyHints() {
+    return keyHints;
+  }
+
+  /** Returns the other conjuncts, in the order in which they have to be evaluated. */
+  List<Residual> getResiduals() {
+    return residuals;
+  }
+
+  /** A conjunct that is evaluated on decoded values. */
+  final class Residual {
+    private final Expression predicate;
+    private final List<Column> columns;
+    private final int[] columnIndexes;
+    private final boolean isPure;
+    private @Nullable CompiledFilter compiled;
+
+    private Residual(Expression predicate, List<Column> columns) {
+      this.predicate = predicate;
+      this.columns = columns;
+      columnIndexes = columns.stream().mapToInt(ScanFilter.this::getColumnIndex).toArray();
+      isPure = !ExpressionFailures.canFail(predicate) && !Expressions.isVolatile(predicate);
+    }
+
+    Expression getPredicate() {
+      return predicate;
+    }
+
+    int[] getColumnIndexes() {
+      return columnIndexes;
+    }
+
+    /** Returns whether it may be evaluated on any value, and once for equal values. */
+    boolean isPure() {
+      return isPure;
+    }
+
+    /** {@code batch} has the columns at {@link #getColumnIndexes}. */
+    int selectRows(Batch batch, int[] rows) {
+      if (compiled == null) {
+        compiled = ExpressionCompiler.compileFilter(predicate, columns, request.context());
+      }
+      return compiled.selectRows(batch, rows);
+    }
+  }
+}

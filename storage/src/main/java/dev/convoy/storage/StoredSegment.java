@@ -1,0 +1,21 @@
+package dev.convoy.storage;
+
+import dev.convoy.storage.segment.Segment;
+
+/**
+ * A segment of a table.
+ *
+ * @param id equal on all replicas, as is {@code checksum}, the hash of the file
+ * @param creationNanos when this process opened the segment
+ */
+record StoredSegment(
+    long id,
+    Segment segment,
+    String checksum,
+    WriteStamp stamp,
+    DeleteMarks marks,
+    long creationNanos) {
+  StoredSegment withMarks(DeleteMarks newMarks) {
+    return new StoredSegment(id, segment, checksum, stamp, newMarks, creationNanos);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Returns the visible, matching rows of a table's segments, then those of its recent rows. */
+final class TableScan implements BatchSource {
+  // The matches of several blocks are combined until a batch has this many rows.
+  private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
+
+  private final ScanFilter filter;
+  private final StoredTable.Contents contents;
+  private final Runnable yieldPoint;
+  private final SegmentScanner scanner;
+  private final int[] outputIndexes;
+  private final RowSelection blockSelection = new RowSelection();
+  private final RowSelection batchSelection = new RowSelection();
+  private int nextSegment;
+  private int nextBlock;
+  private int blockCount;
+  private int nextRecentRow;
+  private boolean isClosed;
+
+  TableScan(
+      ScanFilter filter,
+      Visibility visibility,
+      StoredTable.Contents contents,
+      Runnable yieldPoint) {
+    this.filter = filter;
+    this.contents = contents;
+    this.yieldPoint = yieldPoint;
+    scanner = new SegmentScanner(filter, visibility);
+    outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
+  }
+
+  /**
+   * Returns the columns at {@code ordinals} of all rows of one segment, deleted or not, in stored
+   * order.
+   */
+  static Batch readSegment(Segment segment, List<Integer> ordinals, List<SqlType> types) {
+    FlatVector[] vectors = new FlatVector[ordinals.size()];
+    RowSelection selection = new RowSelection();
+    for (int i = 0; i < vectors.length; i++) {
+      ColumnReader reader = new ColumnReader(types.get(ordinals.get(i)), ordinals.get(i));
+      reader.open(segment);
+      vectors[i] = FlatVector.create(types.get(ordinals.get(i)));
+      vectors[i].reset(segment.getRowCount());
+      vectors[i].clear();
+      for (int block = 0; block < segment.getBlockCount(); block++) {
+        selection.selectBlock(block, segment.getBlockRowCount(block));
+        vectors[i].appendAll(reader.read(selection));
+      }
+    }
+    return new Batch(segment.getRowCount(), vectors);
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (isClosed) {
+      return null;
+    }
+    do {
+      selectBatch();
+      if (batchSelection.getRowCount() > 0) {
+        return scanner.readColumns(outputIndexes, batchSelection);
+      }
+    } while (openNextSegment());
+    contents.pin().close();
+    return readRecentRows();
+  }
+
+  /**
+   * Fills {@code batchSelection} from the current segment. A block's rows that do not fit wait in
+   * {@code blockSelection}.
+   */
+  private void selectBatch() {
+    batchSelection.clear();
+    while (batchSelection.getRowCount() < MIN_BATCH_ROW_COUNT) {
+      if (blockSelection.getRowCount() > 0) {
+        if (batchSelection.getRowCount() + blockSelection.getRowCount() > Batch.MAX_ROW_COUNT) {
+          return;
+        }
+        batchSelection.append(blockSelection);
+        blockSelection.clear();
+      } else if (nextBlock == blockCount) {
+        return;
+      } else if (scanner.mayMatch(nextBlock++)) {
+        yieldPoint.run();
+        scanner.selectRows(nextBlock - 1, blockSelection);
+      }
+    }
+  }
+
+  private boolean openNextSegment() {
+    while (nextSegment < contents.segments().size()) {
+      StoredSegment stored = contents.segments().get(nextSegment++);
+      if (scanner.openSegment(stored)) {
+        nextBlock = 0;
+        blockCount = stored.segment().getBlockCount();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Batch readRecentRows() {
+    Batch recent = contents.recentRows();
+    while (nextRecentRow < recent.getRowCount()) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, recent.getRowCount() - nextRecentRow);
+      int[] rows = IntStream.range(nextRecentRow, nextRecentRow + count).toArray();
+      nextRecentRow += count;
+      Batch batch = copyRows(recent, rows, count);
+      for (ScanFilter.Residual residual : filter.getResiduals()) {
+        batch =
+            batch.getRowCount() == 0
+                ? batch
+                : copyRows(
+                    batch,
+                    rows,
+                    residual.selectRows(batch.selectColumns(residual.getColumnIndexes()), rows));
+      }
+      if (batch.getRowCount() > 0) {
+        return batch.selectColumns(outputIndexes);
+      }
+    }
+    return null;
+  }
+
+  private Batch copyRows(Batch batch, int[] rows, int count) {
+    if (count == batch.getRowCount()) {
+      return batch;
+    }
+    BatchBuilder builder =
+        new BatchBuilder(filter.getRequest().columns().stream().map(Column::type).toList());
+    builder.appendSelected(batch, rows, 0, count);
+    return builder.toBatch();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    contents.pin().close();
+  }
+}

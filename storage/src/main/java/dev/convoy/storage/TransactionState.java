@@ -1,0 +1,65 @@
+package dev.convoy.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica knows about a transaction, from its first command until it is aborted or resolved.
+ */
+final class TransactionState {
+  final Map<Integer, WriteStamp> stampsByWriteNumber = new TreeMap<>();
+  final List<ShardCommand.Rollback> rollbacks = new ArrayList<>();
+  final Map<Integer, Map<Integer, ShardCommand.PayloadChunk>> chunksByWriteNumber = new TreeMap<>();
+
+  /** The tables that have segments of this transaction. */
+  final Set<Long> segmentTableIds = new TreeSet<>();
+
+  /** The commit version, or {@link WriteStamp#PENDING}. */
+  volatile long version = WriteStamp.PENDING;
+
+  boolean isPending() {
+    return version == WriteStamp.PENDING;
+  }
+
+  boolean isRolledBack(int statementNumber) {
+    return rollbacks.stream()
+        .anyMatch(
+            rollback ->
+                statementNumber >= rollback.firstStatementNumber()
+                    && statementNumber <= rollback.lastStatementNumber());
+  }
+
+  void addChunk(ShardCommand.PayloadChunk chunk) {
+    if (isPending() && !stampsByWriteNumber.containsKey(chunk.writeNumber())) {
+      chunksByWriteNumber
+          .computeIfAbsent(chunk.writeNumber(), _ -> new TreeMap<>())
+          .put(chunk.chunkIndex(), chunk);
+    }
+  }
+
+  /** Returns the whole payload of {@code prepare}, or null if a chunk is missing. */
+  byte @Nullable [] assemblePayload(ShardCommand.Prepare prepare) {
+    if (prepare.chunkCount() == 0) {
+      return prepare.payload();
+    }
+    Collection<ShardCommand.PayloadChunk> chunks =
+        chunksByWriteNumber.getOrDefault(prepare.writeNumber(), Map.of()).values();
+    if (chunks.size() != prepare.chunkCount()) {
+      return null;
+    }
+    ByteBuffer payload =
+        ByteBuffer.wrap(
+            new byte
+                [chunks.stream().mapToInt(chunk -> chunk.bytes().length).sum()
+                    + prepare.payload().length]);
+    chunks.forEach(chunk -> payload.put(chunk.bytes()));
+    return payload.put(prepare.payload()).array();
+  }
+}

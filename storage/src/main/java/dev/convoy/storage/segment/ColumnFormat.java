@@ -1,0 +1,24 @@
+package dev.convoy.storage.segment;
+
+/** How a column's values are stored in one segment. The ordinals are part of the stored format. */
+public enum ColumnFormat {
+  /** The code is the value. */
+  LONG,
+  /** The code is the value's bits. */
+  DOUBLE,
+  /** The code is an index into a sorted dictionary. */
+  DICTIONARY,
+  /** The code is the decimal number after a common prefix. */
+  DIGITS,
+  /** Lengths and bytes. Block ranges hold {@link TextCodes#getPrefixCode prefix codes}. */
+  TEXT,
+  /** Unscaled values and scales. */
+  NUMERIC,
+  /** Boxed values. */
+  BOXED;
+
+  /** Returns whether a row's code determines its value. */
+  public boolean hasCodes() {
+    return this == LONG || this == DOUBLE || this == DICTIONARY || this == DIGITS;
+  }
+}

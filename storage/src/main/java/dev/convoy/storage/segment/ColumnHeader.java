@@ -1,0 +1,51 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+
+/**
+ * Describes one column of a segment.
+ *
+ * @param minimum the smallest code; above {@code maximum} if every row is NULL
+ * @param directory one entry of {@link #DIRECTORY_ENTRY_BYTES} per block: minimum, maximum, chunk
+ *     offset, chunk length and NULL count
+ * @param symbols the dictionary, or the digit count and prefix
+ * @param bloomPageCount 0 if the column has no Bloom filter
+ */
+public record ColumnHeader(
+    ColumnFormat format,
+    long minimum,
+    long maximum,
+    boolean hasNulls,
+    Chunk directory,
+    Chunk symbols,
+    Chunk distinctSketch,
+    int bloomOffset,
+    int bloomPageCount) {
+  static final int DIRECTORY_ENTRY_BYTES = 28;
+
+  void write(ByteWriter output) {
+    output.writeByte(format.ordinal());
+    output.writeVarLong(minimum);
+    output.writeVarLong(maximum);
+    output.writeBoolean(hasNulls);
+    directory.write(output);
+    symbols.write(output);
+    distinctSketch.write(output);
+    output.writeVarLong(bloomOffset);
+    output.writeVarLong(bloomPageCount);
+  }
+
+  static ColumnHeader read(ByteReader input) {
+    return new ColumnHeader(
+        ColumnFormat.values()[input.readByte()],
+        input.readVarLong(),
+        input.readVarLong(),
+        input.readBoolean(),
+        Chunk.read(input),
+        Chunk.read(input),
+        Chunk.read(input),
+        input.readVarInt(),
+        input.readVarInt());
+  }
+}

@@ -1,0 +1,334 @@
+package dev.convoy.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.BoxedValueCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DictionaryVector;
+import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.Vector;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one column, segment after segment, into vectors that it reuses. Not thread-safe. */
+public final class ColumnReader {
+  private static final byte[] NO_BYTES = new byte[0];
+  // Reading one packed row costs about as much as unpacking this many in sequence.
+  private static final int RANDOM_READ_COST = 2;
+
+  private final SqlType type;
+  private final int storedOrdinal;
+  private final LongBlockCodec codec = new LongBlockCodec();
+  private final LongVector blockCodes;
+  private final LongVector selectedCodes;
+  private final FlatVector values;
+  private final FlatVector blockValues;
+  private int[] dictionaryIndexes = new int[0];
+  private byte[] directory = NO_BYTES;
+  private byte[] chunk = NO_BYTES;
+
+  private @Nullable Segment segment;
+  private ColumnFormat format = ColumnFormat.LONG;
+  private boolean isDirectoryLoaded;
+  private int decodedBlock;
+  private @Nullable TextVector dictionary;
+  private @Nullable DigitPattern pattern;
+
+  public ColumnReader(SqlType type, int storedOrdinal) {
+    this.type = type;
+    this.storedOrdinal = storedOrdinal;
+    SqlType codeType = type.getPhysicalType() == PhysicalType.LONG ? type : SqlType.BIGINT;
+    blockCodes = new LongVector(codeType);
+    selectedCodes = new LongVector(codeType);
+    values = FlatVector.create(type);
+    blockValues = FlatVector.create(type);
+  }
+
+  public void open(Segment newSegment) {
+    segment = newSegment;
+    format = getHeader().format();
+    isDirectoryLoaded = false;
+    decodedBlock = -1;
+    dictionary = null;
+    pattern = null;
+  }
+
+  public ColumnHeader getHeader() {
+    return getSegment().getColumn(storedOrdinal);
+  }
+
+  private Segment getSegment() {
+    return requireNonNull(segment);
+  }
+
+  /** Returns the smallest code of a block. It is above the maximum if every row is NULL. */
+  public long getMinimum(int block) {
+    return (long) PackedLongs.LONGS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES);
+  }
+
+  public long getMaximum(int block) {
+    return (long)
+        PackedLongs.LONGS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES + 8);
+  }
+
+  public int getNullCount(int block) {
+    return getDirectoryInt(block, 24);
+  }
+
+  private int getDirectoryInt(int block, int offset) {
+    return (int)
+        PackedLongs.INTS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES + offset);
+  }
+
+  private byte[] getDirectory() {
+    if (!isDirectoryLoaded) {
+      Chunk location = getHeader().directory();
+      directory = getSegment().readChunk(location.offset(), location.length(), directory);
+      isDirectoryLoaded = true;
+    }
+    return directory;
+  }
+
+  /** Returns the entries of a DICTIONARY column, followed by NULL if the column has one. */
+  public TextVector getDictionary() {
+    if (dictionary == null) {
+      ByteReader input = new ByteReader(getSegment().readChunk(getHeader().symbols()));
+      TextVector entries = new TextVector(type);
+      for (int remaining = input.readVarInt(); remaining > 0; remaining--) {
+        int length = input.readVarInt();
+        entries.appendBytes(input.getBuffer(), input.skip(length), length);
+      }
+      if (getHeader().hasNulls()) {
+        entries.appendNull();
+      }
+      dictionary = entries;
+    }
+    return dictionary;
+  }
+
+  /** Returns the pattern of a DIGITS column. */
+  public DigitPattern getPattern() {
+    if (pattern == null) {
+      pattern = DigitPattern.read(new ByteReader(getSegment().readChunk(getHeader().symbols())));
+    }
+    return pattern;
+  }
+
+  /** Returns the values of {@code selection}, valid until the next read. */
+  public Vector read(RowSelection selection) {
+    if (!format.hasCodes()) {
+      return readUncoded(selection);
+    }
+    if (!isConstant(selection)) {
+      return convertCodes(readCodes(selection));
+    }
+    selectedCodes.reset(1);
+    selectedCodes.getValues()[0] = getMinimum(selection.getBlock(0));
+    FlatVector singleRow = FlatVector.create(type);
+    singleRow.appendRow(convertCodes(selectedCodes), 0);
+    return new ConstantVector(singleRow, selection.getRowCount());
+  }
+
+  private boolean isConstant(RowSelection selection) {
+    long code = getMinimum(selection.getBlock(0));
+    for (int piece = 0; piece < selection.getPieceCount(); piece++) {
+      int block = selection.getBlock(piece);
+      if (getMinimum(block) != code || getMaximum(block) != code || getNullCount(block) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the codes of {@code selection}, valid until the next read. The format must have codes.
+   */
+  public LongVector readCodes(RowSelection selection) {
+    if (selection.isWholeBlock()) {
+      int block = selection.getBlock(0);
+      if (decodedBlock != block) {
+        decodeCodes(block, loadBlock(block));
+      }
+      return blockCodes;
+    }
+    selectedCodes.clear();
+    for (int piece = 0; piece < selection.getPieceCount(); piece++) {
+      int start = selection.getPieceStart(piece);
+      appendCodes(
+          selection.getBlock(piece),
+          selection.getRows(),
+          start,
+          selection.getPieceStart(piece + 1) - start);
+    }
+    return selectedCodes;
+  }
+
+  private void appendCodes(int block, int[] rows, int start, int count) {
+    if (decodedBlock == block) {
+      selectedCodes.appendSelected(blockCodes, rows, start, count);
+      return;
+    }
+    ByteReader input = loadBlock(block);
+    if (count * RANDOM_READ_COST < getSegment().getBlockRowCount(block)
+        && LongBlockCodec.isPacked(input)) {
+      selectedCodes.extend(count);
+      LongBlockCodec.readSelected(input, rows, start, count, selectedCodes.getValues());
+      if (getNullCount(block) > 0) {
+        boolean[] nulls = selectedCodes.getWritableNulls();
+        for (int i = start; i < start + count; i++) {
+          nulls[i] = ((chunk[rows[i] >>> 3] >>> (rows[i] & 7)) & 1) != 0;
+        }
+      }
+      return;
+    }
+    decodeCodes(block, input);
+    selectedCodes.appendSelected(blockCodes, rows, start, count);
+  }
+
+  /** Copies a block to {@code chunk}, and returns a reader after its NULL bitmap. */
+  private ByteReader loadBlock(int block) {
+    int length = getDirectoryInt(block, 20);
+    chunk = getSegment().readChunk(getDirectoryInt(block, 16), length, chunk);
+    int bitmapBytes =
+        getNullCount(block) == 0
+            ? 0
+            : Math.ceilDiv(getSegment().getBlockRowCount(block), Long.SIZE) * Long.BYTES;
+    return new ByteReader(chunk, bitmapBytes, length - bitmapBytes);
+  }
+
+  private void decodeCodes(int block, ByteReader input) {
+    resetToBlock(blockCodes, block);
+    codec.read(input, blockCodes.getValues(), blockCodes.getRowCount());
+    decodedBlock = block;
+  }
+
+  /** Gives {@code vector} the row count and the NULLs of the loaded block. */
+  private void resetToBlock(FlatVector vector, int block) {
+    int rowCount = getSegment().getBlockRowCount(block);
+    vector.reset(rowCount);
+    if (getNullCount(block) == 0) {
+      return;
+    }
+    boolean[] nulls = vector.getWritableNulls();
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      for (long word = (long) PackedLongs.LONGS.get(chunk, start >>> 3);
+          word != 0;
+          word &= word - 1) {
+        nulls[start + Long.numberOfTrailingZeros(word)] = true;
+      }
+    }
+  }
+
+  private Vector convertCodes(LongVector codes) {
+    if (format == ColumnFormat.LONG) {
+      return codes;
+    }
+    if (format == ColumnFormat.DICTIONARY) {
+      return createDictionaryVector(codes);
+    }
+    int rowCount = codes.getRowCount();
+    values.reset(rowCount);
+    boolean[] nulls = codes.getNulls();
+    if (nulls != null) {
+      System.arraycopy(nulls, 0, values.getWritableNulls(), 0, rowCount);
+    }
+    if (values instanceof DoubleVector doubles) {
+      for (int row = 0; row < rowCount; row++) {
+        doubles.getValues()[row] = Double.longBitsToDouble(codes.getValues()[row]);
+      }
+    } else {
+      getPattern().formatRows(codes.getValues(), (TextVector) values);
+    }
+    return values;
+  }
+
+  private DictionaryVector createDictionaryVector(LongVector codes) {
+    int rowCount = codes.getRowCount();
+    if (dictionaryIndexes.length < rowCount) {
+      dictionaryIndexes = new int[codes.getValues().length];
+    }
+    int[] indexes = dictionaryIndexes;
+    long[] source = codes.getValues();
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = (int) source[row];
+    }
+    boolean[] nulls = codes.getNulls();
+    if (nulls != null) {
+      int nullIndex = getDictionary().getRowCount() - 1;
+      for (int row = 0; row < rowCount; row++) {
+        indexes[row] = nulls[row] ? nullIndex : indexes[row];
+      }
+    }
+    return new DictionaryVector(getDictionary(), indexes, rowCount);
+  }
+
+  private FlatVector readUncoded(RowSelection selection) {
+    if (selection.isWholeBlock()) {
+      return decodeValues(selection.getBlock(0));
+    }
+    values.clear();
+    for (int piece = 0; piece < selection.getPieceCount(); piece++) {
+      int start = selection.getPieceStart(piece);
+      values.appendSelected(
+          decodeValues(selection.getBlock(piece)),
+          selection.getRows(),
+          start,
+          selection.getPieceStart(piece + 1) - start);
+    }
+    return values;
+  }
+
+  private FlatVector decodeValues(int block) {
+    if (decodedBlock == block) {
+      return blockValues;
+    }
+    ByteReader input = loadBlock(block);
+    resetToBlock(blockValues, block);
+    int rowCount = blockValues.getRowCount();
+    blockCodes.reset(rowCount);
+    switch (blockValues) {
+      case TextVector text -> decodeText(input, text, blockCodes.getValues());
+      case NumericVector numerics -> decodeNumerics(input, numerics, blockCodes.getValues());
+      case FlatVector boxed -> {
+        boxed.clear();
+        for (int row = 0; row < rowCount; row++) {
+          boxed.appendValue(BoxedValueCodec.read(input));
+        }
+      }
+    }
+    decodedBlock = block;
+    return blockValues;
+  }
+
+  private void decodeText(ByteReader input, TextVector text, long[] lengths) {
+    int rowCount = text.getRowCount();
+    codec.read(input, lengths, rowCount);
+    int[] offsets = text.getOffsets();
+    int byteCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      byteCount += (int) lengths[row];
+      offsets[row + 1] = byteCount;
+    }
+    System.arraycopy(chunk, input.skip(byteCount), text.reserveBytes(byteCount), 0, byteCount);
+  }
+
+  private void decodeNumerics(ByteReader input, NumericVector numerics, long[] scales) {
+    int rowCount = numerics.getRowCount();
+    codec.read(input, numerics.getUnscaled(), rowCount);
+    codec.read(input, scales, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      if (scales[row] == NumericVector.WIDE) {
+        numerics.setDecimal(row, (BigDecimal) requireNonNull(BoxedValueCodec.read(input)));
+      } else {
+        numerics.getScales()[row] = (byte) scales[row];
+      }
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.io.BoxedValueCodec;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.ObjectVector;
+import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one column of a segment. */
+final class ColumnWriter {
+  // Integer keys closer than this on average come from a sequence, so their ranges prune well.
+  private static final long MIN_RANDOM_KEY_DISTANCE = 2048;
+  private static final int MAX_MEAN_KEY_BYTES = 40;
+
+  private final RowLayout layout;
+  private final ByteWriter output;
+  private final LongBlockCodec codec = new LongBlockCodec();
+  private final long[] blockCodes = new long[Batch.MAX_ROW_COUNT];
+  private final long[] hashes;
+  private long blockMinimum;
+  private long blockMaximum;
+
+  ColumnWriter(RowLayout layout, ByteWriter output) {
+    this.layout = layout;
+    this.output = output;
+    this.hashes = new long[layout.rows().length];
+  }
+
+  /** The role of a column, which decides what is stored beside its values. */
+  enum Role {
+    VALUE,
+    ROW_ID,
+    VERSION
+  }
+
+  private record Encoding(ColumnFormat format, long[] codes, Chunk symbols) {}
+
+  ColumnHeader writeColumn(FlatVector vector, Role role) {
+    if (role == Role.VALUE) {
+      VectorHasher.hashVector(vector, hashes);
+    }
+    Encoding encoding = chooseEncoding(vector);
+    ByteWriter entries = new ByteWriter();
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    boolean hasNulls = false;
+    int start = 0;
+    for (int end : layout.blockEnds()) {
+      int offset = output.getSize();
+      int nullCount = writeNulls(vector, start, end - start);
+      gatherCodes(encoding.codes(), nullCount == 0 ? null : vector.getNulls(), start, end - start);
+      writeValues(vector, encoding.format(), role, start, end - start);
+      Chunk chunk = Chunk.finish(output, offset);
+      entries.writeLong(blockMinimum);
+      entries.writeLong(blockMaximum);
+      entries.writeInt(chunk.offset());
+      entries.writeInt(chunk.length());
+      entries.writeInt(nullCount);
+      minimum = Math.min(minimum, blockMinimum);
+      maximum = Math.max(maximum, blockMaximum);
+      hasNulls |= nullCount > 0;
+      start = end;
+    }
+    Chunk directory = writeChunk(entries.toByteArray());
+    if (role != Role.VALUE) {
+      return new ColumnHeader(
+          encoding.format(), minimum, maximum, hasNulls, directory, Chunk.NONE, Chunk.NONE, 0, 0);
+    }
+    DistinctSketch sketch = new DistinctSketch();
+    sketch.addHashes(hashes, hashes.length);
+    Chunk sketchChunk = writeChunk(sketch.toByteArray());
+    int bloomOffset = output.getSize();
+    boolean isRandomKey =
+        sketch.getEstimate() * 2 > hashes.length
+            && isRandomKeyType(vector, (double) maximum - minimum);
+    int bloomPageCount = isRandomKey ? BloomPages.write(hashes, hashes.length, output) : 0;
+    return new ColumnHeader(
+        encoding.format(),
+        minimum,
+        maximum,
+        hasNulls,
+        directory,
+        encoding.symbols(),
+        sketchChunk,
+        bloomOffset,
+        bloomPageCount);
+  }
+
+  private boolean isRandomKeyType(FlatVector vector, double codeRange) {
+    if (vector instanceof TextVector text) {
+      return text.getOffsets()[hashes.length] <= (long) MAX_MEAN_KEY_BYTES * hashes.length;
+    }
+    return vector.getType().isInteger()
+        ? codeRange > (double) MIN_RANDOM_KEY_DISTANCE * hashes.length
+        : vector.getType().kind() == TypeKind.UUID;
+  }
+
+  private Encoding chooseEncoding(FlatVector vector) {
+    if (vector instanceof LongVector longs) {
+      return new Encoding(ColumnFormat.LONG, longs.getValues(), Chunk.NONE);
+    }
+    long[] codes = new long[hashes.length];
+    return switch (vector) {
+      case DoubleVector doubles -> {
+        Arrays.setAll(codes, row -> Double.doubleToLongBits(doubles.getValues()[row]));
+        yield new Encoding(ColumnFormat.DOUBLE, codes, Chunk.NONE);
+      }
+      case TextVector text -> chooseTextEncoding(text, codes);
+      case NumericVector numerics -> {
+        Arrays.setAll(
+            codes,
+            row ->
+                numerics.getScales()[row] == NumericVector.WIDE ? 0 : numerics.getUnscaled()[row]);
+        yield new Encoding(ColumnFormat.NUMERIC, codes, Chunk.NONE);
+      }
+      case ObjectVector _, LongVector _ -> new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
+    };
+  }
+
+  private Encoding chooseTextEncoding(TextVector text, long[] codes) {
+    int offset = output.getSize();
+    TextVector dictionary = TextCodes.buildDictionary(text, hashes, codes);
+    if (dictionary != null) {
+      output.writeVarLong(dictionary.getRowCount());
+      for (int entry = 0; entry < dictionary.getRowCount(); entry++) {
+        output.writeVarLong(getLength(dictionary, entry));
+        output.writeBytes(
+            dictionary.getBytes(), dictionary.getOffsets()[entry], getLength(dictionary, entry));
+      }
+      return new Encoding(ColumnFormat.DICTIONARY, codes, Chunk.finish(output, offset));
+    }
+    DigitPattern pattern = DigitPattern.find(text, codes);
+    if (pattern != null) {
+      pattern.write(output);
+      return new Encoding(ColumnFormat.DIGITS, codes, Chunk.finish(output, offset));
+    }
+    Arrays.setAll(codes, row -> TextCodes.getPrefixCode(text, row));
+    return new Encoding(ColumnFormat.TEXT, codes, Chunk.NONE);
+  }
+
+  private static int getLength(TextVector text, int row) {
+    return text.isNull(row) ? 0 : text.getOffsets()[row + 1] - text.getOffsets()[row];
+  }
+
+  /** Writes the NULL bitmap of a block, unless it is empty, and returns the NULL count. */
+  private int writeNulls(FlatVector vector, int start, int count) {
+    boolean[] nulls = vector.getNulls();
+    if (nulls == null) {
+      return 0;
+    }
+    int[] rows = layout.rows();
+    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
+    int nullCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (nulls[rows[start + i]]) {
+        words[i >>> 6] |= 1L << i;
+        nullCount++;
+      }
+    }
+    for (int i = 0; nullCount > 0 && i < words.length; i++) {
+      output.writeLong(words[i]);
+    }
+    return nullCount;
+  }
+
+  /**
+   * Fills {@code blockCodes} and the block's range. A NULL repeats its neighbour, which keeps runs
+   * and ranges.
+   */
+  private void gatherCodes(long[] codes, boolean @Nullable [] nulls, int start, int count) {
+    int[] rows = layout.rows();
+    long[] gathered = blockCodes;
+    for (int i = 0; i < count; i++) {
+      gathered[i] = codes[rows[start + i]];
+    }
+    blockMinimum = Long.MAX_VALUE;
+    blockMaximum = Long.MIN_VALUE;
+    if (nulls != null) {
+      int first = 0;
+      while (first < count && nulls[rows[start + first]]) {
+        first++;
+      }
+      Arrays.fill(gathered, 0, first, first < count ? gathered[first] : 0);
+      if (first == count) {
+        return;
+      }
+      for (int i = first + 1; i < count; i++) {
+        if (nulls[rows[start + i]]) {
+          gathered[i] = gathered[i - 1];
+        }
+      }
+    }
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      minimum = Math.min(minimum, gathered[i]);
+      maximum = Math.max(maximum, gathered[i]);
+    }
+    blockMinimum = minimum;
+    blockMaximum = maximum;
+  }
+
+  private void writeValues(
+      FlatVector vector, ColumnFormat format, Role role, int start, int count) {
+    switch (format) {
+      case LONG, DOUBLE, DICTIONARY, DIGITS -> {
+        if (role == Role.ROW_ID) {
+          codec.writeRowIds(blockCodes, count, output);
+        } else {
+          codec.write(blockCodes, count, output);
+        }
+      }
+      case TEXT -> writeText((TextVector) vector, start, count);
+      case NUMERIC -> writeNumerics((NumericVector) vector, start, count);
+      case BOXED -> {
+        for (int i = 0; i < count; i++) {
+          BoxedValueCodec.write(vector.getValue(layout.rows()[start + i]), output);
+        }
+      }
+    }
+  }
+
+  private void writeText(TextVector text, int start, int count) {
+    int[] rows = layout.rows();
+    for (int i = 0; i < count; i++) {
+      blockCodes[i] = getLength(text, rows[start + i]);
+    }
+    codec.write(blockCodes, count, output);
+    for (int i = 0; i < count; i++) {
+      output.writeBytes(text.getBytes(), text.getOffsets()[rows[start + i]], (int) blockCodes[i]);
+    }
+  }
+
+  private void writeNumerics(NumericVector numerics, int start, int count) {
+    int[] rows = layout.rows();
+    codec.write(blockCodes, count, output);
+    for (int i = 0; i < count; i++) {
+      blockCodes[i] = numerics.isNull(rows[start + i]) ? 0 : numerics.getScales()[rows[start + i]];
+    }
+    codec.write(blockCodes, count, output);
+    for (int i = 0; i < count; i++) {
+      if (blockCodes[i] == NumericVector.WIDE) {
+        BoxedValueCodec.write(numerics.getDecimal(rows[start + i]), output);
+      }
+    }
+  }
+
+  private Chunk writeChunk(byte[] bytes) {
+    int offset = output.getSize();
+    output.writeBytes(bytes, 0, bytes.length);
+    return Chunk.finish(output, offset);
+  }
+}

@@ -1,0 +1,213 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.ByteReader;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** A memory-mapped segment file. Only its header is on the heap. Thread-safe. */
+public final class Segment implements AutoCloseable {
+  static final int FORMAT_VERSION = 1;
+  // "CVSG" in little-endian order.
+  static final int MAGIC = 0x47535643;
+  // The header's length, the format version and the magic number.
+  private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+
+  private final Path path;
+  private final Arena arena;
+  private final MemorySegment mapping;
+  private final Consumer<SqlException> corruptionListener;
+  private final long decodedByteCount;
+  private final int orderOrdinal;
+  private final int clusteringOrdinal;
+  private final int[] blockStarts;
+  private final ValueSet rowIdRanges;
+  private final ColumnHeader[] columns;
+  private volatile boolean isSynced;
+
+  private Segment(
+      Path path, Arena arena, MemorySegment mapping, Consumer<SqlException> corruptionListener) {
+    this.path = path;
+    this.arena = arena;
+    this.mapping = mapping;
+    this.corruptionListener = corruptionListener;
+    ByteReader header = readHeader();
+    decodedByteCount = header.readVarLong();
+    orderOrdinal = header.readVarInt();
+    clusteringOrdinal = header.readVarInt();
+    blockStarts = new int[header.readLength() + 1];
+    for (int block = 1; block < blockStarts.length; block++) {
+      blockStarts[block] = header.readVarInt();
+    }
+    rowIdRanges = ValueSet.read(header);
+    columns = new ColumnHeader[header.readLength()];
+    Arrays.setAll(columns, _ -> ColumnHeader.read(header));
+  }
+
+  /**
+   * Maps the file at {@code path}. Every failed check raises XX001 and is reported to {@code
+   * corruptionListener}.
+   */
+  @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
+  public static Segment open(Path path, Consumer<SqlException> corruptionListener)
+      throws IOException {
+    Arena arena = Arena.ofShared();
+    try (FileChannel channel = FileChannel.open(path)) {
+      return new Segment(
+          path,
+          arena,
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
+          corruptionListener);
+    } catch (IOException | RuntimeException e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  private ByteReader readHeader() {
+    int trailerOffset = getByteCount() - TRAILER_BYTES;
+    if (trailerOffset < 0) {
+      throw reportCorruption("it has only " + getByteCount() + " bytes");
+    }
+    ByteReader trailer =
+        new ByteReader(mapping.asSlice(trailerOffset).toArray(ValueLayout.JAVA_BYTE));
+    int headerLength = trailer.readInt();
+    int formatVersion = trailer.readInt();
+    if (trailer.readInt() != MAGIC
+        || headerLength < 0
+        || headerLength > trailerOffset - Integer.BYTES) {
+      throw reportCorruption("its trailer is invalid");
+    }
+    if (formatVersion != FORMAT_VERSION) {
+      throw reportCorruption(
+          "its format version is " + formatVersion + ", expected " + FORMAT_VERSION);
+    }
+    return new ByteReader(
+        readChunk(new Chunk(trailerOffset - Integer.BYTES - headerLength, headerLength)));
+  }
+
+  /** Makes the file durable, unless an earlier call did. */
+  public void sync() throws IOException {
+    if (!isSynced) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        channel.force(true);
+      }
+      isSynced = true;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public int getByteCount() {
+    return (int) mapping.byteSize();
+  }
+
+  /** See {@link SegmentWriter#estimateDecodedBytes}. */
+  public long getDecodedByteCount() {
+    return decodedByteCount;
+  }
+
+  public int getRowCount() {
+    return blockStarts[blockStarts.length - 1];
+  }
+
+  public int getBlockCount() {
+    return blockStarts.length - 1;
+  }
+
+  public int getBlockStart(int block) {
+    return blockStarts[block];
+  }
+
+  public int getBlockRowCount(int block) {
+    return blockStarts[block + 1] - blockStarts[block];
+  }
+
+  /** See {@link RowLayout#orderOrdinal}. */
+  public int getOrderOrdinal() {
+    return orderOrdinal;
+  }
+
+  /** See {@link RowLayout#clusteringOrdinal}. */
+  public int getClusteringOrdinal() {
+    return clusteringOrdinal;
+  }
+
+  /** Returns a superset of the row ids. */
+  public ValueSet getRowIdRanges() {
+    return rowIdRanges;
+  }
+
+  /** Returns a table column, or one of the two hidden columns after them. */
+  public ColumnHeader getColumn(int storedOrdinal) {
+    return columns[storedOrdinal];
+  }
+
+  public byte[] readDistinctSketch(int ordinal) {
+    return readChunk(columns[ordinal].distinctSketch());
+  }
+
+  /**
+   * Returns false only if the column has no value with one of the {@link VectorHasher} {@code
+   * hashes}.
+   */
+  public boolean mayContainAny(int storedOrdinal, long[] hashes) {
+    ColumnHeader column = columns[storedOrdinal];
+    if (column.bloomPageCount() == 0) {
+      return true;
+    }
+    byte[] page = new byte[0];
+    for (long hash : hashes) {
+      Chunk chunk = BloomPages.locatePage(column, hash);
+      page = readChunk(chunk.offset(), chunk.length(), page);
+      if (BloomPages.mayContain(page, hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  byte[] readChunk(Chunk chunk) {
+    return Arrays.copyOf(readChunk(chunk.offset(), chunk.length(), new byte[0]), chunk.length());
+  }
+
+  /**
+   * Copies a chunk to the start of {@code buffer}, or of a larger array, verifies it and returns
+   * that array.
+   */
+  byte[] readChunk(int offset, int length, byte[] buffer) {
+    int capacity = length + PackedLongs.PADDING_BYTES;
+    byte[] bytes = buffer.length >= capacity ? buffer : new byte[capacity + capacity / 8];
+    try {
+      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, bytes, 0, length + Integer.BYTES);
+    } catch (InternalError e) {
+      // The JVM's report of SIGBUS: the disk failed or the file was truncated.
+      throw reportCorruption("the chunk at offset " + offset + " is unreadable");
+    }
+    if ((int) PackedLongs.INTS.get(bytes, length) != Chunk.computeChecksum(bytes, 0, length)) {
+      throw reportCorruption("the chunk at offset " + offset + " has a wrong checksum");
+    }
+    return bytes;
+  }
+
+  private SqlException reportCorruption(String reason) {
+    SqlException failure =
+        new SqlException(SqlState.DATA_CORRUPTED, "segment " + path + " is corrupt: " + reason);
+    corruptionListener.accept(failure);
+    return failure;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+}

@@ -1,0 +1,65 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.ObjectVector;
+import dev.convoy.types.vector.TextVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Encodes segments. Equal input gives equal bytes. */
+public final class SegmentWriter {
+  private SegmentWriter() {}
+
+  /**
+   * Returns about how many bytes {@code rows} take as flat vectors. It depends only on their
+   * values.
+   */
+  public static long estimateDecodedBytes(Batch rows) {
+    long byteCount = 0;
+    for (int i = 0; i < rows.getColumnCount(); i++) {
+      byteCount +=
+          switch (rows.getVector(i).flatten()) {
+            case TextVector text -> 4L * rows.getRowCount() + text.getOffsets()[rows.getRowCount()];
+            case ObjectVector _ -> 48L * rows.getRowCount();
+            case FlatVector _ -> 8L * rows.getRowCount();
+          };
+    }
+    return byteCount;
+  }
+
+  /**
+   * Appends a segment to the empty {@code output}.
+   *
+   * @param rows at least one row: the table's columns, the row ids and the commit versions
+   * @param rowIdRanges a superset of the row ids, as a few ranges
+   */
+  public static void writeSegment(
+      Batch rows, RowLayout layout, ValueSet rowIdRanges, ByteWriter output) {
+    ColumnWriter writer = new ColumnWriter(layout, output);
+    List<ColumnHeader> columns = new ArrayList<>();
+    int valueCount = rows.getColumnCount() - 2;
+    for (int i = 0; i < rows.getColumnCount(); i++) {
+      ColumnWriter.Role role =
+          i < valueCount
+              ? ColumnWriter.Role.VALUE
+              : i == valueCount ? ColumnWriter.Role.ROW_ID : ColumnWriter.Role.VERSION;
+      columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
+    }
+    int offset = output.getSize();
+    output.writeVarLong(estimateDecodedBytes(rows));
+    output.writeVarLong(layout.orderOrdinal());
+    output.writeVarLong(layout.clusteringOrdinal());
+    output.writeVarLong(layout.blockEnds().length);
+    for (int end : layout.blockEnds()) {
+      output.writeVarLong(end);
+    }
+    rowIdRanges.write(output);
+    output.writeVarLong(columns.size());
+    columns.forEach(column -> column.write(output));
+    output.writeInt(Chunk.finish(output, offset).length());
+    output.writeInt(Segment.FORMAT_VERSION);
+    output.writeInt(Segment.MAGIC);
+  }
+}
