@@ -3,18 +3,21 @@ package dev.convoy.execution.range;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.JoinKey;
-import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
  * The right rows of a range join, sorted by key and position. Finds the matches of left rows as
@@ -27,8 +30,7 @@ final class RangeIndex {
       List<Column> rightLayout,
       List<JoinKey> keys,
       List<SortKey> order,
-      @Nullable RangeBound lower,
-      @Nullable RangeBound upper) {
+      RangeCondition range) {
     List<Column> getLeftKeys() {
       return keys.stream().map(JoinKey::left).toList();
     }
@@ -44,11 +46,12 @@ final class RangeIndex {
   private final int[] groupStarts;
   private final Batch sortedRows;
   private final FlatVector positions;
-  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private final OperatorContext context;
 
   /** {@code payload} lists the right columns that {@link #getSortedRows} returns. */
   RangeIndex(Condition condition, Batch rows, List<Column> payload, OperatorContext context) {
     this.condition = condition;
+    this.context = context;
     leftKeyIndexes = ColumnLayout.getIndexes(condition.leftLayout(), condition.getLeftKeys());
     groups = new GroupIdTable(ColumnLayout.getTypes(condition.getRightKeys()));
     Batch keys =
@@ -90,41 +93,51 @@ final class RangeIndex {
 
   /** Writes the matches of each left row: the sorted rows {@code [starts[i], ends[i])}. */
   void findRanges(Batch left, int[] starts, int[] ends) {
-    groups.findGroups(left.selectColumns(leftKeyIndexes), groupIds);
-    boolean isDescending = condition.order().getFirst().isDescending();
-    RangeBound first = isDescending ? condition.upper() : condition.lower();
-    RangeBound last = isDescending ? condition.lower() : condition.upper();
-    FlatVector firstValues = getBoundValues(left, first);
-    FlatVector lastValues = getBoundValues(left, last);
-    boolean includesFirst = first != null && first.isInclusive();
-    boolean includesLast = last != null && last.isInclusive();
+    groups.findGroups(left.selectColumns(leftKeyIndexes), ends);
     for (int row = 0; row < left.getRowCount(); row++) {
-      int group = groupIds[row];
-      int start = group < 0 ? 0 : groupStarts[group];
-      int end = group < 0 ? 0 : groupStarts[group + 1];
-      if (firstValues != null && start < end) {
-        start =
-            SortedSearch.findBoundary(
-                positions, start, end, isDescending, firstValues, row, includesFirst);
-      }
-      if (lastValues != null) {
-        end =
-            SortedSearch.findBoundary(
-                positions, start, end, isDescending, lastValues, row, !includesLast);
-      }
-      starts[row] = start;
-      ends[row] = end;
+      int group = ends[row];
+      starts[row] = group < 0 ? 0 : groupStarts[group];
+      ends[row] = group < 0 ? 0 : groupStarts[group + 1];
     }
+    SortedSearch.narrowRanges(
+        positions,
+        condition.order().getFirst().isDescending(),
+        condition.range(),
+        left,
+        condition.leftLayout(),
+        starts,
+        ends);
   }
 
-  private @Nullable FlatVector getBoundValues(Batch left, @Nullable RangeBound bound) {
-    if (bound == null) {
-      return null;
-    }
-    FlatVector values =
-        left.getVector(ColumnLayout.getIndex(condition.leftLayout(), bound.column())).flatten();
-    excludeNulls(values, groupIds);
-    return values;
+  /**
+   * Passes {@code left} to {@code mapper} in batches about as large as this index, for searches
+   * that read the whole index once per call. Each left row makes up to {@code searchCount}
+   * searches.
+   */
+  BatchSource mapLargeBatches(
+      BatchSource left, long searchCount, Function<Batch, BatchSource> mapper) {
+    long targetRowCount = sortedRows.getRowCount() / Math.max(1, searchCount);
+    BatchBuilder rows = new BatchBuilder(ColumnLayout.getTypes(condition.leftLayout()));
+    MemoryReservation reservation = context.createReservation();
+    boolean[] isEnded = {false};
+    return new Concatenation(
+        () -> {
+          rows.clear();
+          while (!isEnded[0] && rows.getRowCount() <= targetRowCount) {
+            Batch batch = left.readBatch();
+            if (batch == null) {
+              isEnded[0] = true;
+            } else {
+              rows.appendAll(batch);
+            }
+          }
+          reservation.resize(2 * rows.getRetainedBytes());
+          return rows.getRowCount() == 0 ? null : mapper.apply(rows.toBatch());
+        },
+        () -> {
+          left.close();
+          reservation.close();
+        });
   }
 
   private static void excludeNulls(Vector vector, int[] rowGroupIds) {

@@ -1,14 +1,13 @@
 package dev.convoy.execution.range;
 
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.SortKey;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.FlatVector;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -28,17 +27,11 @@ public final class RangeJoins {
             node.right().getOutputColumns(),
             node.keys(),
             List.of(new SortKey(node.position(), false, false)),
-            node.lower(),
-            node.upper());
+            new RangeCondition(node.position(), node.lower(), node.upper()));
     List<Column> payload =
-        node.aggregates().stream()
-            .flatMap(
-                call ->
-                    Stream.of(
-                            call.arguments().stream(),
-                            Stream.ofNullable(call.filter()),
-                            call.order().stream().map(SortKey::column))
-                        .flatMap(columns -> columns))
+        Stream.concat(
+                getReadColumns(node.aggregates()).stream(),
+                Stream.ofNullable(node.secondRange()).map(RangeCondition::position))
             .distinct()
             .toList();
     return join(
@@ -47,50 +40,42 @@ public final class RangeJoins {
         left,
         right,
         context,
-        (index, probe) -> {
-          List<RangeAggregator> aggregators =
-              node.aggregates().stream()
-                  .map(
-                      call -> RangeAggregator.create(call, payload, index.getSortedRows(), context))
-                  .toList();
-          FlatVector[] results =
-              node.aggregates().stream()
-                  .map(call -> FlatVector.create(call.output().type()))
-                  .toArray(FlatVector[]::new);
-          int[] starts = new int[Batch.MAX_ROW_COUNT];
-          int[] ends = new int[Batch.MAX_ROW_COUNT];
-          return new MapOperator(
-              probe,
-              batch -> {
-                index.findRanges(batch, starts, ends);
-                for (int i = 0; i < results.length; i++) {
-                  results[i].clear();
-                  aggregators
-                      .get(i)
-                      .appendResults(starts, ends, 0, batch.getRowCount(), results[i]);
-                }
-                return batch.appendColumns(new Batch(batch.getRowCount(), results));
-              });
-        });
+        (index, probe) -> new GroupJoinProbe(node, payload, index, context).probe(probe));
   }
 
   public static BatchSource createAsOfJoin(
       AsOfJoin node, BatchSource left, BatchSource right, OperatorContext context) {
+    List<SortKey> order =
+        AsOfProbe.isOrderedByPosition(node)
+            ? node.order()
+            : List.of(new SortKey(node.position(), false, false));
     RangeIndex.Condition condition =
         new RangeIndex.Condition(
             node.left().getOutputColumns(),
             node.right().getOutputColumns(),
             node.keys(),
-            node.order(),
-            node.lower(),
-            node.upper());
+            order,
+            new RangeCondition(node.position(), node.lower(), node.upper()));
     return join(
         condition,
         condition.rightLayout(),
         left,
         right,
         context,
-        (index, probe) -> new AsOfProbe(node, index, probe));
+        (index, probe) -> new AsOfProbe(node, index, context).probe(probe));
+  }
+
+  static List<Column> getReadColumns(List<AggregateCall> calls) {
+    return calls.stream()
+        .flatMap(
+            call ->
+                Stream.of(
+                        call.arguments().stream(),
+                        Stream.ofNullable(call.filter()),
+                        call.order().stream().map(SortKey::column))
+                    .flatMap(columns -> columns))
+        .distinct()
+        .toList();
   }
 
   private static BatchSource join(

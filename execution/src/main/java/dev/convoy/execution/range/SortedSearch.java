@@ -1,7 +1,13 @@
 package dev.convoy.execution.range;
 
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import java.util.List;
 
 /** Binary search in a sorted vector. */
 public final class SortedSearch {
@@ -42,6 +48,44 @@ public final class SortedSearch {
       }
     }
     return low;
+  }
+
+  /**
+   * Narrows {@code [starts[i], ends[i])} to the values of {@code sorted} within the bounds that
+   * left row i has.
+   */
+  static void narrowRanges(
+      FlatVector sorted,
+      boolean isDescending,
+      RangeCondition range,
+      Batch left,
+      List<Column> leftLayout,
+      int[] starts,
+      int[] ends) {
+    for (boolean isStart : new boolean[] {true, false}) {
+      RangeBound bound = isStart != isDescending ? range.lower() : range.upper();
+      if (bound == null) {
+        continue;
+      }
+      FlatVector values =
+          left.getVector(ColumnLayout.getIndex(leftLayout, bound.column())).flatten();
+      int[] narrowed = isStart ? starts : ends;
+      for (int row = 0; row < left.getRowCount(); row++) {
+        if (values.isNull(row)) {
+          ends[row] = starts[row];
+        } else {
+          narrowed[row] =
+              findBoundary(
+                  sorted,
+                  starts[row],
+                  ends[row],
+                  isDescending,
+                  values,
+                  row,
+                  isStart == bound.isInclusive());
+        }
+      }
+    }
   }
 
   private static int findFirstAtLeast(

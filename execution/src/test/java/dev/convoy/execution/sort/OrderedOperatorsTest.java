@@ -8,8 +8,10 @@ import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.Values;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -186,5 +189,151 @@ class OrderedOperatorsTest {
                     createSource(rightRows),
                     OperatorContext.createStandalone(memoryLimit, directory))))
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  private static final List<Column> RIGHT =
+      LAYOUT.stream()
+          .map(column -> new Column(column.id() + 10, column.name(), column.type()))
+          .toList();
+
+  private static List<List<Object>> selectBelow(List<List<Object>> rows, Object bound) {
+    return rows.stream()
+        .filter(
+            row ->
+                bound instanceof Long limit && row.get(2) instanceof Long amount && amount < limit)
+        .toList();
+  }
+
+  private List<List<Object>> runGroupJoin(
+      List<List<Object>> leftRows,
+      List<List<Object>> rightRows,
+      RangeCondition secondRange,
+      AggregateCall... calls) {
+    RangeGroupJoin join =
+        new RangeGroupJoin(
+            new Values(LAYOUT, List.of()),
+            new Values(RIGHT, List.of()),
+            List.of(),
+            RIGHT.get(2),
+            null,
+            new RangeBound(AMOUNT, false),
+            secondRange,
+            List.of(calls));
+    return readRows(
+        RangeJoins.createGroupJoin(
+            join,
+            createSource(leftRows),
+            createSource(rightRows),
+            OperatorContext.createStandalone(1 << 30, directory)));
+  }
+
+  @Test
+  void secondRangeMatchesNestedLoop() {
+    List<List<Object>> rightRows = createRows(1000, 6);
+    List<List<Object>> actual =
+        runGroupJoin(
+            createRows(3000, 5),
+            rightRows,
+            new RangeCondition(
+                RIGHT.get(0), new RangeBound(KEY, false), new RangeBound(AMOUNT, true)),
+            new AggregateCall(new Column(20, "sum", SqlType.BIGINT), "sum", List.of(RIGHT.get(0))),
+            new AggregateCall(new Column(21, "min", SqlType.TEXT), "min", List.of(RIGHT.get(1))));
+    assertThat(actual)
+        .hasSize(3000)
+        .allSatisfy(
+            left -> {
+              List<List<Object>> matches =
+                  selectBelow(rightRows, left.get(2)).stream()
+                      .filter(
+                          row ->
+                              left.get(0) instanceof Long low
+                                  && row.get(0) instanceof Long key
+                                  && key > low
+                                  && key <= (Long) left.get(2))
+                      .toList();
+              assertThat(left.get(3))
+                  .isEqualTo(
+                      matches.stream()
+                          .map(row -> (Long) row.get(0))
+                          .reduce(Long::sum)
+                          .orElse(null));
+              assertThat(left.get(4))
+                  .isEqualTo(
+                      matches.stream()
+                          .map(row -> row.get(1))
+                          .filter(Objects::nonNull)
+                          .min(BoxedValues::compare)
+                          .orElse(null));
+            });
+  }
+
+  @Test
+  void distinctCountMatchesNestedLoop() {
+    List<List<Object>> rightRows = createRows(400, 8);
+    List<List<Object>> actual =
+        runGroupJoin(
+            createRows(3000, 7),
+            rightRows,
+            null,
+            new AggregateCall(
+                new Column(20, "count", SqlType.BIGINT),
+                "count",
+                List.of(RIGHT.get(1)),
+                true,
+                null,
+                List.of()));
+    assertThat(actual)
+        .hasSize(3000)
+        .allSatisfy(
+            left ->
+                assertThat(left.get(3))
+                    .isEqualTo(
+                        selectBelow(rightRows, left.get(2)).stream()
+                            .map(row -> row.get(1))
+                            .filter(Objects::nonNull)
+                            .distinct()
+                            .count()));
+  }
+
+  @Test
+  void asOfJoinOrdersByAnotherColumn() {
+    List<List<Object>> leftRows = createRows(300, 9);
+    List<List<Object>> rightRows = createRows(200, 10);
+    List<SortKey> order =
+        List.of(
+            new SortKey(RIGHT.get(1), true, true),
+            new SortKey(RIGHT.get(2), false, false),
+            new SortKey(RIGHT.get(0), false, false));
+    AsOfJoin join =
+        new AsOfJoin(
+            new Values(LAYOUT, List.of()),
+            new Values(RIGHT, List.of()),
+            List.of(),
+            order,
+            RIGHT.get(2),
+            null,
+            new RangeBound(AMOUNT, false),
+            3);
+    List<List<Object>> expected =
+        leftRows.stream()
+            .flatMap(
+                left -> {
+                  List<List<Object>> matches =
+                      selectBelow(rightRows, left.get(2)).stream()
+                          .sorted(COMPARATOR)
+                          .limit(3)
+                          .toList();
+                  return (matches.isEmpty() ? List.of(Arrays.asList(new Object[3])) : matches)
+                      .stream().map(right -> Stream.concat(left.stream(), right.stream()).toList());
+                })
+            .toList();
+    assertThat(
+            readRows(
+                RangeJoins.createAsOfJoin(
+                    join,
+                    createSource(leftRows),
+                    createSource(rightRows),
+                    OperatorContext.createStandalone(1 << 30, directory))))
+        .isEqualTo(expected);
   }
 }

@@ -242,6 +242,7 @@ public final class NodeExpressions {
               read.apply(join.position()),
               mapBound(join.lower(), read),
               mapBound(join.upper(), read),
+              mapRange(join.secondRange(), read),
               mapCalls(join.aggregates(), read, define));
       case AsOfJoin join ->
           new AsOfJoin(
@@ -249,6 +250,7 @@ public final class NodeExpressions {
               join.right(),
               mapKeys(join.keys(), read),
               mapOrder(join.order(), read),
+              read.apply(join.position()),
               mapBound(join.lower(), read),
               mapBound(join.upper(), read),
               join.count());
@@ -316,6 +318,16 @@ public final class NodeExpressions {
       List<RuntimeFilter> filters, UnaryOperator<Column> mapper) {
     return mapAll(
         filters, filter -> new RuntimeFilter(filter.filterId(), mapper.apply(filter.column())));
+  }
+
+  private static @Nullable RangeCondition mapRange(
+      @Nullable RangeCondition range, UnaryOperator<Column> mapper) {
+    return range == null
+        ? null
+        : new RangeCondition(
+            mapper.apply(range.position()),
+            mapBound(range.lower(), mapper),
+            mapBound(range.upper(), mapper));
   }
 
   private static @Nullable RangeBound mapBound(

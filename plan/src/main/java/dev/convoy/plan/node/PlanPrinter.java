@@ -128,6 +128,13 @@ public final class PlanPrinter {
           formatKeys(join.keys())
               + " "
               + formatRange(join.position(), join.lower(), join.upper())
+              + (join.secondRange() == null
+                  ? ""
+                  : " "
+                      + formatRange(
+                          join.secondRange().position(),
+                          join.secondRange().lower(),
+                          join.secondRange().upper()))
               + " "
               + formatCalls(join.aggregates());
       case AsOfJoin join ->
@@ -135,7 +142,7 @@ public final class PlanPrinter {
               + " "
               + formatKeys(join.keys())
               + " "
-              + formatRange(join.order().getFirst().column(), join.lower(), join.upper())
+              + formatRange(join.position(), join.lower(), join.upper())
               + " "
               + formatOrder(join.order());
       case Exchange exchange -> exchange.routing().getClass().getSimpleName();

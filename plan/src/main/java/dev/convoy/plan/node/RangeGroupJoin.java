@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * whose {@code position} lies within the bounds, in O((n + m) log m). A missing bound is open; a
  * NULL bound or position matches nothing. No match gives each aggregate's empty-input value. The
  * aggregates read only right columns.
+ *
+ * <p>With {@code secondRange}, the aggregates are count, sum, min, max, bool_and, bool_or or merges
+ * of partial results, without DISTINCT.
  */
 public record RangeGroupJoin(
     PlanNode left,
@@ -17,8 +20,20 @@ public record RangeGroupJoin(
     Column position,
     @Nullable RangeBound lower,
     @Nullable RangeBound upper,
+    @Nullable RangeCondition secondRange,
     List<AggregateCall> aggregates)
     implements PlanNode {
+  public RangeGroupJoin(
+      PlanNode left,
+      PlanNode right,
+      List<JoinKey> keys,
+      Column position,
+      @Nullable RangeBound lower,
+      @Nullable RangeBound upper,
+      List<AggregateCall> aggregates) {
+    this(left, right, keys, position, lower, upper, null, aggregates);
+  }
+
   @Override
   public List<Column> getOutputColumns() {
     return PlanNode.concatenate(
@@ -33,6 +48,6 @@ public record RangeGroupJoin(
   @Override
   public PlanNode withInputs(List<PlanNode> newInputs) {
     return new RangeGroupJoin(
-        newInputs.get(0), newInputs.get(1), keys, position, lower, upper, aggregates);
+        newInputs.get(0), newInputs.get(1), keys, position, lower, upper, secondRange, aggregates);
   }
 }
