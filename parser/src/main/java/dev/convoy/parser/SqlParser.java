@@ -1,15 +1,56 @@
 package dev.convoy.parser;
 
+import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.List;
+import org.antlr.v4.runtime.CommonToken;
 
-/** Parses PostgreSQL-dialect SQL. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Parses PostgreSQL-dialect SQL. Errors are 42601, 0A000 for syntax that is not implemented, and
+ * 54000 or 54001 past a limit.
+ */
 public final class SqlParser {
+  /** Bounds the memory of one call, at about 200 bytes a token. */
+  static final int MAX_TOKEN_COUNT = 2_000_000;
+
   private SqlParser() {}
 
   /** Parses statements separated by semicolons; empty ones are skipped. */
   public static List<ParsedStatement> parseStatements(String sql) {
-    throw SqlException.createUnsupported("parsing");
+    StatementTokenizer tokenizer = new StatementTokenizer(sql);
+    List<ParsedStatement> statements = new ArrayList<>();
+    for (List<CommonToken> tokens = tokenizer.readStatement();
+        !tokens.isEmpty();
+        tokens = tokenizer.readStatement()) {
+      PostgresParser.StatementContext context =
+          BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
+      statements.add(
+          new ParsedStatement(
+              new StatementBuilder().visit(context), Lexemes.getSourceText(context)));
+    }
+    return statements;
+  }
+
+  /** Parses text that holds exactly one query, such as the definition of a view. */
+  public static Query parseQuery(String sql) {
+    List<ParsedStatement> statements = parseStatements(sql);
+    if (statements.size() == 1
+        && statements.getFirst().statement() instanceof Statement.Select(Query query)) {
+      return query;
+    }
+    throw new SqlException(SqlState.SYNTAX_ERROR, "expected one query: " + sql);
+  }
+
+  /** Parses one value expression, such as a column default. */
+  public static Term parseExpression(String sql) {
+    List<CommonToken> tokens = new StatementTokenizer(sql).readStatement();
+    return new QueryBuilder()
+        .getTermBuilder()
+        .buildTerm(BoundedParser.parse(tokens, PostgresParser::singleExpression).expression());
   }
 }

@@ -1,29 +1,54 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Sort;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Binds statements against one catalog snapshot. An unqualified table name is searched in {@code
  * pg_catalog}, then {@code public}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Binder {
-  public Binder(Catalog catalog, EvaluationContext context, SqlFunctionProvider functions) {}
+  /**
+   * Bounds the recursion of the optimizer and the executor. Each subquery of a block adds one or
+   * two levels.
+   */
+  private static final int MAX_PLAN_DEPTH = 600;
+
+  private final Catalog catalog;
+  private final EvaluationContext evaluation;
+  private final SqlFunctionProvider functions;
+
+  public Binder(Catalog catalog, EvaluationContext evaluation, SqlFunctionProvider functions) {
+    this.catalog = catalog;
+    this.evaluation = evaluation;
+    this.functions = functions;
+  }
 
   /**
    * Binds a statement. A parameter of type UNKNOWN holds text, and gets its type from its context
    * as a quoted literal does.
    */
   public BoundStatement bind(Statement.Bindable statement, List<Constant> parameters) {
-    throw SqlException.createUnsupported("binding");
+    return bindStatement(createContext(Parameters.createValues(parameters)), statement);
   }
 
   /**
@@ -31,16 +56,127 @@ public final class Binder {
    * the result types.
    */
   public StatementDescription describe(Statement.Bindable statement, List<SqlType> declaredTypes) {
-    throw SqlException.createUnsupported("binding");
+    Parameters parameters = Parameters.createPlaceholders(declaredTypes);
+    BoundStatement bound = bindStatement(createContext(parameters), statement);
+    return switch (bound) {
+      case BoundQuery query ->
+          new StatementDescription(
+              parameters.getTypes(), true, query.columnNames(), query.getColumnTypes());
+      case BoundStatement.Write write ->
+          new StatementDescription(
+              parameters.getTypes(),
+              !write.returningNames().isEmpty(),
+              write.returningNames(),
+              write.getReturningTypes());
+      default -> new StatementDescription(parameters.getTypes(), false, List.of(), List.of());
+    };
   }
 
   /** Evaluates an argument of EXECUTE as a value of {@code type}. */
   public Constant evaluateArgument(Term argument, SqlType type) {
-    throw SqlException.createUnsupported("binding");
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    Expression value =
+        context.coerceArgument(
+            "EXECUTE",
+            Scope.createRoot(context).enterClause(Clause.VALUES).bindTerm(argument),
+            type);
+    if (context.deferredValues.containsDeferredValue(value)) {
+      throw SqlException.createUnsupported("a subquery in an EXECUTE parameter");
+    }
+    return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
   }
 
   /** Resolves a parameter type of PREPARE. */
   public static SqlType resolveType(TypeName name) {
-    throw SqlException.createUnsupported("binding");
+    return TypeResolver.resolveType(name);
+  }
+
+  private BindingContext createContext(Parameters parameters) {
+    return new BindingContext(catalog, evaluation, functions, parameters);
+  }
+
+  private static BoundStatement bindStatement(
+      BindingContext context, Statement.Bindable statement) {
+    return switch (statement) {
+      case Statement.Select select -> bindQuery(context, select.query());
+      case Statement.Insert insert ->
+          new WriteBinder(context, insert.with(), insert.target()).bindInsert(insert);
+      case Statement.Update update ->
+          new WriteBinder(context, update.with(), update.target()).bindUpdate(update);
+      case Statement.Delete delete ->
+          new WriteBinder(context, delete.with(), delete.target()).bindDelete(delete);
+      case Statement.CopyFrom copy -> bindCopyFrom(context, copy);
+      case Statement.CopyTo copy ->
+          new BoundStatement.CopyTo(bindQuery(context, copy.query()), copy.options());
+      case Statement.CreateTable create -> new DefinitionBinder(context).bindCreateTable(create);
+      case Statement.CreateTableAs create ->
+          new DefinitionBinder(context).bindCreateTableAs(create);
+      case Statement.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
+      case Statement.CreateIndex create ->
+          new BoundStatement.Skipped(
+              "CREATE INDEX",
+              "no index was created: scans of \""
+                  + context.getUserTable(create.table()).name()
+                  + "\" use its shard_key and sort_key instead");
+      case Statement.Drop drop -> new DefinitionBinder(context).bindDrop(drop);
+      case Statement.Truncate truncate ->
+          new BoundStatement.Truncate(
+              truncate.names().stream().map(context::getUserTable).distinct().toList());
+      case Statement.Analyze analyze ->
+          new BoundStatement.Analyze(
+              analyze.names().isEmpty()
+                  ? context.catalog.getTables().stream()
+                      .filter(table -> table.distribution() != TableDistribution.VIRTUAL)
+                      .toList()
+                  : analyze.names().stream().map(context::getUserTable).toList(),
+              analyze.commandTag());
+      case Statement.AlterTable alter ->
+          alter.ifExists() && context.findTable(alter.name()).isEmpty()
+              ? new BoundStatement.Skipped(
+                  "ALTER TABLE", "relation \"" + alter.name() + "\" does not exist, skipping")
+              : new AlterTableBinder(context, context.getUserTable(alter.name()))
+                  .bindChanges(alter.changes());
+    };
+  }
+
+  private static BoundQuery bindQuery(BindingContext context, Query query) {
+    return createQuery(context, QueryBinder.bindQuery(Scope.createRoot(context), query));
+  }
+
+  private static BoundStatement bindCopyFrom(BindingContext context, Statement.CopyFrom copy) {
+    TargetTable target = new TargetTable(context, context.getUserTable(copy.table()));
+    List<Integer> ordinals = target.getOrdinals(copy.columnNames());
+    Map<Integer, Expression> defaults =
+        IntStream.range(0, target.getColumnCount())
+            .boxed()
+            .filter(ordinal -> !ordinals.contains(ordinal))
+            .collect(Collectors.toUnmodifiableMap(ordinal -> ordinal, target::bindDefault));
+    return new BoundStatement.CopyFrom(target.descriptor(), ordinals, defaults, copy.options());
+  }
+
+  /** Returns the query that yields the values of {@code relation} in its order. */
+  static BoundQuery createQuery(BindingContext context, Relation relation) {
+    checkDepth(relation.plan(), 1);
+    PlanNode top = relation.plan();
+    while (top instanceof Project project) {
+      top = project.input();
+    }
+    boolean isSorted =
+        relation.order().isEmpty()
+            || (top instanceof Limit limit && limit.order().equals(relation.order()));
+    Relation sorted =
+        isSorted ? relation : relation.withPlan(new Sort(relation.plan(), relation.order()));
+    return new BoundQuery(sorted.createUnorderedPlan(context), relation.names(), context.ids);
+  }
+
+  private static void checkDepth(PlanNode plan, int depth) {
+    if (depth > MAX_PLAN_DEPTH) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the plan of the statement exceeds the limit of " + MAX_PLAN_DEPTH + " nested operators");
+    }
+    for (PlanNode input : plan.getInputs()) {
+      checkDepth(input, depth + 1);
+    }
   }
 }

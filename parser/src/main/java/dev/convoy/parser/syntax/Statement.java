@@ -82,6 +82,9 @@ public sealed interface Statement {
       QualifiedName name, boolean orReplace, List<String> columnNames, Query query, String querySql)
       implements Bindable {}
 
+  /** CREATE INDEX without UNIQUE. */
+  record CreateIndex(QualifiedName table) implements Bindable {}
+
   /** DROP TABLE or DROP VIEW. */
   record Drop(boolean isView, List<QualifiedName> names, boolean ifExists, boolean isCascade)
       implements Bindable {}

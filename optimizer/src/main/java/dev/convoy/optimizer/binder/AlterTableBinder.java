@@ -1,0 +1,232 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.TableChange;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds ALTER TABLE by applying its changes to a draft of the table's definition. */
+final class AlterTableBinder {
+  private final BindingContext context;
+  private final DefinitionBinder definitions;
+  private final TableDescriptor table;
+  private final Scan scan;
+  private final List<ColumnDescriptor> columns;
+
+  /**
+   * For each of {@code columns}, the column of {@code scan} that supplies it, or null for a new
+   * one.
+   */
+  private final List<@Nullable Column> sources;
+
+  private String name;
+  private List<String> primaryKey;
+  private boolean hasNewPrimaryKey;
+  private boolean rewritesRows;
+
+  AlterTableBinder(BindingContext context, TableDescriptor table) {
+    this.context = context;
+    this.table = table;
+    definitions = new DefinitionBinder(context);
+    scan = FromBinder.createScan(context, table, false);
+    columns = new ArrayList<>(table.columns());
+    sources = new ArrayList<>(scan.columns());
+    name = table.name();
+    primaryKey = getCurrentNames(table.primaryKey());
+  }
+
+  BoundStatement bindChanges(List<TableChange> changes) {
+    changes.forEach(this::applyChange);
+    List<Option> options =
+        new ArrayList<>(List.of(new Option("sort_key", getCurrentNames(table.sortKey()))));
+    if (table.distribution() == TableDistribution.REPLICATED) {
+      options.add(new Option("distribution", List.of("replicated")));
+    } else {
+      List<String> shardKey = getCurrentNames(List.of(table.shardKey()));
+      // A primary key that is added later decides the shard key, as it would have in CREATE TABLE.
+      if (!hasNewPrimaryKey || (table.shardKey() != 0 && primaryKey.containsAll(shardKey))) {
+        options.add(new Option("shard_key", shardKey));
+      }
+    }
+    TableDescriptor draft = definitions.createTable(name, columns, primaryKey, options);
+    if (!rewritesRows) {
+      return new BoundStatement.AlterTable(
+          table,
+          new TableDescriptor(
+              table.tableId(),
+              draft.schema(),
+              draft.name(),
+              draft.columns(),
+              draft.distribution(),
+              draft.shardKey(),
+              draft.primaryKey(),
+              draft.sortKey()),
+          null);
+    }
+    TargetTable target = new TargetTable(context, draft);
+    List<Expression> values =
+        IntStream.range(0, columns.size())
+            .mapToObj(
+                index ->
+                    Objects.<Expression>requireNonNullElseGet(
+                        sources.get(index), () -> target.bindDefault(index)))
+            .toList();
+    return new BoundStatement.AlterTable(
+        table,
+        draft,
+        Binder.createQuery(
+            context, new Relation(scan, FromBinder.getColumnNames(draft), values, List.of())));
+  }
+
+  /**
+   * Returns the names that the columns with the original {@code ordinals} have now, without the
+   * dropped ones.
+   */
+  private List<String> getCurrentNames(List<Integer> ordinals) {
+    return ordinals.stream()
+        .map(ordinal -> sources.indexOf(scan.columns().get(ordinal)))
+        .filter(index -> index >= 0)
+        .map(index -> columns.get(index).name())
+        .toList();
+  }
+
+  private void applyChange(TableChange change) {
+    switch (change) {
+      case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
+        if (!ifNotExists || findIndex(column.name()) < 0) {
+          rejectDependentViews(
+              "adding a column",
+              view ->
+                  view.querySql().matches("(?is).*(?<!\\(\\s{0,8})\\*.*|.*\\b(natural|table)\\b.*")
+                      || mentionsName(view, column.name()));
+          columns.add(DefinitionBinder.bindColumn(column));
+          sources.add(null);
+          rewritesRows = true;
+        }
+      }
+      case TableChange.DropColumn(String columnName, boolean ifExists) -> {
+        if (!ifExists || findIndex(columnName) >= 0) {
+          int index = getIndex(columnName);
+          rejectDependentViews("dropping a column", _ -> true);
+          columns.remove(index);
+          sources.remove(index);
+          primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
+          rewritesRows = true;
+        }
+      }
+      case TableChange.AddPrimaryKey(List<String> columnNames) -> {
+        if (!primaryKey.isEmpty()) {
+          throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "multiple primary keys for table \"" + name + "\" are not allowed");
+        }
+        primaryKey = columnNames;
+        hasNewPrimaryKey = true;
+        rewritesRows = true;
+      }
+      case TableChange.RenameTable(String newName) -> {
+        rejectDependentViews("renaming the table", _ -> true);
+        QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, newName);
+        if (context.findTable(qualifiedName).isPresent()
+            || context.findView(qualifiedName).isPresent()) {
+          throw new SqlException(
+              SqlState.DUPLICATE_TABLE, "relation \"" + newName + "\" already exists");
+        }
+        name = newName;
+      }
+      case TableChange.RenameColumn(String columnName, String newName) -> {
+        rejectDependentViews("renaming a column", _ -> true);
+        replaceColumn(
+            columnName,
+            column ->
+                new ColumnDescriptor(
+                    newName, column.type(), column.isNullable(), column.defaultSql()));
+        primaryKey =
+            primaryKey.stream()
+                .map(keyName -> keyName.equals(columnName) ? newName : keyName)
+                .toList();
+      }
+      case TableChange.SetDefault(String columnName, String defaultSql) ->
+          replaceColumn(
+              columnName,
+              column ->
+                  new ColumnDescriptor(columnName, column.type(), column.isNullable(), defaultSql));
+      case TableChange.SetNullable(String columnName, boolean isNullable) -> {
+        if (isNullable && primaryKey.contains(columnName)) {
+          throw new SqlException(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "column \"" + columnName + "\" is in a primary key");
+        }
+        // Writing the rows again checks them, and fails the concurrent writes that were bound to
+        // the old definition.
+        rewritesRows |= !isNullable;
+        replaceColumn(
+            columnName,
+            column ->
+                new ColumnDescriptor(columnName, column.type(), isNullable, column.defaultSql()));
+      }
+    }
+  }
+
+  private static boolean mentionsName(ViewDescriptor view, String columnName) {
+    return Pattern.compile("(?i)(?<![\\w.])" + Pattern.quote(columnName) + "(?!\\w)")
+        .matcher(view.querySql())
+        .find();
+  }
+
+  /**
+   * A view is stored as text, so a change to a table could change what its names and {@code *}
+   * mean.
+   */
+  private void rejectDependentViews(String action, Predicate<ViewDescriptor> isAffected) {
+    for (ViewDescriptor view : definitions.findDependentViews(Set.of(table.name()))) {
+      if (isAffected.test(view)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            action
+                + " is not supported while view \""
+                + view.name()
+                + "\" reads table \""
+                + table.name()
+                + "\"; drop the view and create it again");
+      }
+    }
+  }
+
+  private void replaceColumn(String columnName, UnaryOperator<ColumnDescriptor> change) {
+    int index = getIndex(columnName);
+    columns.set(index, change.apply(columns.get(index)));
+  }
+
+  private int findIndex(String columnName) {
+    return columns.stream().map(ColumnDescriptor::name).toList().indexOf(columnName);
+  }
+
+  private int getIndex(String columnName) {
+    int index = findIndex(columnName);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
+    }
+    return index;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.evaluation.ExpressionFactory;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** The state that all blocks of one statement share. */
+final class BindingContext {
+  static final String USER_SCHEMA = "public";
+  private static final List<String> SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
+
+  /** The parser's limits do not cover views and SQL functions, which are expanded here. */
+  private static final int MAX_QUERY_DEPTH = 100;
+
+  private static final int MAX_QUERY_COUNT = 20_000;
+
+  final Catalog catalog;
+  final SqlFunctionProvider functions;
+  final Parameters parameters;
+  final ExpressionFactory factory;
+  final IdAllocator ids = new IdAllocator();
+  final PlanProperties properties = new PlanProperties();
+  final DeferredValues deferredValues = new DeferredValues(ids, properties);
+
+  /** The block in which each column was last resolved. */
+  final Map<Column, Block> owners = new HashMap<>();
+
+  /** The user tables and views that the statement reads, directly or through views. */
+  final Set<String> dependencies = new LinkedHashSet<>();
+
+  private int queryDepth;
+  private int queryCount;
+
+  BindingContext(
+      Catalog catalog,
+      EvaluationContext evaluation,
+      SqlFunctionProvider functions,
+      Parameters parameters) {
+    this.catalog = catalog;
+    this.functions = functions;
+    this.parameters = parameters;
+    this.factory = new ExpressionFactory(evaluation);
+  }
+
+  <T> T bindNested(Supplier<T> binding) {
+    if (++queryDepth > MAX_QUERY_DEPTH || ++queryCount > MAX_QUERY_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement with its views exceeds the limit of "
+              + MAX_QUERY_DEPTH
+              + " query levels or "
+              + MAX_QUERY_COUNT
+              + " queries");
+    }
+    T result = binding.get();
+    queryDepth--;
+    return result;
+  }
+
+  Optional<TableDescriptor> findTable(QualifiedName name) {
+    return findInSearchPath(name, catalog::findTable);
+  }
+
+  Optional<ViewDescriptor> findView(QualifiedName name) {
+    return findInSearchPath(name, catalog::findView);
+  }
+
+  private static <T> Optional<T> findInSearchPath(
+      QualifiedName name, BiFunction<String, String, Optional<T>> lookup) {
+    List<String> schemas = name.schema() == null ? SEARCH_PATH : List.of(name.schema());
+    return schemas.stream()
+        .flatMap(schema -> lookup.apply(schema, name.name()).stream())
+        .findFirst();
+  }
+
+  /** Returns the stored table that a write or schema change names. */
+  TableDescriptor getUserTable(QualifiedName name) {
+    TableDescriptor table =
+        findTable(name)
+            .orElseThrow(
+                () ->
+                    findView(name).isPresent()
+                        ? new SqlException(
+                            SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is a view, not a table")
+                        : createUndefinedRelation(name));
+    if (table.distribution() == TableDistribution.VIRTUAL) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system table");
+    }
+    return table;
+  }
+
+  static SqlException createUndefinedRelation(QualifiedName name) {
+    return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
+
+  Expression coerce(Expression value, SqlType type, CoercionContext coercion) {
+    return parameters.inferTypes(
+        value.type().equals(type) ? value : factory.coerce(value, type, coercion));
+  }
+
+  Expression coerce(Expression value, SqlType type) {
+    return coerce(value, type, CoercionContext.IMPLICIT);
+  }
+
+  /** Converts {@code value} as the argument of a clause, or raises 42804. */
+  Expression coerceArgument(String clause, Expression value, SqlType type) {
+    if (!TypeCoercion.canCoerce(value.type(), type, CoercionContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of "
+              + clause
+              + " must be type "
+              + type
+              + ", not type "
+              + TypeCoercion.removeModifiers(value.type()));
+    }
+    return coerce(value, type, CoercionContext.ASSIGNMENT);
+  }
+
+  /** Gives an untyped literal the type text. */
+  Expression resolveUnknown(Expression value) {
+    return value.type().kind() == TypeKind.UNKNOWN ? coerce(value, SqlType.TEXT) : value;
+  }
+}

@@ -1,0 +1,34 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.WindowDefinition;
+import dev.convoy.plan.node.SortKey;
+import java.util.List;
+import java.util.Map;
+
+/** What one query level collects while its clauses are bound. */
+final class Block {
+  final Grouping grouping;
+  final WindowCalls windows;
+  final SetCalls setCalls;
+
+  Clause clause = Clause.FROM;
+
+  /**
+   * Whether the arguments of an aggregate are being bound, which read input rows instead of groups.
+   */
+  boolean isInAggregate;
+
+  /**
+   * The order of the FROM clause, if that is a single ordered query. Results and order-sensitive
+   * calls keep it, as in PostgreSQL.
+   */
+  List<SortKey> inputOrder = List.of();
+
+  Map<String, WindowDefinition> namedWindows = Map.of();
+
+  Block(BindingContext context) {
+    grouping = new Grouping(context);
+    windows = new WindowCalls(context);
+    setCalls = new SetCalls(context);
+  }
+}

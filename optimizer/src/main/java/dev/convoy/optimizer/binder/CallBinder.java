@@ -1,0 +1,234 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.aggregate.AggregateSignature;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.FunctionSignature;
+import dev.convoy.types.function.SetFunctions;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Binds scalar, aggregate and set-returning calls, and passes window calls to {@link WindowBinder}.
+ */
+final class CallBinder {
+  private static final Set<String> ORDER_SENSITIVE_AGGREGATES = Set.of("array_agg", "string_agg");
+
+  private final Scope scope;
+  private final BindingContext context;
+  private final ExpressionBinder expressions;
+
+  CallBinder(Scope scope, ExpressionBinder expressions) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.expressions = expressions;
+  }
+
+  Expression bindCall(Term.FunctionCall call) {
+    String name = call.name();
+    if (name.equals("count") && call.arguments().isEmpty() && !call.isStar()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "count(*) must be used to call a parameterless aggregate function");
+    }
+    if (call.over() != null) {
+      return new WindowBinder(scope, expressions).bindCall(call, call.over());
+    }
+    if (AggregateRegistry.isAggregate(name) || name.equals("grouping")) {
+      Block block = scope.block();
+      boolean wasInAggregate = block.isInAggregate;
+      block.isInAggregate = true;
+      Expression result = name.equals("grouping") ? bindGroupingCall(call) : bindAggregate(call);
+      block.isInAggregate = wasInAggregate;
+      return result;
+    }
+    if (WindowBinder.isWindowFunction(name)) {
+      throw call.isWithinGroup()
+          ? SqlException.createUnsupported("the hypothetical-set aggregate " + name)
+          : new SqlException(
+              SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+    }
+    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    Expression result =
+        SetFunctions.containsFunction(name)
+            ? bindSetCall(name, arguments)
+            : bindScalarCall(name, arguments);
+    if (call.isStar() || call.isDistinct() || !call.orderBy().isEmpty() || call.filter() != null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "*, DISTINCT, ORDER BY or FILTER specified, but "
+              + name
+              + " is not an aggregate function");
+    }
+    return result;
+  }
+
+  Expression bindScalarCall(String name, List<Expression> arguments) {
+    Optional<SqlFunction> function = context.functions.findFunction(name, arguments.size());
+    if (function.isPresent()) {
+      return expandFunction(name, function.get(), arguments);
+    }
+    if (name.equals("coalesce") && !arguments.isEmpty()) {
+      return scope
+          .block()
+          .setCalls
+          .rejectCallsIn("COALESCE", new Coalesce(context.factory.unify("COALESCE", arguments)));
+    }
+    if (name.equals("pg_typeof") && arguments.size() == 1) {
+      return new Constant(
+          SqlType.TEXT, TypeCoercion.removeModifiers(arguments.getFirst().type()).toString());
+    }
+    if (arguments.size() == 1
+        && Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz")
+            .contains(name)) {
+      return context.coerce(
+          arguments.getFirst(),
+          TypeResolver.resolveType(new TypeName(name)),
+          CoercionContext.EXPLICIT);
+    }
+    if (name.startsWith("json") || name.endsWith("_json") || name.endsWith("_jsonb")) {
+      throw SqlException.createUnsupported("the JSON function " + name);
+    }
+    return context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
+  }
+
+  private Expression expandFunction(String name, SqlFunction function, List<Expression> arguments) {
+    List<Expression> values = new ArrayList<>();
+    for (int index = 0; index < arguments.size(); index++) {
+      values.add(
+          context.deferredValues.shareValue(
+              context.coerceArgument(
+                  name, arguments.get(index), function.parameterTypes().get(index))));
+    }
+    ExpressionBinder body = Scope.createFunctionBody(context, values).enterClause(Clause.VALUES);
+    return context.bindNested(
+        () ->
+            context.deferredValues.bindIsolated(
+                () ->
+                    context.resolveUnknown(
+                        body.bindTerm(SqlParser.parseExpression(function.bodySql())))));
+  }
+
+  private Expression bindSetCall(String name, List<Expression> arguments) {
+    Block block = scope.block();
+    if (block.clause != Clause.SELECT && block.clause != Clause.FROM) {
+      throw block.clause.createMisplacedCall(SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
+    }
+    if (block.isInAggregate) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "aggregate function calls cannot contain set-returning function calls");
+    }
+    FunctionSignature signature = SetFunctions.resolve(name, getTypes(arguments));
+    return block.setCalls.addCall(
+        name,
+        coerceArguments(context, arguments, signature.argumentTypes()),
+        signature.resultType());
+  }
+
+  static List<SqlType> getTypes(List<Expression> values) {
+    return values.stream().map(Expression::type).toList();
+  }
+
+  static List<Expression> coerceArguments(
+      BindingContext context, List<Expression> arguments, List<SqlType> types) {
+    return IntStream.range(0, arguments.size())
+        .mapToObj(index -> context.coerce(arguments.get(index), types.get(index)))
+        .toList();
+  }
+
+  private Expression bindAggregate(Term.FunctionCall call) {
+    String name = call.name();
+    if (AggregateRegistry.isOrderedSet(name) != call.isWithinGroup()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          call.isWithinGroup()
+              ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
+              : "WITHIN GROUP is required for ordered-set aggregate " + name);
+    }
+    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    List<Ordering> order = expressions.bindOrderings(call.orderBy());
+    Expression filter = expressions.bindCondition("FILTER", call.filter());
+    List<Expression> orderValues = order.stream().map(Ordering::value).toList();
+    if (call.isDistinct() && !arguments.containsAll(orderValues)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    Block owner =
+        findAggregateOwner(
+            Stream.of(
+                    call.isWithinGroup() ? List.<Expression>of() : arguments,
+                    orderValues,
+                    List.of(filter))
+                .flatMap(List::stream)
+                .toList());
+    AggregateSignature signature =
+        AggregateRegistry.resolve(name, getTypes(arguments), getTypes(orderValues));
+    List<Expression> typedArguments =
+        coerceArguments(context, arguments, signature.argumentTypes());
+    List<Ordering> typedOrder = new ArrayList<>();
+    for (int index = 0; index < order.size(); index++) {
+      Expression value = orderValues.get(index);
+      typedOrder.add(
+          order
+              .get(index)
+              .withValue(
+                  call.isDistinct()
+                      ? typedArguments.get(arguments.indexOf(value))
+                      : context.coerce(value, signature.orderTypes().get(index))));
+    }
+    if (order.isEmpty() && !call.isDistinct() && ORDER_SENSITIVE_AGGREGATES.contains(name)) {
+      typedOrder.addAll(Ordering.fromKeys(owner.inputOrder));
+    }
+    Column output =
+        owner.grouping.addAggregate(
+            new Grouping.Invocation(
+                signature.name(),
+                typedArguments,
+                call.isDistinct(),
+                filter,
+                List.copyOf(typedOrder)),
+            signature.resultType());
+    context.owners.put(output, owner);
+    return output;
+  }
+
+  private Expression bindGroupingCall(Term.FunctionCall call) {
+    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    Block owner = findAggregateOwner(arguments);
+    Column output = owner.grouping.addGroupingCall(arguments);
+    context.owners.put(output, owner);
+    return output;
+  }
+
+  /**
+   * An aggregate belongs to the innermost block whose columns it reads, which may be an outer one.
+   */
+  private Block findAggregateOwner(List<Expression> inputs) {
+    Block owner = scope.findOwner(inputs);
+    if (!owner.clause.allowsAggregates()) {
+      throw owner.clause.createMisplacedCall(SqlState.GROUPING_ERROR, "aggregate");
+    }
+    if (context.deferredValues.getBaseColumns(inputs).stream()
+        .anyMatch(owner.grouping::isCallOutput)) {
+      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+    }
+    return owner;
+  }
+}

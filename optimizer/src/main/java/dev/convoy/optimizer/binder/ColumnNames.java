@@ -1,0 +1,54 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Term;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's names for result columns without an alias. */
+final class ColumnNames {
+  private static final String ANONYMOUS = "?column?";
+
+  private ColumnNames() {}
+
+  static String deriveName(Term term) {
+    String name = findSpecificName(term);
+    if (name != null) {
+      return name;
+    }
+    return switch (term) {
+      case Term.TypeCast cast -> TypeResolver.getInternalName(cast.type());
+      case Term.CaseWhen _ -> "case";
+      default -> ANONYMOUS;
+    };
+  }
+
+  /** Returns a name that an enclosing cast or CASE keeps. */
+  private static @Nullable String findSpecificName(Term term) {
+    return switch (term) {
+      case Term.Name name -> name.parts().getLast();
+      case Term.FieldSelection selection -> selection.field();
+      case Term.FunctionCall call -> call.name();
+      case Term.Subscript subscript -> findSpecificName(subscript.array());
+      case Term.TypeCast cast -> findSpecificName(cast.operand());
+      case Term.CaseWhen caseWhen -> findSpecificName(caseWhen.otherwise());
+      case Term.Exists _ -> "exists";
+      case Term.ArraySubquery _, Term.ArrayConstructor _ -> "array";
+      case Term.Subquery subquery -> deriveFirstName(subquery.query());
+      default -> null;
+    };
+  }
+
+  private static String deriveFirstName(Query query) {
+    return switch (query.body()) {
+      case Query.ValueRows _ -> "column1";
+      case Query.SetOperation operation -> deriveFirstName(operation.operands().getFirst());
+      case Query.Select select ->
+          select.items().isEmpty() ? ANONYMOUS : getName(select.items().getFirst());
+    };
+  }
+
+  static String getName(SelectItem item) {
+    return item.alias() != null ? item.alias() : deriveName(item.term());
+  }
+}

@@ -1,0 +1,165 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.SqlType;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deferred values of a statement. Binding an expression only registers them, because the
+ * operator that evaluates it is not known yet: an aggregate's argument may even move to an outer
+ * block. {@link PlanBuilder} adds them to a plan.
+ */
+final class DeferredValues {
+  /**
+   * Larger operands are shared instead of repeated, because nested repetition grows exponentially.
+   */
+  private static final int MAX_REPEATED_NODE_COUNT = 64;
+
+  private final IdAllocator ids;
+  private final PlanProperties properties;
+  private Map<Column, DeferredValue> sources = new HashMap<>();
+
+  DeferredValues(IdAllocator ids, PlanProperties properties) {
+    this.ids = ids;
+    this.properties = properties;
+  }
+
+  @Nullable DeferredValue findSource(Column column) {
+    return sources.get(column);
+  }
+
+  /** Registers a scalar or row subquery and returns its output columns. */
+  List<Column> addSingleRowSubquery(PlanNode plan) {
+    DeferredValue source = new DeferredValue.Subplan(plan, null);
+    plan.getOutputColumns().forEach(column -> sources.put(column, source));
+    return plan.getOutputColumns();
+  }
+
+  Column addMarkSubquery(PlanNode plan, Expression test) {
+    Column output = ids.createColumn("mark", SqlType.BOOLEAN);
+    sources.put(output, new DeferredValue.Subplan(plan, new Mark(output, test)));
+    return output;
+  }
+
+  /** Returns an expression for {@code value} that may be repeated. */
+  Expression shareValue(Expression value) {
+    if (!Expressions.isVolatile(value) && countNodes(value) <= MAX_REPEATED_NODE_COUNT) {
+      return value;
+    }
+    Column column = ids.createColumn("shared", value.type());
+    sources.put(column, new DeferredValue.Shared(value));
+    return column;
+  }
+
+  private static int countNodes(Expression expression) {
+    int count = 1;
+    for (Expression operand : expression.getOperands()) {
+      count += countNodes(operand);
+    }
+    return count;
+  }
+
+  /**
+   * Runs {@code binding} so that the plans it builds treat the values registered so far as outer
+   * columns.
+   */
+  Expression bindIsolated(Supplier<Expression> binding) {
+    Map<Column, DeferredValue> outerSources = sources;
+    sources = new HashMap<>();
+    Expression result = binding.get();
+    outerSources.putAll(sources);
+    sources = outerSources;
+    return result;
+  }
+
+  boolean containsDeferredValue(Expression expression) {
+    return containsSource(expression, _ -> true);
+  }
+
+  boolean containsFailingValue(Expression expression) {
+    return containsSource(expression, this::canFail);
+  }
+
+  boolean containsVolatileValue(Expression expression) {
+    return containsSource(
+        expression,
+        source ->
+            getInputColumns(source).stream().anyMatch(this::containsVolatileValue)
+                || switch (source) {
+                  case DeferredValue.Shared(Expression shared) -> Expressions.isVolatile(shared);
+                  case DeferredValue.Subplan subplan -> properties.isVolatile(subplan.plan());
+                });
+  }
+
+  private boolean containsSource(Expression expression, Predicate<DeferredValue> predicate) {
+    return !sources.isEmpty()
+        && Expressions.containsMatch(
+            expression,
+            node -> {
+              DeferredValue source = node instanceof Column column ? sources.get(column) : null;
+              return source != null && predicate.test(source);
+            });
+  }
+
+  private boolean canFail(DeferredValue source) {
+    boolean canFail =
+        switch (source) {
+          case DeferredValue.Shared(Expression expression) ->
+              ExpressionFailures.canFail(expression);
+          case DeferredValue.Subplan(PlanNode plan, Mark mark) ->
+              properties.canFail(plan)
+                  || (mark == null
+                      ? !properties.isUnique(plan, Set.of())
+                      : ExpressionFailures.canFail(mark.test()));
+        };
+    return canFail || getInputColumns(source).stream().anyMatch(this::containsFailingValue);
+  }
+
+  /**
+   * Returns the columns that {@code source} reads and does not produce. Some may be deferred
+   * themselves.
+   */
+  Set<Column> getInputColumns(DeferredValue source) {
+    return switch (source) {
+      case DeferredValue.Shared(Expression expression) -> Expressions.getColumns(expression);
+      case DeferredValue.Subplan(PlanNode plan, Mark mark) -> {
+        Set<Column> columns = new LinkedHashSet<>(properties.getFreeColumns(plan));
+        if (mark != null) {
+          Expressions.collectColumns(mark.test(), columns);
+          plan.getOutputColumns().forEach(columns::remove);
+        }
+        yield columns;
+      }
+    };
+  }
+
+  /**
+   * Returns the columns that {@code expressions} read, with each deferred column replaced by those
+   * that its source reads.
+   */
+  Set<Column> getBaseColumns(Collection<? extends Expression> expressions) {
+    Set<Column> columns = new LinkedHashSet<>();
+    expressions.forEach(expression -> Expressions.collectColumns(expression, columns));
+    Set<Column> baseColumns = new LinkedHashSet<>();
+    for (Column column : columns) {
+      DeferredValue source = sources.get(column);
+      baseColumns.addAll(source == null ? Set.of(column) : getBaseColumns(getInputColumns(source)));
+    }
+    return baseColumns;
+  }
+}

@@ -1,0 +1,344 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Binds CREATE and DROP. */
+final class DefinitionBinder {
+  private static final int MAX_COLUMN_COUNT = 1600;
+
+  /** PostgreSQL's storage parameters, which tools send and which mean nothing here. */
+  private static final Pattern IGNORED_OPTION =
+      Pattern.compile("fillfactor|parallel_workers|autovacuum_\\w+");
+
+  private final BindingContext context;
+
+  DefinitionBinder(BindingContext context) {
+    this.context = context;
+  }
+
+  static void rejectDuplicateNames(List<String> columnNames) {
+    Set<String> seenNames = new HashSet<>();
+    for (String name : columnNames) {
+      if (!seenNames.add(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+      }
+    }
+  }
+
+  static ColumnDescriptor bindColumn(ColumnDefinition column) {
+    return new ColumnDescriptor(
+        column.name(),
+        TypeResolver.resolveType(column.type()),
+        !column.isNotNull(),
+        column.defaultSql());
+  }
+
+  BoundStatement bindCreateTable(Statement.CreateTable create) {
+    List<ColumnDescriptor> columns =
+        create.columns().stream().map(DefinitionBinder::bindColumn).toList();
+    return new BoundStatement.CreateTable(
+        createTable(getNewName(create.name()), columns, create.primaryKey(), create.options()),
+        create.ifNotExists(),
+        null);
+  }
+
+  BoundStatement bindCreateTableAs(Statement.CreateTableAs create) {
+    Relation relation =
+        QueryBinder.bindQuery(Scope.createRoot(context), create.query())
+            .renameColumns(create.name().name(), create.columnNames())
+            .removeOrder()
+            .projectValues(context);
+    // The precision of a computed numeric is an internal bound, not a constraint on later rows.
+    Set<Column> storedColumns = new HashSet<>();
+    collectScanColumns(relation.plan(), storedColumns);
+    List<Expression> values =
+        relation.getColumns().stream()
+            .map(
+                column ->
+                    column.type().kind() != TypeKind.NUMERIC || storedColumns.contains(column)
+                        ? column
+                        : context.coerce(column, SqlType.NUMERIC))
+            .toList();
+    List<ColumnDescriptor> columns =
+        IntStream.range(0, values.size())
+            .mapToObj(
+                index ->
+                    new ColumnDescriptor(
+                        relation.names().get(index), values.get(index).type(), true, null))
+            .toList();
+    return new BoundStatement.CreateTable(
+        createTable(getNewName(create.name()), columns, List.of(), create.options()),
+        create.ifNotExists(),
+        create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
+  }
+
+  private static void collectScanColumns(PlanNode plan, Set<Column> columns) {
+    if (plan instanceof Scan scan) {
+      columns.addAll(scan.columns());
+    }
+    plan.getInputs().forEach(input -> collectScanColumns(input, columns));
+  }
+
+  private static String getNewName(QualifiedName name) {
+    if (name.schema() != null && !name.schema().equals(BindingContext.USER_SCHEMA)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME,
+          "cannot create \""
+              + name
+              + "\": the only schema for tables and views is "
+              + BindingContext.USER_SCHEMA);
+    }
+    return name.name();
+  }
+
+  /** Returns a validated descriptor with the id 0. */
+  TableDescriptor createTable(
+      String name,
+      List<ColumnDescriptor> columns,
+      List<String> primaryKeyNames,
+      List<Option> options) {
+    List<String> names = columns.stream().map(ColumnDescriptor::name).toList();
+    rejectDuplicateNames(names);
+    if (columns.isEmpty() || columns.size() > MAX_COLUMN_COUNT) {
+      throw SqlException.createUnsupported(
+          "a table with "
+              + columns.size()
+              + " columns (the range is 1 to "
+              + MAX_COLUMN_COUNT
+              + ")");
+    }
+    List<Integer> primaryKey = getKeyOrdinals("the primary key", names, primaryKeyNames);
+    boolean isReplicated = false;
+    List<Integer> shardKey = List.of();
+    List<Integer> sortKey = List.of();
+    for (Option option : options) {
+      switch (option.name()) {
+        case "shard_key" ->
+            shardKey = getKeyOrdinals(option.name(), names, splitNames(option, names));
+        case "sort_key" ->
+            sortKey = getKeyOrdinals(option.name(), names, splitNames(option, names));
+        case "distribution" ->
+            isReplicated =
+                switch (option.getValue().toLowerCase(Locale.ROOT)) {
+                  case "replicated" -> true;
+                  case "sharded" -> false;
+                  default ->
+                      throw createInvalidOption(
+                          "distribution must be 'sharded' or 'replicated', not '"
+                              + option.getValue()
+                              + "'");
+                };
+        default -> {
+          if (!IGNORED_OPTION.matcher(option.name()).matches()) {
+            throw createInvalidOption(
+                "unrecognized parameter \""
+                    + option.name()
+                    + "\"; the parameters are shard_key, sort_key and distribution");
+          }
+        }
+      }
+    }
+    if (shardKey.size() > (isReplicated ? 0 : 1)) {
+      throw createInvalidOption(
+          isReplicated ? "a replicated table has no shard_key" : "shard_key must name one column");
+    }
+    int shardOrdinal =
+        isReplicated
+            ? -1
+            : Stream.concat(shardKey.stream(), primaryKey.stream()).findFirst().orElse(0);
+    if (!isReplicated && !primaryKey.isEmpty() && !primaryKey.contains(shardOrdinal)) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "the primary key must contain the shard key \"" + names.get(shardOrdinal) + "\"");
+    }
+    List<ColumnDescriptor> constrainedColumns =
+        columns.stream()
+            .map(
+                column ->
+                    new ColumnDescriptor(
+                        column.name(),
+                        column.type(),
+                        column.isNullable() && !primaryKeyNames.contains(column.name()),
+                        column.defaultSql()))
+            .toList();
+    TableDescriptor table =
+        new TableDescriptor(
+            0,
+            BindingContext.USER_SCHEMA,
+            name,
+            constrainedColumns,
+            isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
+            shardOrdinal,
+            primaryKey,
+            sortKey);
+    IntStream.range(0, columns.size()).forEach(new TargetTable(context, table)::bindDefault);
+    return table;
+  }
+
+  private static SqlException createInvalidOption(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+
+  /**
+   * Splits a list of column names. A name is taken as written if there is such a column, else as an
+   * identifier.
+   */
+  private static List<String> splitNames(Option option, List<String> columnNames) {
+    return option.values().stream()
+        .flatMap(
+            value ->
+                columnNames.contains(value)
+                    ? Stream.of(value)
+                    : Arrays.stream(value.split(",", -1)).map(String::strip))
+        .map(
+            name ->
+                columnNames.contains(name)
+                    ? name
+                    : name.startsWith("\"")
+                        ? name.replace("\"", "")
+                        : name.toLowerCase(Locale.ROOT))
+        .toList();
+  }
+
+  private static List<Integer> getKeyOrdinals(
+      String keyName, List<String> columnNames, List<String> keyNames) {
+    rejectDuplicateNames(keyNames);
+    for (String name : keyNames) {
+      if (!columnNames.contains(name)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "column \"" + name + "\" named in " + keyName + " does not exist");
+      }
+    }
+    return keyNames.stream().map(columnNames::indexOf).toList();
+  }
+
+  BoundStatement bindCreateView(Statement.CreateView create) {
+    String name = getNewName(create.name());
+    List<String> columnNames =
+        QueryBinder.bindQuery(Scope.createRoot(context), create.query())
+            .renameColumns(name, create.columnNames())
+            .names();
+    rejectDuplicateNames(columnNames);
+    Optional<ViewDescriptor> oldView =
+        create.orReplace()
+            ? context.catalog.findView(BindingContext.USER_SCHEMA, name)
+            : Optional.empty();
+    if (oldView.isPresent()) {
+      if (Collections.indexOfSubList(columnNames, oldView.get().columnNames()) != 0) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot drop or rename columns of view \"" + name + "\"");
+      }
+      if (context.dependencies.contains(name)) {
+        throw SqlException.createUnsupported("a view that reads itself");
+      }
+      if (columnNames.size() > oldView.get().columnNames().size()
+          && !findDependentViews(Set.of(name)).isEmpty()) {
+        throw SqlException.createUnsupported(
+            "adding columns to view \"" + name + "\" while other views read it");
+      }
+    }
+    return new BoundStatement.CreateView(
+        new ViewDescriptor(
+            BindingContext.USER_SCHEMA,
+            name,
+            columnNames,
+            create.querySql(),
+            List.copyOf(context.dependencies)),
+        create.orReplace());
+  }
+
+  BoundStatement bindDrop(Statement.Drop drop) {
+    String kind = drop.isView() ? "view" : "table";
+    Set<TableDescriptor> tables = new LinkedHashSet<>();
+    Set<ViewDescriptor> views = new LinkedHashSet<>();
+    Set<String> names = new LinkedHashSet<>();
+    List<String> notices = new ArrayList<>();
+    for (QualifiedName name : drop.names()) {
+      Optional<ViewDescriptor> view = context.findView(name);
+      if (view.isEmpty() && context.findTable(name).isEmpty()) {
+        String message = kind + " \"" + name + "\" does not exist";
+        if (!drop.ifExists()) {
+          throw new SqlException(SqlState.UNDEFINED_TABLE, message);
+        }
+        notices.add(message + ", skipping");
+        continue;
+      }
+      if (drop.isView()) {
+        views.add(
+            view.filter(found -> found.schema().equals(BindingContext.USER_SCHEMA))
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a user view")));
+      } else {
+        tables.add(context.getUserTable(name));
+      }
+      names.add(name.name());
+    }
+    for (ViewDescriptor view : findDependentViews(names)) {
+      if (!drop.isCascade()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop "
+                + kind
+                + " "
+                + String.join(", ", names)
+                + " because view "
+                + view.name()
+                + " depends on it; use CASCADE to drop both");
+      }
+      notices.add("drop cascades to view " + view.name());
+      views.add(view);
+    }
+    return new BoundStatement.Drop(
+        List.copyOf(tables),
+        List.copyOf(views),
+        "DROP " + kind.toUpperCase(Locale.ROOT),
+        List.copyOf(notices));
+  }
+
+  /** Returns the other views that read one of the named relations, directly or through views. */
+  List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
+    Set<String> names = new HashSet<>(relationNames);
+    List<ViewDescriptor> dependents = new ArrayList<>();
+    for (int knownCount = -1; knownCount < dependents.size(); ) {
+      knownCount = dependents.size();
+      for (ViewDescriptor view : context.catalog.getViews()) {
+        if (!Collections.disjoint(view.dependencies(), names) && names.add(view.name())) {
+          dependents.add(view);
+        }
+      }
+    }
+    return dependents;
+  }
+}

@@ -1,0 +1,251 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SortItem;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the value expressions of one clause. */
+final class ExpressionBinder {
+  private static final int MAX_LITERAL_SCALE = 16_383;
+  private static final int MAX_LITERAL_INTEGER_DIGIT_COUNT = 131_072;
+
+  private final Scope scope;
+  private final BindingContext context;
+  private final ComparisonBinder comparisons;
+
+  ExpressionBinder(Scope scope) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.comparisons = new ComparisonBinder(scope, this);
+  }
+
+  /**
+   * Binds {@code term}. Above a GROUP BY, an expression that is a grouping key becomes the key's
+   * column.
+   */
+  Expression bindTerm(Term term) {
+    Block block = scope.block();
+    if (!block.clause.allowsAggregates() || block.isInAggregate) {
+      return context.parameters.inferTypes(translateTerm(term));
+    }
+    Column key = block.grouping.findKeyBySyntax(term);
+    return key != null
+        ? key
+        : block.grouping.replaceKey(context.parameters.inferTypes(translateTerm(term)));
+  }
+
+  List<Expression> bindTerms(List<Term> terms) {
+    List<Expression> expressions = new ArrayList<>(terms.size());
+    for (Term term : terms) {
+      expressions.add(bindTerm(term));
+    }
+    return List.copyOf(expressions);
+  }
+
+  /** Binds a boolean argument of {@code construct}; an absent one is TRUE. */
+  Expression bindCondition(String construct, @Nullable Term term) {
+    return term == null
+        ? Constant.TRUE
+        : context.coerceArgument(construct, bindTerm(term), SqlType.BOOLEAN);
+  }
+
+  List<Ordering> bindOrderings(List<SortItem> items) {
+    return items.stream()
+        .map(item -> new Ordering(context.resolveUnknown(bindTerm(item.term())), item))
+        .toList();
+  }
+
+  private Expression translateTerm(Term term) {
+    return switch (term) {
+      case Term.NumberLiteral(String text) -> parseNumber(text);
+      case Term.StringLiteral(String value) -> new Constant(SqlType.UNKNOWN, value);
+      case Term.BooleanLiteral(boolean value) -> value ? Constant.TRUE : Constant.FALSE;
+      case Term.NullLiteral() -> new Constant(SqlType.UNKNOWN, null);
+      case Term.DefaultValue() ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Term.Parameter(int number) ->
+          scope.arguments() == null
+              ? context.parameters.getParameter(number)
+              : scope.arguments().get(number - 1);
+      case Term.Name(List<String> parts) -> scope.resolveColumn(parts);
+      case Term.Star _, Term.Row _ ->
+          throw SqlException.createUnsupported("a row value outside a comparison");
+      case Term.FieldSelection selection -> bindFieldSelection(selection);
+      case Term.Operator(String symbol, List<Term> operands) ->
+          operands.size() == 2
+              ? comparisons.bindInfix(symbol, operands.getFirst(), operands.getLast())
+              : context.factory.createCall(symbol, bindTerms(operands));
+      case Term.Logical(boolean isAnd, List<Term> operands) -> {
+        List<Expression> conditions =
+            operands.stream().map(operand -> bindCondition(isAnd ? "AND" : "OR", operand)).toList();
+        yield isAnd ? new And(conditions) : new Or(conditions);
+      }
+      case Term.Negation(Term operand) -> new Not(bindCondition("NOT", operand));
+      case Term.NullTest test -> comparisons.bindNullTest(test);
+      case Term.BooleanTest(Term operand, Boolean expected) -> {
+        Expression condition = bindCondition("IS", operand);
+        yield expected == null
+            ? new IsNull(condition)
+            : new Coalesce(List.of(expected ? condition : new Not(condition), Constant.FALSE));
+      }
+      case Term.NotDistinct test -> comparisons.bindNotDistinct(test);
+      case Term.Between between -> comparisons.bindBetween(between);
+      case Term.In in -> comparisons.bindIn(in);
+      case Term.Quantified quantified -> comparisons.bindQuantified(quantified);
+      case Term.Exists(Query query) ->
+          context.deferredValues.addMarkSubquery(
+              QueryBinder.bindExistenceTest(scope, query), Constant.TRUE);
+      case Term.Subquery(Query query) ->
+          context
+              .deferredValues
+              .addSingleRowSubquery(bindOneColumn(query).createUnorderedPlan(context))
+              .getFirst();
+      case Term.ArraySubquery(Query query) -> bindArraySubquery(query);
+      case Term.ArrayConstructor(List<Term> elements) -> {
+        if (elements.isEmpty()) {
+          throw new SqlException(
+              SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+        }
+        yield context.factory.createCall("array", bindTerms(elements));
+      }
+      case Term.Subscript(Term array, Term index) ->
+          context.factory.createCall(
+              "array_element",
+              List.of(
+                  bindTerm(array),
+                  context.coerceArgument("a subscript", bindTerm(index), SqlType.INTEGER)));
+      case Term.CaseWhen caseWhen -> bindCase(caseWhen);
+      case Term.TypeCast(Term operand, TypeName type) -> bindCast(operand, type);
+      case Term.FunctionCall call -> new CallBinder(scope, this).bindCall(call);
+    };
+  }
+
+  private static Constant parseNumber(String text) {
+    BigDecimal value;
+    try {
+      value = new BigDecimal(text);
+    } catch (NumberFormatException _) {
+      throw createNumericOverflow();
+    }
+    if (value.scale() > MAX_LITERAL_SCALE
+        || (long) value.precision() - value.scale() > MAX_LITERAL_INTEGER_DIGIT_COUNT) {
+      throw createNumericOverflow();
+    }
+    boolean isInteger =
+        text.chars().allMatch(character -> character == '-' || Character.isDigit(character));
+    int bitCount = value.unscaledValue().bitLength();
+    if (isInteger && bitCount < Long.SIZE) {
+      return new Constant(
+          bitCount < Integer.SIZE ? SqlType.INTEGER : SqlType.BIGINT, value.longValue());
+    }
+    BigDecimal scaled = value.setScale(Math.max(value.scale(), 0));
+    return new Constant(TypeCoercion.getNumericType(scaled), scaled);
+  }
+
+  private static SqlException createNumericOverflow() {
+    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+  }
+
+  private Expression bindFieldSelection(Term.FieldSelection selection) {
+    return switch (selection.value()) {
+      case Term.Name(List<String> parts) when scope.findTable(parts.getLast()) != null ->
+          scope.resolveColumn(List.of(parts.getLast(), selection.field()));
+      default -> throw SqlException.createUnsupported("field selection from a composite value");
+    };
+  }
+
+  private Relation bindOneColumn(Query query) {
+    Relation relation = QueryBinder.bindQuery(scope, query);
+    if (relation.values().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return relation;
+  }
+
+  private Expression bindArraySubquery(Query query) {
+    Relation relation = bindOneColumn(query).projectValues(context);
+    List<SqlType> orderTypes = relation.order().stream().map(key -> key.column().type()).toList();
+    SqlType arrayType =
+        AggregateRegistry.resolve(
+                "array_agg", List.of(relation.values().getFirst().type()), orderTypes)
+            .resultType();
+    Column array = context.ids.createColumn("array", arrayType);
+    AggregateCall call =
+        new AggregateCall(array, "array_agg", relation.getColumns(), false, null, relation.order());
+    context.deferredValues.addSingleRowSubquery(
+        new Aggregate(relation.plan(), List.of(), List.of(call), false));
+    return new Coalesce(List.of(array, new Constant(arrayType, List.of())));
+  }
+
+  private Expression bindCase(Term.CaseWhen caseWhen) {
+    Expression operand =
+        caseWhen.operand() == null
+            ? null
+            : context.deferredValues.shareValue(
+                context.resolveUnknown(bindTerm(caseWhen.operand())));
+    List<Expression> conditions =
+        caseWhen.conditions().stream()
+            .map(
+                condition ->
+                    operand == null
+                        ? bindCondition("CASE/WHEN", condition)
+                        : context.factory.createComparison(
+                            ComparisonOperator.EQUAL, operand, bindTerm(condition)))
+            .toList();
+    // PostgreSQL gives the ELSE branch priority in choosing the result type.
+    List<Expression> branches = new ArrayList<>(bindTerms(caseWhen.results()));
+    branches.addFirst(bindTerm(caseWhen.otherwise()));
+    List<Expression> results = context.factory.unify("CASE", branches);
+    List<Expression> operands = new ArrayList<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      operands.add(conditions.get(index));
+      operands.add(results.get(index + 1));
+    }
+    operands.add(results.getFirst());
+    return scope.block().setCalls.rejectCallsIn("CASE", new Case(List.copyOf(operands)));
+  }
+
+  private Expression bindCast(Term operand, TypeName typeName) {
+    SqlType type = TypeResolver.resolveType(typeName);
+    SqlType elementType = type.elementType();
+    if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
+      List<Expression> values =
+          bindTerms(elements).stream()
+              .map(element -> context.coerce(element, elementType, CoercionContext.EXPLICIT))
+              .toList();
+      return values.isEmpty()
+          ? new Constant(type, List.of())
+          : context.coerce(context.factory.createCall("array", values), type);
+    }
+    Expression value = bindTerm(operand);
+    if (TypeResolver.isObjectName(typeName)) {
+      return new CallBinder(scope, this)
+          .bindScalarCall(
+              typeName.name() + (value.type().isInteger() ? "out" : "in"), List.of(value));
+    }
+    return context.coerce(value, type, CoercionContext.EXPLICIT);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the FROM clause of one block. */
+final class FromBinder {
+  /** A bound FROM item. */
+  record Source(PlanNode plan, Namespace namespace, List<SortKey> order) {}
+
+  /** The scope of the block, with an empty namespace. */
+  private final Scope scope;
+
+  private final BindingContext context;
+
+  FromBinder(Scope scope) {
+    this.scope = scope;
+    this.context = scope.context();
+  }
+
+  /**
+   * Binds {@code items} and joins them to {@code first}, the target of a write, if there is one.
+   */
+  Source bindItems(@Nullable Source first, List<FromItem> items) {
+    Source source = first;
+    for (FromItem item : items) {
+      Source right =
+          bindItem(item, source == null ? scope : scope.withNamespace(source.namespace()));
+      source =
+          source == null
+              ? right
+              : new Source(
+                  new JoinPlanner(context, source.plan(), right.plan())
+                      .createJoin(FromItem.JoinType.INNER, Constant.TRUE),
+                  source.namespace().concatenate(right.namespace()),
+                  List.of());
+    }
+    return source != null
+        ? source
+        : new Source(PlanBuilder.createSingleRow(context).getPlan(), Namespace.EMPTY, List.of());
+  }
+
+  /** Binds {@code item}; {@code lateralScope} also has the items to its left. */
+  private Source bindItem(FromItem item, Scope lateralScope) {
+    scope.block().clause = Clause.FROM;
+    return switch (item) {
+      case FromItem.Table table ->
+          createSource(bindTable(table.name()), table.name().name(), table.alias());
+      case FromItem.Derived derived ->
+          createSource(
+              QueryBinder.bindQuery(derived.isLateral() ? lateralScope : scope, derived.query()),
+              null,
+              derived.alias());
+      case FromItem.TableFunction function ->
+          createSource(
+              bindFunction(function, lateralScope.createBlock()),
+              function.call().name(),
+              function.alias());
+      case FromItem.Joined join -> bindJoin(join, lateralScope);
+    };
+  }
+
+  private Source createSource(
+      Relation relation, @Nullable String defaultName, FromItem.@Nullable Alias alias) {
+    Relation projected =
+        (alias == null ? relation : relation.renameColumns(alias.name(), alias.columnNames()))
+            .projectValues(context);
+    return new Source(
+        projected.plan(),
+        Namespace.createTable(
+            alias == null ? defaultName : alias.name(), projected.names(), projected.getColumns()),
+        projected.order());
+  }
+
+  private Relation bindTable(QualifiedName name) {
+    CommonTables.Definition definition =
+        name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    if (definition != null) {
+      return definition.createReference(context.ids);
+    }
+    Optional<TableDescriptor> table = context.findTable(name);
+    if (table.isEmpty()) {
+      return expandView(
+          context.findView(name).orElseThrow(() -> BindingContext.createUndefinedRelation(name)));
+    }
+    addDependency(table.get().schema(), name.name());
+    Scan scan = createScan(context, table.get(), false);
+    scope
+        .block()
+        .grouping
+        .addTable(
+            scan.columns(), table.get().primaryKey().stream().map(scan.columns()::get).toList());
+    return Relation.create(scan, getColumnNames(table.get()));
+  }
+
+  private void addDependency(String schema, String name) {
+    if (schema.equals(BindingContext.USER_SCHEMA)) {
+      context.dependencies.add(name);
+    }
+  }
+
+  static List<String> getColumnNames(TableDescriptor table) {
+    return table.columns().stream().map(ColumnDescriptor::name).toList();
+  }
+
+  /** Returns a scan of all columns in order, followed by the row id if {@code withRowId}. */
+  static Scan createScan(BindingContext context, TableDescriptor table, boolean withRowId) {
+    List<Column> columns = new ArrayList<>();
+    List<Integer> ordinals = new ArrayList<>();
+    for (ColumnDescriptor column : table.columns()) {
+      ordinals.add(columns.size());
+      columns.add(context.ids.createColumn(column.name(), column.type()));
+    }
+    if (withRowId) {
+      ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
+      columns.add(context.ids.createColumn("row_id", SqlType.BIGINT));
+    }
+    return new Scan(table, List.copyOf(columns), List.copyOf(ordinals));
+  }
+
+  private Relation expandView(ViewDescriptor view) {
+    addDependency(view.schema(), view.name());
+    return QueryBinder.bindQuery(Scope.createRoot(context), SqlParser.parseQuery(view.querySql()))
+        .renameColumns(view.name(), view.columnNames());
+  }
+
+  private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
+    Term.FunctionCall call = function.call();
+    boolean isParallelUnnest = call.name().equals("unnest") && call.arguments().size() > 1;
+    List<Term> calls =
+        isParallelUnnest
+            ? call.arguments().stream()
+                .<Term>map(array -> new Term.FunctionCall("unnest", List.of(array)))
+                .toList()
+            : List.of(call);
+    List<Expression> values =
+        new ArrayList<>(functionScope.enterClause(Clause.FROM).bindTerms(calls));
+    List<String> names =
+        new ArrayList<>(
+            Collections.nCopies(
+                values.size(),
+                function.alias() == null || isParallelUnnest
+                    ? call.name()
+                    : function.alias().name()));
+    SetCalls setCalls = functionScope.block().setCalls;
+    Column ordinality =
+        function.withOrdinality() ? context.ids.createColumn("ordinality", SqlType.BIGINT) : null;
+    PlanBuilder builder = PlanBuilder.createSingleRow(context);
+    setCalls.addToPlan(builder, ordinality);
+    values.replaceAll(builder::prepareExpression);
+    if (ordinality != null) {
+      names.add(ordinality.name());
+      values.add(setCalls.isEmpty() ? new Constant(SqlType.BIGINT, 1L) : ordinality);
+    }
+    return new Relation(builder.getPlan(), names, values, List.of());
+  }
+
+  private Source bindJoin(FromItem.Joined join, Scope lateralScope) {
+    Source left = bindItem(join.left(), lateralScope);
+    Source right = bindItem(join.right(), lateralScope.nestNamespace(left.namespace()));
+    Namespace namespace = left.namespace().concatenate(right.namespace());
+    JoinPlanner planner = new JoinPlanner(context, left.plan(), right.plan());
+    List<String> usingNames =
+        join.isNatural()
+            ? getCommonNames(left.namespace(), right.namespace())
+            : join.usingColumns();
+    Source source =
+        usingNames.isEmpty()
+            ? new Source(
+                planner.createJoin(
+                    join.type(),
+                    scope
+                        .withNamespace(namespace)
+                        .enterClause(Clause.JOIN_CONDITION)
+                        .bindCondition("JOIN/ON", join.condition())),
+                namespace,
+                List.of())
+            : bindUsingJoin(planner, join.type(), usingNames, left.namespace(), right.namespace());
+    if (join.alias() == null) {
+      return source;
+    }
+    List<Namespace.Field> fields = source.namespace().fields();
+    List<String> names =
+        Relation.applyAliases(
+            join.alias().name(),
+            fields.stream().map(Namespace.Field::name).toList(),
+            join.alias().columnNames());
+    return new Source(
+        source.plan(),
+        Namespace.createTable(
+            join.alias().name(), names, fields.stream().map(Namespace.Field::column).toList()),
+        List.of());
+  }
+
+  private static List<String> getCommonNames(Namespace left, Namespace right) {
+    Set<String> rightNames =
+        right.fields().stream().map(Namespace.Field::name).collect(Collectors.toSet());
+    return left.fields().stream()
+        .map(Namespace.Field::name)
+        .filter(rightNames::contains)
+        .distinct()
+        .toList();
+  }
+
+  private Source bindUsingJoin(
+      JoinPlanner planner,
+      FromItem.JoinType type,
+      List<String> names,
+      Namespace left,
+      Namespace right) {
+    DefinitionBinder.rejectDuplicateNames(names);
+    List<Expression> equalities = new ArrayList<>();
+    List<Expression> mergedValues = new ArrayList<>();
+    for (String name : names) {
+      Column leftColumn = getUsingColumn(left, name, "left");
+      Column rightColumn = getUsingColumn(right, name, "right");
+      List<Expression> unified =
+          context.factory.unify("JOIN/USING", List.of(leftColumn, rightColumn));
+      equalities.add(
+          context.factory.createComparison(ComparisonOperator.EQUAL, leftColumn, rightColumn));
+      mergedValues.add(
+          switch (type) {
+            case INNER, LEFT -> unified.getFirst();
+            case RIGHT -> unified.getLast();
+            case FULL -> new Coalesce(unified);
+          });
+    }
+    PlanBuilder builder =
+        new PlanBuilder(
+            context, planner.createJoin(type, Expressions.createConjunction(equalities)));
+    Namespace both = left.concatenate(right);
+    List<Namespace.Field> fields =
+        new ArrayList<>(
+            Namespace.createTable(null, names, builder.computeColumns(mergedValues)).fields());
+    both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);
+    return new Source(
+        builder.getPlan(), new Namespace(List.copyOf(fields), both.tables()), List.of());
+  }
+
+  private static Column getUsingColumn(Namespace namespace, String name, String side) {
+    Column column = Namespace.findColumn(namespace.fields(), name);
+    if (column == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"" + name + "\" specified in USING clause does not exist in " + side + " table");
+    }
+    return column;
+  }
+}

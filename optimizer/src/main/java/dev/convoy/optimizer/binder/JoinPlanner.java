@@ -1,0 +1,149 @@
+package dev.convoy.optimizer.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Builds the plan of a SQL join, whose right input may be lateral and whose condition may contain
+ * subqueries.
+ */
+final class JoinPlanner {
+  private final BindingContext context;
+  private final PlanNode left;
+  private final PlanNode right;
+
+  JoinPlanner(BindingContext context, PlanNode left, PlanNode right) {
+    this.context = context;
+    this.left = left;
+    this.right = right;
+  }
+
+  PlanNode createJoin(FromItem.JoinType type, Expression condition) {
+    Set<Column> freeColumns = context.properties.getFreeColumns(right);
+    boolean isLateral =
+        !freeColumns.isEmpty() && left.getOutputColumns().stream().anyMatch(freeColumns::contains);
+    if (isLateral && (type == FromItem.JoinType.RIGHT || type == FromItem.JoinType.FULL)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    return switch (type) {
+      case INNER -> createInnerJoin(condition, isLateral);
+      case LEFT -> createOuterJoin(JoinKind.LEFT, condition, isLateral);
+      case RIGHT ->
+          new JoinPlanner(context, /* left= */ right, /* right= */ left)
+              .createOuterJoin(JoinKind.LEFT, condition, false);
+      case FULL -> createOuterJoin(JoinKind.FULL, condition, false);
+    };
+  }
+
+  private static PlanNode createNode(
+      JoinKind kind, PlanNode left, PlanNode right, Expression condition, boolean isLateral) {
+    return isLateral
+        ? new Apply(kind, left, right, condition, null, Constant.TRUE)
+        : new Join(kind, left, right, condition, null);
+  }
+
+  private PlanNode createInnerJoin(Expression condition, boolean isLateral) {
+    Map<Boolean, List<Expression>> conjuncts =
+        Expressions.getConjuncts(condition).stream()
+            .collect(Collectors.partitioningBy(context.deferredValues::containsDeferredValue));
+    PlanBuilder builder =
+        new PlanBuilder(
+            context,
+            createNode(
+                JoinKind.INNER,
+                left,
+                right,
+                Expressions.createConjunction(requireNonNull(conjuncts.get(false))),
+                isLateral));
+    builder.addFilter(Expressions.createConjunction(requireNonNull(conjuncts.get(true))));
+    return builder.getPlan();
+  }
+
+  private PlanNode createOuterJoin(JoinKind kind, Expression condition, boolean isLateral) {
+    List<Column> deferredColumns =
+        Expressions.getColumns(condition).stream()
+            .filter(context.deferredValues::containsDeferredValue)
+            .toList();
+    if (deferredColumns.stream()
+        .allMatch(column -> canComputeWithout(column, right) || canComputeWithout(column, left))) {
+      PlanBuilder leftBuilder = new PlanBuilder(context, left);
+      PlanBuilder rightBuilder = new PlanBuilder(context, right);
+      deferredColumns.forEach(
+          column ->
+              (canComputeWithout(column, right) ? leftBuilder : rightBuilder)
+                  .prepareExpression(column));
+      return createNode(kind, leftBuilder.getPlan(), rightBuilder.getPlan(), condition, isLateral);
+    }
+    return kind == JoinKind.LEFT
+        ? createFilteringApply(JoinKind.LEFT, left, right, condition)
+        : createFullJoinUnion(condition);
+  }
+
+  /**
+   * Returns whether a deferred column can be computed for every row of the input that is not {@code
+   * otherInput}.
+   */
+  private boolean canComputeWithout(Column column, PlanNode otherInput) {
+    return !context.deferredValues.containsFailingValue(column)
+        && !context.deferredValues.containsVolatileValue(column)
+        && Collections.disjoint(
+            context.deferredValues.getBaseColumns(List.of(column)), otherInput.getOutputColumns());
+  }
+
+  private PlanNode createFilteringApply(
+      JoinKind kind, PlanNode outer, PlanNode inner, Expression condition) {
+    PlanBuilder builder = new PlanBuilder(context, inner);
+    builder.addFilter(condition);
+    return createNode(kind, outer, builder.getPlan(), Constant.TRUE, true);
+  }
+
+  /** A full join is the left join, and the NULL-extended right rows without a match. */
+  private PlanNode createFullJoinUnion(Expression condition) {
+    if (Expressions.isVolatile(condition)
+        || context.deferredValues.containsVolatileValue(condition)) {
+      throw SqlException.createUnsupported(
+          "a FULL JOIN condition with both a subquery and a volatile function");
+    }
+    List<Column> outputs = PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns());
+    List<String> names = outputs.stream().map(Column::name).toList();
+    SharedInput sharedLeft = new SharedInput(context, left, left.getOutputColumns());
+    SharedInput sharedRight = new SharedInput(context, right, right.getOutputColumns());
+    PlanNode leftJoin =
+        createFilteringApply(
+            JoinKind.LEFT, sharedLeft.createReader(), sharedRight.createReader(), condition);
+    PlanNode unmatched =
+        createFilteringApply(
+            JoinKind.ANTI, sharedRight.createReader(), sharedLeft.createReader(), condition);
+    List<Expression> extendedValues =
+        Stream.<Expression>concat(
+                left.getOutputColumns().stream().map(column -> new Constant(column.type(), null)),
+                right.getOutputColumns().stream())
+            .toList();
+    List<PlanNode> branches =
+        List.of(
+            new Relation(leftJoin, names, List.copyOf(outputs), List.of())
+                .createUnorderedPlan(context),
+            new Relation(unmatched, names, extendedValues, List.of()).createUnorderedPlan(context));
+    return sharedLeft.addDefinition(
+        sharedRight.addDefinition(SharedInput.createUnion(context, branches, outputs)));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that a FROM clause exposes: {@code fields} without qualification and for {@code *}, and
+ * {@code tables} with it.
+ */
+record Namespace(List<Field> fields, Map<String, List<Field>> tables) {
+  static final Namespace EMPTY = new Namespace(List.of(), Map.of());
+
+  /** A column under its SQL name. */
+  record Field(String name, Column column) {}
+
+  static Namespace createTable(
+      @Nullable String tableName, List<String> names, List<Column> columns) {
+    List<Field> fields =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> new Field(names.get(index), columns.get(index)))
+            .toList();
+    return new Namespace(fields, tableName == null ? Map.of() : Map.of(tableName, fields));
+  }
+
+  Namespace concatenate(Namespace other) {
+    Map<String, List<Field>> allTables = new HashMap<>(tables);
+    other.tables.forEach(
+        (name, tableFields) -> {
+          if (allTables.put(name, tableFields) != null) {
+            throw new SqlException(
+                SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+          }
+        });
+    return new Namespace(Stream.concat(fields.stream(), other.fields.stream()).toList(), allTables);
+  }
+
+  /** Returns the column called {@code name}, or null. Raises 42702 if there are several. */
+  static @Nullable Column findColumn(List<Field> fields, String name) {
+    Column match = null;
+    for (Field field : fields) {
+      if (field.name().equals(name)) {
+        if (match != null) {
+          throw new SqlException(
+              SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+        }
+        match = field.column();
+      }
+    }
+    return match;
+  }
+}

@@ -1,0 +1,343 @@
+package dev.convoy.optimizer.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Extends a plan upward, and adds the Apply or Project of each deferred value below the first
+ * operator that reads it.
+ */
+final class PlanBuilder {
+
+  private final BindingContext context;
+  private final Set<Column> columns = new LinkedHashSet<>();
+  private final List<Assignment> unprojected = new ArrayList<>();
+  private final Map<Expression, Column> computedColumns = new HashMap<>();
+  private PlanNode plan;
+
+  PlanBuilder(BindingContext context, PlanNode plan) {
+    this.context = context;
+    this.plan = plan;
+    columns.addAll(plan.getOutputColumns());
+  }
+
+  static PlanBuilder createSingleRow(BindingContext context) {
+    // Plans are trees by identity, so each gets its own leaf.
+    return new PlanBuilder(context, new Values(List.of(), List.of(List.of())));
+  }
+
+  PlanNode getPlan() {
+    if (!unprojected.isEmpty()) {
+      List<Assignment> assignments = new ArrayList<>();
+      plan.getOutputColumns().forEach(column -> assignments.add(new Assignment(column, column)));
+      assignments.addAll(unprojected);
+      unprojected.clear();
+      plan = new Project(plan, List.copyOf(assignments));
+    }
+    return plan;
+  }
+
+  /** Replaces the plan by {@code operator}, which is built on {@link #getPlan}. */
+  void setPlan(PlanNode operator) {
+    plan = operator;
+    columns.clear();
+    columns.addAll(operator.getOutputColumns());
+    computedColumns.values().retainAll(columns);
+  }
+
+  boolean containsColumn(Column column) {
+    return columns.contains(column);
+  }
+
+  /**
+   * Returns a column of the plan that holds {@code value}. Equal expressions get the same column
+   * unless they are volatile.
+   */
+  Column computeColumn(Expression value) {
+    Column column = computedColumns.get(value);
+    if (column == null) {
+      Expression prepared = prepareExpression(context.resolveUnknown(value));
+      if (prepared instanceof Column existing && columns.contains(existing)) {
+        return existing;
+      }
+      column =
+          context.ids.createColumn(
+              prepared instanceof Column outer ? outer.name() : "expr", prepared.type());
+      defineColumn(column, prepared);
+      if (!Expressions.isVolatile(value)) {
+        computedColumns.put(value, column);
+      }
+    }
+    return column;
+  }
+
+  List<Column> computeColumns(List<? extends Expression> values) {
+    return values.stream().map(this::computeColumn).toList();
+  }
+
+  List<SortKey> computeSortKeys(List<Ordering> orderings) {
+    return orderings.stream()
+        .map(
+            ordering ->
+                new SortKey(
+                    computeColumn(ordering.value()),
+                    ordering.isDescending(),
+                    ordering.isNullsFirst()))
+        .toList();
+  }
+
+  /** Adds {@code column} with the value of a prepared expression. */
+  void defineColumn(Column column, Expression prepared) {
+    Set<Column> readColumns = Expressions.getColumns(prepared);
+    if (unprojected.stream().anyMatch(assignment -> readColumns.contains(assignment.column()))) {
+      getPlan();
+    }
+    unprojected.add(new Assignment(column, prepared));
+    columns.add(column);
+  }
+
+  /**
+   * Filters by the conjuncts without subqueries first, then by each other conjunct, so that a
+   * subquery sees only the rows left.
+   */
+  void addFilter(Expression predicate) {
+    Map<Boolean, List<Expression>> conjuncts =
+        Expressions.getConjuncts(predicate).stream()
+            .collect(Collectors.partitioningBy(this::isIncomplete));
+    List<Expression> complete = requireNonNull(conjuncts.get(false));
+    if (!complete.isEmpty()) {
+      plan = new Filter(getPlan(), Expressions.createConjunction(complete));
+    }
+    for (Expression conjunct : requireNonNull(conjuncts.get(true))) {
+      Expression prepared = prepareExpression(conjunct);
+      plan = new Filter(getPlan(), prepared);
+    }
+  }
+
+  /** Keeps one row for each value of {@code keys}, and only those columns. */
+  void addDistinct(List<Column> keys) {
+    setPlan(
+        keys.isEmpty()
+            ? new Limit(
+                getPlan(),
+                List.of(),
+                new Constant(SqlType.BIGINT, 1L),
+                new Constant(SqlType.BIGINT, null),
+                false)
+            : new Aggregate(getPlan(), keys.stream().distinct().toList(), List.of(), false));
+  }
+
+  /**
+   * Returns whether {@code expression} reads a deferred value that the plan does not produce yet.
+   */
+  private boolean isIncomplete(Expression expression) {
+    return Expressions.containsMatch(
+        expression,
+        node ->
+            node instanceof Column column
+                && context.deferredValues.findSource(column) != null
+                && !columns.contains(column));
+  }
+
+  /**
+   * Adds the deferred values that {@code expression} reads. Returns an equivalent expression over
+   * the plan's columns.
+   */
+  Expression prepareExpression(Expression expression) {
+    return prepare(expression, Constant.TRUE);
+  }
+
+  /**
+   * As {@link #prepareExpression}, for an expression that is evaluated only where {@code guard} is
+   * true.
+   */
+  private Expression prepare(Expression expression, Expression guard) {
+    if (!isIncomplete(expression)) {
+      return expression;
+    }
+    return switch (expression) {
+      case Column column -> {
+        addDeferredValue(column, guard);
+        yield column;
+      }
+      case Case(List<Expression> operands) -> prepareCase(operands, guard);
+      case Coalesce _ -> prepareSequence(expression, guard, IsNull::new, this::isIncomplete);
+      // PostgreSQL does not promise this order, but follows it, and queries rely on it to avoid
+      // errors.
+      case And _ ->
+          prepareSequence(
+              expression,
+              guard,
+              operand -> new Coalesce(List.of(operand, Constant.TRUE)),
+              context.deferredValues::containsFailingValue);
+      case Or _ ->
+          prepareSequence(
+              expression,
+              guard,
+              PlanBuilder::createNotTrue,
+              context.deferredValues::containsFailingValue);
+      default ->
+          expression.withOperands(
+              expression.getOperands().stream().map(operand -> prepare(operand, guard)).toList());
+    };
+  }
+
+  private Expression prepareCase(List<Expression> operands, Expression guard) {
+    int lastIndex = findLastIndex(operands, this::isIncomplete);
+    List<Expression> prepared = new ArrayList<>(operands);
+    List<Expression> conditions = new ArrayList<>(List.of(guard));
+    for (int index = 0; index <= lastIndex; index += 2) {
+      Expression operandGuard = createGuard(conditions);
+      prepared.set(index, prepare(operands.get(index), operandGuard));
+      if (index < lastIndex) {
+        Expression condition = makeRepeatable(prepared.get(index), operandGuard);
+        prepared.set(index, condition);
+        prepared.set(
+            index + 1,
+            prepare(operands.get(index + 1), createGuard(List.of(operandGuard, condition))));
+        conditions.add(createNotTrue(condition));
+      }
+    }
+    return new Case(List.copyOf(prepared));
+  }
+
+  /**
+   * Prepares operands of which each is evaluated only if {@code continuation} of every earlier one
+   * is true.
+   */
+  private Expression prepareSequence(
+      Expression expression,
+      Expression guard,
+      UnaryOperator<Expression> continuation,
+      Predicate<Expression> needsGuard) {
+    List<Expression> prepared = new ArrayList<>(expression.getOperands());
+    int lastIndex = findLastIndex(prepared, needsGuard);
+    List<Expression> conditions = new ArrayList<>(List.of(guard));
+    for (int index = 0; index < prepared.size(); index++) {
+      Expression operandGuard = index <= lastIndex ? createGuard(conditions) : guard;
+      prepared.set(index, prepare(prepared.get(index), operandGuard));
+      if (index < lastIndex) {
+        prepared.set(index, makeRepeatable(prepared.get(index), operandGuard));
+        conditions.add(continuation.apply(prepared.get(index)));
+      }
+    }
+    return expression.withOperands(List.copyOf(prepared));
+  }
+
+  private static int findLastIndex(List<Expression> operands, Predicate<Expression> predicate) {
+    int index = operands.size() - 1;
+    while (index >= 0 && !predicate.test(operands.get(index))) {
+      index--;
+    }
+    return index;
+  }
+
+  private static Expression createNotTrue(Expression condition) {
+    return new Not(new Coalesce(List.of(condition, Constant.FALSE)));
+  }
+
+  /**
+   * Returns a guard that is true if all {@code conditions} are. Unlike AND, a CASE fixes the order
+   * of their evaluation.
+   */
+  private static Expression createGuard(List<Expression> conditions) {
+    List<Expression> remaining =
+        conditions.stream().filter(condition -> !condition.equals(Constant.TRUE)).toList();
+    if (remaining.size() <= 1) {
+      return remaining.isEmpty() ? Constant.TRUE : remaining.getFirst();
+    }
+    List<Expression> operands = new ArrayList<>();
+    for (Expression condition : remaining.subList(0, remaining.size() - 1)) {
+      operands.add(createNotTrue(condition));
+      operands.add(Constant.FALSE);
+    }
+    operands.add(remaining.getLast());
+    return new Case(List.copyOf(operands));
+  }
+
+  /**
+   * Returns {@code value} where {@code guard} is true, and NULL without evaluating it elsewhere.
+   */
+  static Expression createGuarded(Expression guard, Expression value) {
+    return guard.equals(Constant.TRUE)
+        ? value
+        : new Case(List.of(guard, value, new Constant(value.type(), null)));
+  }
+
+  /**
+   * A condition is evaluated once for the guard and once for the result, so a volatile one is
+   * stored in a column.
+   */
+  private Expression makeRepeatable(Expression value, Expression guard) {
+    return Expressions.isVolatile(value) ? computeColumn(createGuarded(guard, value)) : value;
+  }
+
+  private void addDeferredValue(Column column, Expression guard) {
+    switch (requireNonNull(context.deferredValues.findSource(column))) {
+      case DeferredValue.Shared(Expression expression) ->
+          defineColumn(column, createGuarded(guard, prepare(expression, guard)));
+      case DeferredValue.Subplan(PlanNode subplan, Mark mark) -> {
+        context
+            .properties
+            .getFreeColumns(subplan)
+            .forEach(outerColumn -> prepare(outerColumn, guard));
+        Mark preparedMark =
+            mark == null ? null : new Mark(mark.output(), prepareTest(mark.test(), subplan, guard));
+        Expression guardColumn = guard.equals(Constant.TRUE) ? guard : computeColumn(guard);
+        plan =
+            new Apply(
+                mark == null ? JoinKind.SINGLE : JoinKind.MARK,
+                getPlan(),
+                subplan,
+                Constant.TRUE,
+                preparedMark,
+                guardColumn);
+        columns.addAll(mark == null ? subplan.getOutputColumns() : List.of(column));
+      }
+    }
+  }
+
+  /**
+   * Prepares the parts of a mark's test that do not read the subquery, since no guard can read the
+   * subquery's columns.
+   */
+  private Expression prepareTest(Expression test, PlanNode subplan, Expression guard) {
+    if (Collections.disjoint(Expressions.getColumns(test), subplan.getOutputColumns())) {
+      return prepare(test, guard);
+    }
+    return test.withOperands(
+        test.getOperands().stream().map(operand -> prepareTest(operand, subplan, guard)).toList());
+  }
+}

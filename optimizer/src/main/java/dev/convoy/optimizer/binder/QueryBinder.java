@@ -1,0 +1,124 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Binds a query: its WITH clause, and a body of any kind. */
+final class QueryBinder {
+  private QueryBinder() {}
+
+  static Relation bindQuery(Scope outerScope, Query query) {
+    return bindQuery(outerScope, query, false);
+  }
+
+  private static Relation bindQuery(Scope outerScope, Query query, boolean isExistenceTest) {
+    return outerScope
+        .context()
+        .bindNested(
+            () -> {
+              CommonTables commonTables = new CommonTables(outerScope, query.with());
+              Scope scope = commonTables.getScope().createBlock();
+              Relation relation =
+                  switch (query.body()) {
+                    case Query.Select select ->
+                        SelectBinder.bindSelect(scope, select, query, isExistenceTest);
+                    case Query.ValueRows values ->
+                        SelectBinder.orderRelation(scope, bindValues(scope, values), query);
+                    case Query.SetOperation operation ->
+                        SelectBinder.orderRelation(
+                            scope,
+                            SetOperationBinder.bindOperation(commonTables.getScope(), operation),
+                            query);
+                  };
+              return relation.withPlan(commonTables.addDefinitions(relation.plan()));
+            });
+  }
+
+  /** Returns a plan that has a row if and only if {@code query} has one. */
+  static PlanNode bindExistenceTest(Scope outerScope, Query query) {
+    return bindQuery(outerScope, query, true).plan();
+  }
+
+  private static Relation bindValues(Scope scope, Query.ValueRows values) {
+    BindingContext context = scope.context();
+    ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
+    int columnCount = getColumnCount(values);
+    List<List<Expression>> rows = values.rows().stream().map(expressions::bindTerms).toList();
+    List<Column> columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                index ->
+                    context.ids.createColumn(
+                        "column" + (index + 1),
+                        context.factory.getCommonType(
+                            "VALUES", rows.stream().map(row -> row.get(index)).toList())))
+            .toList();
+    List<SqlType> types = columns.stream().map(Column::type).toList();
+    return Relation.create(
+        createValues(
+            context,
+            columns,
+            rows.stream().map(row -> CallBinder.coerceArguments(context, row, types)).toList()),
+        columns.stream().map(Column::name).toList());
+  }
+
+  static int getColumnCount(Query.ValueRows values) {
+    int columnCount = values.rows().getFirst().size();
+    if (values.rows().stream().anyMatch(row -> row.size() != columnCount)) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
+    }
+    return columnCount;
+  }
+
+  /** Returns a Values node, or a union with one branch for each row that contains a subquery. */
+  static PlanNode createValues(
+      BindingContext context, List<Column> columns, List<List<Expression>> rows) {
+    List<List<Expression>> plainRows = new ArrayList<>();
+    List<PlanNode> branches = new ArrayList<>();
+    for (List<Expression> row : rows) {
+      if (row.stream().noneMatch(context.deferredValues::containsDeferredValue)) {
+        plainRows.add(row);
+        continue;
+      }
+      PlanBuilder builder = PlanBuilder.createSingleRow(context);
+      List<Assignment> assignments =
+          IntStream.range(0, row.size())
+              .mapToObj(
+                  index ->
+                      new Assignment(columns.get(index), builder.prepareExpression(row.get(index))))
+              .toList();
+      branches.add(new Project(builder.getPlan(), assignments));
+    }
+    if (!plainRows.isEmpty()) {
+      branches.addFirst(new Values(columns, List.copyOf(plainRows)));
+    }
+    return branches.size() == 1
+        ? branches.getFirst()
+        : SharedInput.createUnion(context, branches, columns);
+  }
+
+  /**
+   * Raises 42P10 if {@code value}, which is evaluated once for the block, reads one of the block's
+   * columns.
+   */
+  static void rejectOwnColumns(Scope scope, String clause, Expression value) {
+    BindingContext context = scope.context();
+    if (context.deferredValues.getBaseColumns(List.of(value)).stream()
+        .anyMatch(column -> scope.block().equals(context.owners.get(column)))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "argument of " + clause + " must not contain variables");
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that are visible at one point of a statement, searched from this scope outward.
+ *
+ * @param arguments the values of {@code $n} inside the body of a SqlFunction; null in the statement
+ *     itself
+ */
+record Scope(
+    BindingContext context,
+    @Nullable Scope parent,
+    Block block,
+    Namespace namespace,
+    Map<String, CommonTables.Definition> commonTables,
+    @Nullable List<Expression> arguments) {
+  static Scope createRoot(BindingContext context) {
+    return new Scope(context, null, new Block(context), Namespace.EMPTY, Map.of(), null);
+  }
+
+  static Scope createFunctionBody(BindingContext context, List<Expression> arguments) {
+    return new Scope(context, null, new Block(context), Namespace.EMPTY, Map.of(), arguments);
+  }
+
+  /** Returns the scope of a new block inside this one. */
+  Scope createBlock() {
+    return new Scope(context, this, new Block(context), Namespace.EMPTY, commonTables, arguments);
+  }
+
+  Scope withNamespace(Namespace newNamespace) {
+    return new Scope(context, parent, block, newNamespace, commonTables, arguments);
+  }
+
+  /**
+   * Returns a scope of the same block in which {@code innerNamespace} hides the names of this one.
+   */
+  Scope nestNamespace(Namespace innerNamespace) {
+    return new Scope(context, this, block, innerNamespace, commonTables, arguments);
+  }
+
+  Scope addCommonTable(String name, CommonTables.Definition definition) {
+    Map<String, CommonTables.Definition> definitions = new HashMap<>(commonTables);
+    definitions.put(name, definition);
+    return new Scope(context, parent, block, namespace, definitions, arguments);
+  }
+
+  /** Starts binding {@code clause} of this scope's block. */
+  ExpressionBinder enterClause(Clause clause) {
+    block.clause = clause;
+    return new ExpressionBinder(this);
+  }
+
+  Column resolveColumn(List<String> parts) {
+    String name = parts.getLast();
+    if (parts.size() > 1) {
+      Column column = Namespace.findColumn(resolveTable(parts.subList(0, parts.size() - 1)), name);
+      if (column == null) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
+      }
+      return column;
+    }
+    Column column = findColumn(name);
+    if (column != null) {
+      return column;
+    }
+    throw findTable(name) != null
+        ? SqlException.createUnsupported("a whole-row reference (\"" + name + "\") as a value")
+        : new SqlException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
+  }
+
+  @Nullable Column findColumn(String name) {
+    Column column = Namespace.findColumn(namespace.fields(), name);
+    if (column != null) {
+      context.owners.put(column, block);
+      return column;
+    }
+    return parent == null ? null : parent.findColumn(name);
+  }
+
+  /** Returns the fields of {@code qualifier.*}, or of {@code *} for an empty qualifier. */
+  List<Namespace.Field> resolveTable(List<String> qualifier) {
+    List<Namespace.Field> fields =
+        qualifier.isEmpty() ? recordOwner(namespace.fields()) : findTable(qualifier.getLast());
+    if (fields == null) {
+      throw new SqlException(
+          SqlState.UNDEFINED_TABLE,
+          "missing FROM-clause entry for table \"" + qualifier.getLast() + "\"");
+    }
+    return fields;
+  }
+
+  @Nullable List<Namespace.Field> findTable(String name) {
+    List<Namespace.Field> fields = namespace.tables().get(name);
+    if (fields != null) {
+      return recordOwner(fields);
+    }
+    return parent == null ? null : parent.findTable(name);
+  }
+
+  private List<Namespace.Field> recordOwner(List<Namespace.Field> fields) {
+    fields.forEach(field -> context.owners.put(field.column(), block));
+    return fields;
+  }
+
+  /**
+   * Returns the innermost block that owns a column which {@code expressions} read, or this scope's
+   * block if they read none.
+   */
+  Block findOwner(List<Expression> expressions) {
+    Set<Block> owners = new HashSet<>();
+    context
+        .deferredValues
+        .getBaseColumns(expressions)
+        .forEach(column -> owners.add(context.owners.get(column)));
+    for (Scope scope = this; scope != null; scope = scope.parent) {
+      if (owners.contains(scope.block)) {
+        return scope.block;
+      }
+    }
+    return block;
+  }
+}

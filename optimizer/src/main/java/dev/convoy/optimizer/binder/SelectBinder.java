@@ -1,0 +1,211 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.SortItem;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one SELECT: first all its clauses, since any of them can add aggregates, and then it builds
+ * the plan from the bottom.
+ */
+final class SelectBinder {
+  private static final Constant NO_LIMIT = new Constant(SqlType.BIGINT, null);
+
+  private final Scope scope;
+  private final BindingContext context;
+  private final Block block;
+  private final PlanBuilder builder;
+  private final SelectList items;
+
+  private SelectBinder(Scope scope, PlanNode input, List<SelectItem> items) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.block = scope.block();
+    this.builder = new PlanBuilder(context, input);
+    this.items = new SelectList(scope, items);
+  }
+
+  /**
+   * Binds {@code select}, the body of {@code query}. An existence test evaluates no clause that
+   * cannot make the result empty.
+   */
+  static Relation bindSelect(
+      Scope scope, Query.Select select, Query query, boolean isExistenceTest) {
+    if (select.from().isEmpty()
+        && select.items().stream().anyMatch(item -> item.term().equals(new Term.Star(List.of())))) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    }
+    FromBinder.Source source = new FromBinder(scope).bindItems(null, select.from());
+    scope.block().inputOrder = source.order();
+    scope.block().namedWindows = select.windows();
+    return new SelectBinder(scope.withNamespace(source.namespace()), source.plan(), select.items())
+        .bindClauses(select, query, isExistenceTest);
+  }
+
+  /** Applies the ORDER BY and LIMIT of {@code query} to its bound body. */
+  static Relation orderRelation(Scope scope, Relation body, Query query) {
+    if (query.orderBy().isEmpty() && query.limit() == null && query.offset() == null) {
+      return body;
+    }
+    List<SelectItem> allColumns = List.of(new SelectItem(new Term.Star(List.of()), null));
+    Query.Select select =
+        new Query.Select(
+            false, List.of(), allColumns, List.of(), null, List.of(), false, null, Map.of());
+    return new SelectBinder(
+            scope.withNamespace(Namespace.createTable(null, body.names(), body.getColumns())),
+            body.plan(),
+            allColumns)
+        .bindClauses(select, query, false);
+  }
+
+  private Relation bindClauses(Query.Select select, Query query, boolean isExistenceTest) {
+    builder.addFilter(scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where()));
+    if (!select.groupBy().isEmpty() || select.having() != null) {
+      block.clause = Clause.GROUP_BY;
+      List<Set<Column>> sets =
+          GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
+      block.grouping.setSets(select.isGroupByDistinct() ? sets.stream().distinct().toList() : sets);
+    }
+    Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
+    block.clause = Clause.SELECT;
+    int itemCount = items.bindValues().size();
+    List<Integer> orderIndexes =
+        query.orderBy().stream().map(item -> items.bindSortKey("ORDER BY", item.term())).toList();
+    List<Integer> distinctOnIndexes =
+        select.distinctOn().stream().map(term -> items.bindSortKey("DISTINCT ON", term)).toList();
+    List<Expression> values = new ArrayList<>(items.getAllValues());
+    Expression count = bindRowCount("LIMIT", query.limit());
+    Expression offset = bindRowCount("OFFSET", query.offset());
+
+    if (block.grouping.isAggregated()) {
+      block.grouping.addToPlan(
+          builder,
+          Stream.of(values, List.of(having), block.windows.getInputs(), block.setCalls.getInputs())
+              .flatMap(List::stream)
+              .toList());
+      builder.addFilter(having);
+    }
+    boolean keepsFirstRow =
+        count instanceof Constant(_, Object limit)
+            && (limit == null || (Long) limit > 0)
+            && offset.equals(NO_LIMIT);
+    if (isExistenceTest && keepsFirstRow && block.setCalls.isEmpty()) {
+      return new Relation(builder.getPlan(), List.of(), List.of(), List.of());
+    }
+    block.windows.addToPlan(builder);
+    block.setCalls.addToPlan(builder, null);
+    List<SortKey> order = new ArrayList<>();
+    for (int position = 0; position < orderIndexes.size(); position++) {
+      SortItem item = query.orderBy().get(position);
+      Column column = computeValue(values, orderIndexes.get(position));
+      if (order.stream().noneMatch(key -> key.column().equals(column))) {
+        order.add(new SortKey(column, item.isDescending(), item.isNullsFirst()));
+      }
+    }
+    if (!distinctOnIndexes.isEmpty()) {
+      addDistinctOn(
+          distinctOnIndexes.stream().map(index -> computeValue(values, index)).distinct().toList(),
+          order);
+    } else if (select.isDistinct()) {
+      if (values.size() > itemCount) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+      builder.addDistinct(
+          IntStream.range(0, itemCount).mapToObj(index -> computeValue(values, index)).toList());
+    } else if (order.isEmpty() && !block.grouping.isAggregated()) {
+      order.addAll(block.inputOrder);
+    }
+    addLimit(List.copyOf(order), count, offset, query.withTies());
+    // The remaining items are evaluated above the limit, so that their subqueries run only for the
+    // rows returned.
+    List<Expression> results =
+        values.subList(0, itemCount).stream().map(builder::prepareExpression).toList();
+    return new Relation(builder.getPlan(), items.getNames(), results, List.copyOf(order));
+  }
+
+  /** Replaces {@code values[index]} by a column that holds it. */
+  private Column computeValue(List<Expression> values, int index) {
+    Column column = builder.computeColumn(values.get(index));
+    values.set(index, column);
+    return column;
+  }
+
+  private void addDistinctOn(List<Column> keys, List<SortKey> order) {
+    List<Column> leadingColumns = order.stream().limit(keys.size()).map(SortKey::column).toList();
+    if (!keys.containsAll(leadingColumns)) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    List<SortKey> orderWithinKey =
+        order.isEmpty() && !block.grouping.isAggregated()
+            ? block.inputOrder
+            : List.copyOf(order.subList(leadingColumns.size(), order.size()));
+    builder.setPlan(new TopNPerKey(builder.getPlan(), keys, orderWithinKey, 1));
+  }
+
+  private Expression bindRowCount(String clause, @Nullable Term term) {
+    if (term == null) {
+      return NO_LIMIT;
+    }
+    Expression value =
+        context.coerceArgument(
+            clause, scope.enterClause(Clause.LIMIT).bindTerm(term), SqlType.BIGINT);
+    QueryBinder.rejectOwnColumns(scope, clause, value);
+    return value;
+  }
+
+  private void addLimit(
+      List<SortKey> order, Expression count, Expression offset, boolean withTies) {
+    if (count.equals(NO_LIMIT) && offset.equals(NO_LIMIT)) {
+      return;
+    }
+    if (isDirectRowCount(count) && isDirectRowCount(offset)) {
+      builder.setPlan(new Limit(builder.getPlan(), order, count, offset, withTies));
+      return;
+    }
+    // One row supplies the values, and the Limit reads them as outer columns.
+    PlanBuilder counts = PlanBuilder.createSingleRow(context);
+    Limit limit =
+        new Limit(
+            builder.getPlan(),
+            order,
+            count instanceof Constant ? count : counts.computeColumn(count),
+            offset instanceof Constant ? offset : counts.computeColumn(offset),
+            withTies);
+    builder.setPlan(
+        new Apply(JoinKind.INNER, counts.getPlan(), limit, Constant.TRUE, null, Constant.TRUE));
+  }
+
+  /** Returns whether {@code value} is a constant or a function of outer columns. */
+  private boolean isDirectRowCount(Expression value) {
+    return value instanceof Constant
+        || (!Expressions.getColumns(value).isEmpty()
+            && !Expressions.isVolatile(value)
+            && !context.deferredValues.containsDeferredValue(value));
+  }
+}

@@ -1,0 +1,146 @@
+package dev.convoy.optimizer.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The items of a select list with {@code *} expanded, and the references to them from GROUP BY,
+ * ORDER BY and DISTINCT ON.
+ */
+final class SelectList {
+  private static final int MAX_ITEM_COUNT = 1664;
+
+  private final Scope scope;
+  private final List<String> names = new ArrayList<>();
+
+  /** Null for a column of {@code *}. */
+  private final List<@Nullable Term> terms = new ArrayList<>();
+
+  /** Null until the item is bound. */
+  private final List<@Nullable Expression> values = new ArrayList<>();
+
+  SelectList(Scope scope, List<SelectItem> items) {
+    this.scope = scope;
+    for (SelectItem item : items) {
+      if (item.term() instanceof Term.Star(List<String> qualifier)) {
+        scope.resolveTable(qualifier).forEach(field -> addItem(field.name(), null, field.column()));
+      } else {
+        addItem(ColumnNames.getName(item), item.term(), null);
+      }
+    }
+  }
+
+  private void addItem(String name, @Nullable Term term, @Nullable Expression value) {
+    if (names.size() == MAX_ITEM_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "target lists can have at most " + MAX_ITEM_COUNT + " entries");
+    }
+    names.add(name);
+    terms.add(term);
+    values.add(value);
+  }
+
+  List<String> getNames() {
+    return List.copyOf(names);
+  }
+
+  /**
+   * Binds the items that are not yet bound, in the block's current clause, and returns the values
+   * of all.
+   */
+  List<Expression> bindValues() {
+    return IntStream.range(0, names.size()).mapToObj(this::bindValue).toList();
+  }
+
+  private Expression bindValue(int index) {
+    Expression value = values.get(index);
+    if (value == null) {
+      value = new ExpressionBinder(scope).bindTerm(requireNonNull(terms.get(index)));
+      values.set(index, value);
+    }
+    return value;
+  }
+
+  /** Binds a GROUP BY key. A bare name means an input column if there is one, else an item. */
+  Column bindGroupingKey(Term term, PlanBuilder input) {
+    Grouping grouping = scope.block().grouping;
+    boolean isInputColumn =
+        term instanceof Term.Name(List<String> parts)
+            && Namespace.findColumn(scope.namespace().fields(), parts.getFirst()) != null;
+    int index = isInputColumn ? -1 : findItem("GROUP BY", term);
+    if (index < 0) {
+      return grouping.addKey(
+          term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input);
+    }
+    Expression value = scope.context().resolveUnknown(bindValue(index));
+    Column key = grouping.addKey(terms.get(index), value, input);
+    values.set(index, key);
+    return key;
+  }
+
+  /**
+   * Returns the index of the item that a key of {@code clause} names or repeats. Any other key
+   * becomes a hidden item.
+   */
+  int bindSortKey(String clause, Term term) {
+    int index = findItem(clause, term);
+    if (index < 0) {
+      index = terms.indexOf(term);
+    }
+    if (index < 0) {
+      Expression value = new ExpressionBinder(scope).bindTerm(term);
+      index = values.indexOf(value);
+      if (index < 0) {
+        terms.add(term);
+        values.add(value);
+        index = values.size() - 1;
+      }
+    }
+    return index;
+  }
+
+  /** Returns the values of the bound items, followed by the hidden ones. */
+  List<Expression> getAllValues() {
+    return values.stream().map(value -> requireNonNull(value)).toList();
+  }
+
+  /** Returns the index of the item that {@code term} gives by position or by name, or -1. */
+  private int findItem(String clause, Term term) {
+    return switch (term) {
+      case Term.NumberLiteral(String text) when text.matches("-?\\d{1,9}") -> {
+        int position = Integer.parseInt(text);
+        if (position < 1 || position > names.size()) {
+          throw new SqlException(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              clause + " position " + position + " is not in select list");
+        }
+        yield position - 1;
+      }
+      case Term.NumberLiteral _, Term.StringLiteral _, Term.NullLiteral _, Term.BooleanLiteral _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+      case Term.Name(List<String> parts) when parts.size() == 1 -> {
+        String name = parts.getFirst();
+        int first = names.indexOf(name);
+        for (int index = first + 1; first >= 0 && index < names.size(); index++) {
+          if (names.get(index).equals(name) && !bindValue(index).equals(bindValue(first))) {
+            throw new SqlException(
+                SqlState.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous");
+          }
+        }
+        yield first;
+      }
+      default -> -1;
+    };
+  }
+}

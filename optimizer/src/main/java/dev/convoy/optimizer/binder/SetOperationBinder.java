@@ -1,0 +1,120 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Binds UNION, INTERSECT and EXCEPT. */
+final class SetOperationBinder {
+  private SetOperationBinder() {}
+
+  static Relation bindOperation(Scope scope, Query.SetOperation operation) {
+    BindingContext context = scope.context();
+    String operatorName = operation.operator().name();
+    List<Relation> operands =
+        operation.operands().stream()
+            .map(operand -> QueryBinder.bindQuery(scope, operand))
+            .toList();
+    List<String> names = operands.getFirst().names();
+    if (operands.stream().anyMatch(operand -> operand.names().size() != names.size())) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "each " + operatorName + " query must have the same number of columns");
+    }
+    List<SqlType> types =
+        IntStream.range(0, names.size())
+            .mapToObj(
+                index ->
+                    context.factory.getCommonType(
+                        operatorName,
+                        operands.stream().map(operand -> operand.values().get(index)).toList()))
+            .toList();
+    List<PlanNode> plans =
+        operands.stream()
+            .map(
+                operand ->
+                    operand
+                        .withValues(CallBinder.coerceArguments(context, operand.values(), types))
+                        .createUnorderedPlan(context))
+            .toList();
+    if (operation.operator() != Query.SetOperator.UNION) {
+      return new Relation(
+          createJoin(context, operation, plans.getFirst(), plans.getLast()),
+          names,
+          List.copyOf(plans.getFirst().getOutputColumns()),
+          List.of());
+    }
+    List<Column> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> context.ids.createColumn(names.get(index), types.get(index)))
+            .toList();
+    PlanBuilder builder =
+        new PlanBuilder(
+            context,
+            new UnionAll(plans, columns, plans.stream().map(PlanNode::getOutputColumns).toList()));
+    if (!operation.isAll()) {
+      builder.addDistinct(columns);
+    }
+    return Relation.create(builder.getPlan(), names);
+  }
+
+  /**
+   * With ALL, equal rows are numbered on each side, which makes the n-th copy on the left match
+   * only the n-th on the right.
+   */
+  private static PlanNode createJoin(
+      BindingContext context,
+      Query.SetOperation operation,
+      PlanNode leftInput,
+      PlanNode rightInput) {
+    PlanBuilder distinctLeft = new PlanBuilder(context, leftInput);
+    distinctLeft.addDistinct(leftInput.getOutputColumns());
+    PlanNode left =
+        operation.isAll() ? numberDuplicates(context, leftInput) : distinctLeft.getPlan();
+    PlanNode right = operation.isAll() ? numberDuplicates(context, rightInput) : rightInput;
+    List<Column> leftColumns = left.getOutputColumns();
+    List<Column> rightColumns = right.getOutputColumns();
+    Expression condition =
+        Expressions.createConjunction(
+            IntStream.range(0, leftColumns.size())
+                .mapToObj(
+                    index ->
+                        new Comparison(
+                            ComparisonOperator.NOT_DISTINCT,
+                            leftColumns.get(index),
+                            rightColumns.get(index)))
+                .toList());
+    return new Join(
+        operation.operator() == Query.SetOperator.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI,
+        left,
+        right,
+        condition,
+        null);
+  }
+
+  private static PlanNode numberDuplicates(BindingContext context, PlanNode input) {
+    WindowCall call =
+        new WindowCall(
+            context.ids.createColumn("row_number", SqlType.BIGINT),
+            "row_number",
+            List.of(),
+            null,
+            WindowFrame.DEFAULT);
+    return new Window(input, input.getOutputColumns(), List.of(), List.of(call));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Resolves the columns of a table that a statement writes, and converts values to their types. */
+record TargetTable(BindingContext context, TableDescriptor descriptor) {
+  int getColumnCount() {
+    return descriptor.columns().size();
+  }
+
+  int getOrdinal(String columnName) {
+    int ordinal = FromBinder.getColumnNames(descriptor).indexOf(columnName);
+    if (ordinal < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"" + columnName + "\" of relation \"" + descriptor.name() + "\" does not exist");
+    }
+    return ordinal;
+  }
+
+  /** Returns the ordinals of a column list, or of all columns if it is empty. */
+  List<Integer> getOrdinals(List<String> columnNames) {
+    DefinitionBinder.rejectDuplicateNames(columnNames);
+    return columnNames.isEmpty()
+        ? IntStream.range(0, getColumnCount()).boxed().toList()
+        : columnNames.stream().map(this::getOrdinal).toList();
+  }
+
+  Expression bindValue(ExpressionBinder expressions, int ordinal, Term term) {
+    return term instanceof Term.DefaultValue
+        ? bindDefault(ordinal)
+        : assignValue(ordinal, expressions.bindTerm(term));
+  }
+
+  Expression assignValue(int ordinal, Expression value) {
+    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    if (!TypeCoercion.canCoerce(value.type(), column.type(), CoercionContext.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \""
+              + column.name()
+              + "\" is of type "
+              + TypeCoercion.removeModifiers(column.type())
+              + " but expression is of type "
+              + TypeCoercion.removeModifiers(value.type()));
+    }
+    return context.coerce(value, column.type(), CoercionContext.ASSIGNMENT);
+  }
+
+  Expression bindDefault(int ordinal) {
+    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    if (column.defaultSql() == null) {
+      return new Constant(column.type(), null);
+    }
+    Expression value =
+        Scope.createRoot(context)
+            .enterClause(Clause.VALUES)
+            .bindTerm(SqlParser.parseExpression(column.defaultSql()));
+    if (context.deferredValues.containsDeferredValue(value)) {
+      throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
+    }
+    return assignValue(ordinal, value);
+  }
+
+  /**
+   * Returns a whole row: {@code values[i]} in column {@code ordinals[i]}, and the defaults
+   * elsewhere.
+   */
+  List<Expression> completeRow(List<Integer> ordinals, List<Expression> values) {
+    return IntStream.range(0, getColumnCount())
+        .mapToObj(
+            ordinal -> {
+              int index = ordinals.indexOf(ordinal);
+              return index < 0 ? bindDefault(ordinal) : assignValue(ordinal, values.get(index));
+            })
+        .toList();
+  }
+
+  /** Returns {@code oldRow} with the SET clauses applied. */
+  List<Expression> bindAssignments(
+      Scope scope, List<Statement.SetClause> clauses, List<Column> oldRow) {
+    ExpressionBinder expressions = scope.enterClause(Clause.UPDATE);
+    List<Expression> row = new ArrayList<>(oldRow);
+    Set<String> assignedNames = new HashSet<>();
+    for (Statement.SetClause clause : clauses) {
+      List<Integer> ordinals = clause.columnNames().stream().map(this::getOrdinal).toList();
+      List<Expression> values = bindClauseValues(scope, expressions, clause, ordinals);
+      for (int index = 0; index < ordinals.size(); index++) {
+        if (!assignedNames.add(clause.columnNames().get(index))) {
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR,
+              "multiple assignments to same column \"" + clause.columnNames().get(index) + "\"");
+        }
+        row.set(ordinals.get(index), values.get(index));
+      }
+    }
+    return List.copyOf(row);
+  }
+
+  private List<Expression> bindClauseValues(
+      Scope scope,
+      ExpressionBinder expressions,
+      Statement.SetClause clause,
+      List<Integer> ordinals) {
+    if (clause.isRow() && clause.value() instanceof Term.Subquery(Query query)) {
+      List<Column> columns =
+          context.deferredValues.addSingleRowSubquery(
+              QueryBinder.bindQuery(scope, query).createUnorderedPlan(context));
+      checkValueCount(ordinals, columns);
+      return IntStream.range(0, ordinals.size())
+          .mapToObj(index -> assignValue(ordinals.get(index), columns.get(index)))
+          .toList();
+    }
+    List<Term> terms =
+        clause.isRow() && clause.value() instanceof Term.Row(List<Term> fields)
+            ? fields
+            : List.of(clause.value());
+    checkValueCount(ordinals, terms);
+    return IntStream.range(0, ordinals.size())
+        .mapToObj(index -> bindValue(expressions, ordinals.get(index), terms.get(index)))
+        .toList();
+  }
+
+  private static void checkValueCount(List<Integer> ordinals, List<?> values) {
+    if (ordinals.size() != values.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.TypeName;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Resolves type names. */
+final class TypeResolver {
+  private static final int MAX_NUMERIC_PRECISION = 1000;
+  private static final int MAX_TEXT_LENGTH = 10_485_760;
+  private static final int MICROSECOND_PRECISION = 6;
+  private static final int MAX_REAL_BIT_COUNT = 24;
+  private static final Map<String, String> INTERNAL_NAMES =
+      Map.of(
+          "boolean",
+          "bool",
+          "smallint",
+          "int2",
+          "int",
+          "int4",
+          "integer",
+          "int4",
+          "bigint",
+          "int8",
+          "decimal",
+          "numeric",
+          "dec",
+          "numeric",
+          "real",
+          "float4",
+          "float",
+          "float8");
+  private static final Set<String> OBJECT_NAME_TYPES =
+      Set.of("regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole");
+  private static final Set<String> UNSUPPORTED_TYPES =
+      Set.of(
+          "json",
+          "jsonb",
+          "jsonpath",
+          "bytea",
+          "time",
+          "timetz",
+          "money",
+          "bit",
+          "varbit",
+          "inet",
+          "cidr",
+          "macaddr",
+          "xml",
+          "point",
+          "line",
+          "lseg",
+          "box",
+          "path",
+          "polygon",
+          "circle",
+          "tsvector",
+          "tsquery",
+          "record",
+          "serial",
+          "smallserial",
+          "bigserial",
+          "serial4",
+          "serial8",
+          "int4range",
+          "int8range",
+          "numrange",
+          "daterange",
+          "tsrange",
+          "tstzrange");
+
+  private TypeResolver() {}
+
+  /** Returns the name in {@code pg_type}, which is also the column name of a cast. */
+  static String getInternalName(TypeName type) {
+    boolean isReal =
+        type.name().equals("float")
+            && !type.modifiers().isEmpty()
+            && type.modifiers().getFirst() <= MAX_REAL_BIT_COUNT;
+    return isReal ? "float4" : INTERNAL_NAMES.getOrDefault(type.name(), type.name());
+  }
+
+  static boolean isObjectName(TypeName type) {
+    return !type.isArray() && OBJECT_NAME_TYPES.contains(type.name());
+  }
+
+  static SqlType resolveType(TypeName type) {
+    String name = getInternalName(type);
+    List<Integer> modifiers = type.name().equals("float") ? List.of() : type.modifiers();
+    SqlType baseType = SqlType.of(resolveKind(name));
+    SqlType elementType = modifiers.isEmpty() ? baseType : applyModifiers(baseType, modifiers);
+    return type.isArray() ? SqlType.createArray(elementType) : elementType;
+  }
+
+  private static TypeKind resolveKind(String name) {
+    return switch (OBJECT_NAME_TYPES.contains(name) ? "oid" : name) {
+      case "bool" -> TypeKind.BOOLEAN;
+      case "int2" -> TypeKind.SMALLINT;
+      case "int4" -> TypeKind.INTEGER;
+      case "int8", "oid" -> TypeKind.BIGINT;
+      case "numeric" -> TypeKind.NUMERIC;
+      case "float4" -> TypeKind.REAL;
+      case "float8" -> TypeKind.DOUBLE;
+      case "text", "name", "char" -> TypeKind.TEXT;
+      case "varchar" -> TypeKind.VARCHAR;
+      case "bpchar" -> TypeKind.CHAR;
+      case "date" -> TypeKind.DATE;
+      case "timestamp" -> TypeKind.TIMESTAMP;
+      case "timestamptz" -> TypeKind.TIMESTAMPTZ;
+      case "interval" -> TypeKind.INTERVAL;
+      case "uuid" -> TypeKind.UUID;
+      default ->
+          throw UNSUPPORTED_TYPES.contains(name)
+              ? SqlException.createUnsupported("type " + name)
+              : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    };
+  }
+
+  private static SqlType applyModifiers(SqlType type, List<Integer> modifiers) {
+    int precision = modifiers.getFirst();
+    return switch (type.kind()) {
+      case NUMERIC -> {
+        checkRange("NUMERIC precision", precision, MAX_NUMERIC_PRECISION);
+        int scale = modifiers.size() > 1 ? modifiers.getLast() : 0;
+        if (scale > precision) {
+          throw SqlException.createUnsupported("a numeric scale above the precision");
+        }
+        yield SqlType.createNumeric(precision, scale);
+      }
+      case VARCHAR, CHAR -> {
+        checkRange("length for type " + type, precision, MAX_TEXT_LENGTH);
+        yield new SqlType(type.kind(), precision, 0, null);
+      }
+      case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> {
+        if (precision < MICROSECOND_PRECISION) {
+          throw SqlException.createUnsupported("precision " + precision + " for type " + type);
+        }
+        yield type;
+      }
+      default ->
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + type + "\"");
+    };
+  }
+
+  private static void checkRange(String subject, int value, int maximum) {
+    if (value < 1 || value > maximum) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          subject + " " + value + " must be between 1 and " + maximum);
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package dev.convoy.optimizer.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.WindowDefinition;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.aggregate.AggregateSignature;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds calls that have an OVER clause. */
+final class WindowBinder {
+  private static final Set<String> FUNCTION_NAMES =
+      Set.of(
+          "row_number",
+          "rank",
+          "dense_rank",
+          "percent_rank",
+          "cume_dist",
+          "ntile",
+          "lag",
+          "lead",
+          "first_value",
+          "last_value",
+          "nth_value");
+
+  /**
+   * The functions that ignore peers and frames, so that an order can be supplied without changing
+   * anything else.
+   */
+  private static final Set<String> POSITIONAL_NAMES = Set.of("row_number", "ntile", "lag", "lead");
+
+  private record Signature(List<SqlType> argumentTypes, SqlType resultType) {}
+
+  private final Scope scope;
+  private final BindingContext context;
+  private final ExpressionBinder expressions;
+
+  WindowBinder(Scope scope, ExpressionBinder expressions) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.expressions = expressions;
+  }
+
+  static boolean isWindowFunction(String name) {
+    return FUNCTION_NAMES.contains(name);
+  }
+
+  Expression bindCall(Term.FunctionCall call, WindowDefinition over) {
+    Block block = scope.block();
+    if (block.isInAggregate) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+    }
+    if (block.clause != Clause.SELECT) {
+      throw block.clause.createMisplacedCall(SqlState.WINDOWING_ERROR, "window");
+    }
+    if (call.isDistinct()
+        || !call.orderBy().isEmpty()
+        || (call.filter() != null && isWindowFunction(call.name()))) {
+      throw SqlException.createUnsupported(
+          (call.isDistinct() ? "DISTINCT" : call.orderBy().isEmpty() ? "FILTER" : "ORDER BY")
+              + " in the window function "
+              + call.name());
+    }
+    block.clause = Clause.WINDOW;
+    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    Signature signature = resolveSignature(call.name(), arguments);
+    Expression filter = expressions.bindCondition("FILTER", call.filter());
+    WindowCalls.Invocation invocation =
+        bindInvocation(
+            call.name(),
+            Grouping.guardArguments(
+                context,
+                filter,
+                CallBinder.coerceArguments(context, arguments, signature.argumentTypes())),
+            filter,
+            resolveDefinition(over, block.namedWindows.size()));
+    block.clause = Clause.SELECT;
+    return block.windows.addCall(invocation, signature.resultType());
+  }
+
+  private Signature resolveSignature(String name, List<Expression> arguments) {
+    List<SqlType> types = CallBinder.getTypes(arguments);
+    if (AggregateRegistry.isAggregate(name)) {
+      AggregateSignature signature = AggregateRegistry.resolve(name, types, List.of());
+      return new Signature(signature.argumentTypes(), signature.resultType());
+    }
+    if (!isWindowFunction(name)) {
+      throw new SqlException(
+          FunctionRegistry.containsFunction(name)
+              ? SqlState.WRONG_OBJECT_TYPE
+              : SqlState.UNDEFINED_FUNCTION,
+          "OVER specified, but " + name + " is not a window function nor an aggregate function");
+    }
+    SqlType valueType =
+        arguments.isEmpty()
+            ? SqlType.TEXT
+            : context.factory.getCommonType(
+                name,
+                arguments.size() == 3
+                    ? List.of(arguments.getFirst(), arguments.getLast())
+                    : arguments.subList(0, 1));
+    Signature signature =
+        switch (name) {
+          case "percent_rank", "cume_dist" -> new Signature(List.of(), SqlType.DOUBLE);
+          case "ntile" -> new Signature(List.of(SqlType.INTEGER), SqlType.INTEGER);
+          case "lag", "lead" ->
+              new Signature(
+                  List.of(valueType, SqlType.INTEGER, valueType)
+                      .subList(0, Math.clamp(types.size(), 1, 3)),
+                  valueType);
+          case "first_value", "last_value" -> new Signature(List.of(valueType), valueType);
+          case "nth_value" -> new Signature(List.of(valueType, SqlType.INTEGER), valueType);
+          default -> new Signature(List.of(), SqlType.BIGINT);
+        };
+    if (signature.argumentTypes().size() != types.size()
+        || !IntStream.range(0, types.size())
+            .allMatch(
+                index ->
+                    TypeCoercion.canCoerce(
+                        types.get(index),
+                        signature.argumentTypes().get(index),
+                        CoercionContext.IMPLICIT))) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function "
+              + name
+              + types.stream().map(SqlType::toString).collect(Collectors.joining(", ", "(", ")"))
+              + " does not exist");
+    }
+    return signature;
+  }
+
+  /**
+   * Merges {@code definition} with the window that it names, which must be one of the first {@code
+   * visibleCount} of the block.
+   */
+  private WindowDefinition resolveDefinition(WindowDefinition definition, int visibleCount) {
+    String baseName = definition.baseName();
+    if (baseName == null) {
+      return definition;
+    }
+    Map<String, WindowDefinition> namedWindows = scope.block().namedWindows;
+    int baseIndex = List.copyOf(namedWindows.keySet()).indexOf(baseName);
+    if (baseIndex < 0 || baseIndex >= visibleCount) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "window \"" + baseName + "\" does not exist");
+    }
+    WindowDefinition base =
+        resolveDefinition(requireNonNull(namedWindows.get(baseName)), baseIndex);
+    boolean hasOrder = !definition.orderBy().isEmpty();
+    if (!definition.partitionBy().isEmpty()
+        || (hasOrder && !base.orderBy().isEmpty())
+        || (base.frame() != null && (hasOrder || definition.frame() != null))) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR,
+          "cannot override the PARTITION BY, ORDER BY or frame clause of window \""
+              + baseName
+              + "\"");
+    }
+    return new WindowDefinition(
+        null,
+        base.partitionBy(),
+        hasOrder ? definition.orderBy() : base.orderBy(),
+        definition.frame() != null ? definition.frame() : base.frame());
+  }
+
+  private WindowCalls.Invocation bindInvocation(
+      String name, List<Expression> arguments, Expression filter, WindowDefinition definition) {
+    List<Expression> partitionKeys = expressions.bindTerms(definition.partitionBy());
+    List<Ordering> order = expressions.bindOrderings(definition.orderBy());
+    WindowDefinition.Frame syntax = definition.frame();
+    if (syntax == null) {
+      if (order.isEmpty()
+          && POSITIONAL_NAMES.contains(name)
+          && !scope.block().grouping.isAggregated()) {
+        order = Ordering.fromKeys(scope.block().inputOrder);
+      }
+      return new WindowCalls.Invocation(
+          new WindowCalls.Specification(partitionKeys, order),
+          name,
+          arguments,
+          filter,
+          WindowFrame.DEFAULT,
+          null,
+          null);
+    }
+    WindowFrame frame = translateFrame(syntax, order);
+    Expression start = bindBound(frame, syntax.start(), order);
+    Expression end = bindBound(frame, syntax.end(), order);
+    if (frame.unit() == WindowFrame.Unit.RANGE && (start != null || end != null)) {
+      // The key and the bounds need one representation: a date minus an interval is a timestamp.
+      Ordering key = order.getFirst();
+      SqlType type =
+          Stream.of(start, end)
+              .filter(Objects::nonNull)
+              .map(Expression::type)
+              .reduce(key.value().type(), TypeCoercion::getComparisonType);
+      order =
+          List.of(
+              key.value().type().hasSameRepresentation(type)
+                  ? key
+                  : key.withValue(context.coerce(key.value(), type)));
+      start = start == null ? null : context.coerce(start, type);
+      end = end == null ? null : context.coerce(end, type);
+    }
+    return new WindowCalls.Invocation(
+        new WindowCalls.Specification(partitionKeys, order),
+        name,
+        arguments,
+        filter,
+        frame,
+        start,
+        end);
+  }
+
+  private static WindowFrame translateFrame(WindowDefinition.Frame syntax, List<Ordering> order) {
+    WindowFrame.Unit unit = WindowFrame.Unit.valueOf(syntax.unit());
+    WindowFrame.BoundKind start = WindowFrame.BoundKind.valueOf(syntax.start().kind());
+    WindowFrame.BoundKind end = WindowFrame.BoundKind.valueOf(syntax.end().kind());
+    if (start == WindowFrame.BoundKind.UNBOUNDED_FOLLOWING
+        || end == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
+        || start.compareTo(end) > 0) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR,
+          ("a frame cannot start at " + start + " and end at " + end).replace('_', ' '));
+    }
+    if (unit == WindowFrame.Unit.GROUPS && order.isEmpty()) {
+      throw new SqlException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
+    }
+    return new WindowFrame(
+        unit,
+        new WindowFrame.Bound(start, null),
+        new WindowFrame.Bound(end, null),
+        WindowFrame.Exclusion.valueOf(syntax.exclusion()));
+  }
+
+  private @Nullable Expression bindBound(
+      WindowFrame frame, WindowDefinition.FrameBound bound, List<Ordering> order) {
+    if (bound.offset() == null) {
+      return null;
+    }
+    Expression offset = expressions.bindTerm(bound.offset());
+    QueryBinder.rejectOwnColumns(scope, frame.unit().name(), offset);
+    if (frame.unit() != WindowFrame.Unit.RANGE) {
+      return checkOffset(context.coerceArgument(frame.unit().name(), offset, SqlType.BIGINT));
+    }
+    if (order.size() != 1) {
+      throw new SqlException(
+          SqlState.WINDOWING_ERROR,
+          "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
+    }
+    Expression key = order.getFirst().value();
+    SqlType offsetType =
+        switch (key.type().kind()) {
+          case SMALLINT, INTEGER, BIGINT -> SqlType.BIGINT;
+          case NUMERIC -> SqlType.NUMERIC;
+          case REAL, DOUBLE -> SqlType.DOUBLE;
+          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlType.INTERVAL;
+          default -> null;
+        };
+    if (offsetType == null
+        || !TypeCoercion.canCoerce(offset.type(), offsetType, CoercionContext.IMPLICIT)) {
+      throw SqlException.createUnsupported(
+          "RANGE with an offset of type " + offset.type() + " for column type " + key.type());
+    }
+    boolean subtracts =
+        bound.kind().equals(WindowFrame.BoundKind.PRECEDING.name())
+            != order.getFirst().isDescending();
+    return context.factory.createCall(
+        subtracts ? "-" : "+", List.of(key, checkOffset(context.coerce(offset, offsetType))));
+  }
+
+  private static Expression checkOffset(Expression offset) {
+    if (offset instanceof Constant constant) {
+      boolean isNegative =
+          switch (constant.value()) {
+            case null ->
+                throw new SqlException(
+                    SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
+            case Interval interval -> interval.getSpanDays() < 0;
+            default -> ((Number) constant.value()).doubleValue() < 0;
+          };
+      if (isNegative) {
+        throw new SqlException(
+            SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+      }
+    }
+    return offset;
+  }
+}

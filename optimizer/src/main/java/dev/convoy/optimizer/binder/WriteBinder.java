@@ -1,0 +1,382 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds INSERT, UPDATE or DELETE as a query that yields the row ids to delete and the rows to
+ * insert.
+ */
+final class WriteBinder {
+  private final BindingContext context;
+  private final CommonTables commonTables;
+  private final Scope scope;
+  private final TableDescriptor table;
+  private final TargetTable target;
+  private final String targetName;
+
+  WriteBinder(BindingContext context, List<Query.CommonTable> with, FromItem.Table targetItem) {
+    this.context = context;
+    commonTables = new CommonTables(Scope.createRoot(context), with);
+    scope = commonTables.getScope().createBlock();
+    table = context.getUserTable(targetItem.name());
+    target = new TargetTable(context, table);
+    targetName = targetItem.alias() == null ? table.name() : targetItem.alias().name();
+  }
+
+  BoundStatement.Write bindInsert(Statement.Insert insert) {
+    Relation source = bindInsertSource(insert);
+    PlanBuilder builder = new PlanBuilder(context, source.plan());
+    List<Column> row = computeRow(builder, source.values());
+    List<Expression> deletedRow = List.of();
+    Statement.OnConflict onConflict = insert.onConflict();
+    if (onConflict != null && hasConflictKey(onConflict)) {
+      Scan existing = FromBinder.createScan(context, table, !onConflict.assignments().isEmpty());
+      List<Column> key = table.primaryKey().stream().map(row::get).toList();
+      Expression isSameKey =
+          Expressions.createConjunction(
+              IntStream.range(0, key.size())
+                  .mapToObj(
+                      index ->
+                          new Comparison(
+                              ComparisonOperator.EQUAL,
+                              key.get(index),
+                              existing.columns().get(table.primaryKey().get(index))))
+                  .toList());
+      if (onConflict.assignments().isEmpty()) {
+        builder.setPlan(
+            new Join(
+                JoinKind.ANTI,
+                new TopNPerKey(
+                    builder.getPlan(), key.stream().distinct().toList(), source.order(), 1),
+                existing,
+                isSameKey,
+                null));
+      } else {
+        rejectDuplicateKeys(builder, key);
+        builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
+        row = bindConflictUpdate(builder, onConflict, row, existing);
+        deletedRow = getRowAddress(existing);
+      }
+    }
+    return createWrite(
+        BoundStatement.WriteKind.INSERT,
+        builder,
+        deletedRow,
+        row,
+        createNamespace(targetName, row),
+        insert.returning(),
+        onConflict != null);
+  }
+
+  /** Returns whole rows in the table's column types. */
+  private Relation bindInsertSource(Statement.Insert insert) {
+    List<Integer> ordinals = target.getOrdinals(insert.columnNames());
+    Query query = insert.source();
+    if (query == null) {
+      return Relation.create(PlanBuilder.createSingleRow(context).getPlan(), List.of())
+          .withValues(target.completeRow(List.of(), List.of()));
+    }
+    Relation source =
+        query.body() instanceof Query.ValueRows values && query.equals(new Query(values))
+            ? bindValueRows(
+                values,
+                selectOrdinals(insert, ordinals, QueryBinder.getColumnCount(values)),
+                insert.onConflict() != null)
+            : QueryBinder.bindQuery(scope, query);
+    return source.withValues(
+        target.completeRow(
+            selectOrdinals(insert, ordinals, source.values().size()), source.values()));
+  }
+
+  private static List<Integer> selectOrdinals(
+      Statement.Insert insert, List<Integer> ordinals, int valueCount) {
+    if (valueCount > ordinals.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (valueCount < insert.columnNames().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    return ordinals.subList(0, valueCount);
+  }
+
+  /**
+   * Converts each value straight to its column's type. If {@code isOrdered}, a position column
+   * tells which of two rows is first.
+   */
+  private Relation bindValueRows(
+      Query.ValueRows values, List<Integer> ordinals, boolean isOrdered) {
+    ExpressionBinder expressions = scope.enterClause(Clause.VALUES);
+    List<Column> columns =
+        ordinals.stream()
+            .map(table.columns()::get)
+            .map(column -> context.ids.createColumn(column.name(), column.type()))
+            .toList();
+    List<Column> positions =
+        isOrdered ? List.of(context.ids.createColumn("position", SqlType.BIGINT)) : List.of();
+    List<List<Expression>> rows = new ArrayList<>();
+    for (List<Term> terms : values.rows()) {
+      List<Expression> row = new ArrayList<>(terms.size() + 1);
+      for (int index = 0; index < terms.size(); index++) {
+        row.add(target.bindValue(expressions, ordinals.get(index), terms.get(index)));
+      }
+      if (isOrdered) {
+        row.add(new Constant(SqlType.BIGINT, (long) rows.size()));
+      }
+      rows.add(List.copyOf(row));
+    }
+    return new Relation(
+        QueryBinder.createValues(context, PlanNode.concatenate(columns, positions), rows),
+        columns.stream().map(Column::name).toList(),
+        List.copyOf(columns),
+        positions.stream().map(position -> new SortKey(position, false, false)).toList());
+  }
+
+  private boolean hasConflictKey(Statement.OnConflict onConflict) {
+    if (onConflict.columnNames().isEmpty()) {
+      if (!onConflict.assignments().isEmpty()) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires a list of key columns");
+      }
+      return !table.primaryKey().isEmpty();
+    }
+    if (!Set.copyOf(target.getOrdinals(onConflict.columnNames()))
+        .equals(Set.copyOf(table.primaryKey()))) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return true;
+  }
+
+  /**
+   * Raises 21000, as PostgreSQL does, if two proposed rows have one key: such a row reads a scalar
+   * subquery of two rows.
+   */
+  private void rejectDuplicateKeys(PlanBuilder builder, List<Column> key) {
+    if (context.properties.isUnique(builder.getPlan(), Set.copyOf(key))) {
+      return;
+    }
+    Column count = context.ids.createColumn("count", SqlType.BIGINT);
+    builder.setPlan(
+        new Window(
+            builder.getPlan(),
+            key.stream().distinct().toList(),
+            List.of(),
+            List.of(new WindowCall(count, "count", List.of(), null, WindowFrame.DEFAULT))));
+    Values twoRows =
+        new Values(
+            List.of(context.ids.createColumn("duplicate", SqlType.BOOLEAN)),
+            List.of(List.of(Constant.TRUE), List.of(Constant.FALSE)));
+    builder.addFilter(
+        new Case(
+            List.of(
+                new Comparison(ComparisonOperator.GREATER, count, new Constant(SqlType.BIGINT, 1L)),
+                context.deferredValues.addSingleRowSubquery(twoRows).getFirst(),
+                Constant.TRUE)));
+  }
+
+  /**
+   * Returns the row to insert: the proposed row where the join found no existing row, else the
+   * updated one.
+   */
+  private List<Column> bindConflictUpdate(
+      PlanBuilder builder,
+      Statement.OnConflict onConflict,
+      List<Column> proposedRow,
+      Scan existing) {
+    List<Column> oldRow = getRow(existing);
+    Scope conflictScope =
+        scope.withNamespace(
+            createNamespace(targetName, oldRow)
+                .concatenate(createNamespace("excluded", proposedRow)));
+    Expression isNew = new IsNull(existing.columns().getLast());
+    if (onConflict.where() != null) {
+      builder.addFilter(
+          new Case(
+              List.of(
+                  isNew,
+                  Constant.TRUE,
+                  conflictScope
+                      .enterClause(Clause.WHERE)
+                      .bindCondition("WHERE", onConflict.where()))));
+    }
+    List<Expression> updatedRow =
+        target.bindAssignments(conflictScope, onConflict.assignments(), oldRow);
+    return computeRow(
+        builder,
+        IntStream.range(0, updatedRow.size())
+            .<Expression>mapToObj(
+                index -> new Case(List.of(isNew, proposedRow.get(index), updatedRow.get(index))))
+            .toList());
+  }
+
+  BoundStatement.Write bindUpdate(Statement.Update update) {
+    Scan scan = FromBinder.createScan(context, table, true);
+    FromBinder.Source source = selectRows(scan, update.from(), update.where());
+    PlanBuilder builder = new PlanBuilder(context, source.plan());
+    List<Column> newRow =
+        computeRow(
+            builder,
+            target.bindAssignments(
+                scope.withNamespace(source.namespace()), update.assignments(), getRow(scan)));
+    Map<String, List<Namespace.Field>> otherTables = new HashMap<>(source.namespace().tables());
+    otherTables.remove(targetName);
+    Namespace others =
+        new Namespace(
+            source.namespace().fields().stream().skip(newRow.size()).toList(), otherTables);
+    return createWrite(
+        BoundStatement.WriteKind.UPDATE,
+        builder,
+        getRowAddress(scan),
+        newRow,
+        createNamespace(targetName, newRow).concatenate(others),
+        update.returning(),
+        false);
+  }
+
+  BoundStatement.Write bindDelete(Statement.Delete delete) {
+    Scan scan = FromBinder.createScan(context, table, true);
+    FromBinder.Source source = selectRows(scan, delete.using(), delete.where());
+    return createWrite(
+        BoundStatement.WriteKind.DELETE,
+        new PlanBuilder(context, source.plan()),
+        getRowAddress(scan),
+        List.of(),
+        source.namespace(),
+        delete.returning(),
+        false);
+  }
+
+  /**
+   * Returns each selected row of {@code scan} once, with one of the rows of {@code from} that it
+   * joins.
+   */
+  private FromBinder.Source selectRows(Scan scan, List<FromItem> from, @Nullable Term where) {
+    FromBinder.Source source =
+        new FromBinder(scope)
+            .bindItems(
+                new FromBinder.Source(scan, createNamespace(targetName, getRow(scan)), List.of()),
+                from);
+    PlanBuilder builder = new PlanBuilder(context, source.plan());
+    builder.addFilter(
+        scope
+            .withNamespace(source.namespace())
+            .enterClause(Clause.WHERE)
+            .bindCondition("WHERE", where));
+    if (!from.isEmpty()) {
+      builder.setPlan(
+          new TopNPerKey(
+              builder.getPlan(),
+              getRowAddress(scan).stream()
+                  .filter(Column.class::isInstance)
+                  .map(Column.class::cast)
+                  .toList(),
+              List.of(),
+              1));
+    }
+    return new FromBinder.Source(builder.getPlan(), source.namespace(), List.of());
+  }
+
+  private List<Column> getRow(Scan scan) {
+    return scan.columns().subList(0, target.getColumnCount());
+  }
+
+  /** Returns the row id and the shard-key value. */
+  private List<Expression> getRowAddress(Scan scan) {
+    return List.of(
+        scan.columns().getLast(),
+        table.shardKey() < 0
+            ? new Constant(SqlType.BIGINT, null)
+            : scan.columns().get(table.shardKey()));
+  }
+
+  private Namespace createNamespace(String name, List<Column> row) {
+    return Namespace.createTable(name, FromBinder.getColumnNames(table), row);
+  }
+
+  /** Returns columns of exactly the table's types that hold {@code values}. */
+  private List<Column> computeRow(PlanBuilder builder, List<Expression> values) {
+    List<Expression> prepared = values.stream().map(builder::prepareExpression).toList();
+    List<Column> row = new ArrayList<>();
+    for (ColumnDescriptor descriptor : table.columns()) {
+      Expression value = prepared.get(row.size());
+      if (value instanceof Column column
+          && column.type().equals(descriptor.type())
+          && builder.containsColumn(column)
+          && !context.deferredValues.containsDeferredValue(column)) {
+        row.add(column);
+      } else {
+        row.add(context.ids.createColumn(descriptor.name(), descriptor.type()));
+        builder.defineColumn(row.getLast(), value);
+      }
+    }
+    return List.copyOf(row);
+  }
+
+  private BoundStatement.Write createWrite(
+      BoundStatement.WriteKind kind,
+      PlanBuilder builder,
+      List<Expression> deletedRow,
+      List<Column> insertedRow,
+      Namespace returningNamespace,
+      List<SelectItem> returning,
+      boolean hasConflictClause) {
+    scope.block().clause = Clause.RETURNING;
+    SelectList items = new SelectList(scope.withNamespace(returningNamespace), returning);
+    List<Expression> values = new ArrayList<>(deletedRow);
+    values.addAll(insertedRow);
+    List<String> names =
+        new ArrayList<>(
+            values.stream()
+                .map(value -> value instanceof Column column ? column.name() : "shard_key")
+                .toList());
+    items.bindValues().forEach(value -> values.add(builder.prepareExpression(value)));
+    names.addAll(items.getNames());
+    Relation rows =
+        new Relation(
+            commonTables.addDefinitions(builder.getPlan()), List.copyOf(names), values, List.of());
+    return new BoundStatement.Write(
+        kind,
+        table,
+        Binder.createQuery(context, rows),
+        !deletedRow.isEmpty(),
+        items.getNames(),
+        hasConflictClause);
+  }
+}

@@ -1,0 +1,400 @@
+// The PostgreSQL dialect, one statement at a time. StatementTokenizer splits the input, consumes comments and
+// dollar-quoted strings, and retypes each parenthesis that opens a query, so no decision needs long lookahead.
+grammar Postgres;
+
+options { caseInsensitive = true; }
+
+tokens { QUERY_OPEN }
+
+singleStatement: statement EOF;
+singleExpression: expression EOF;
+
+statement
+    : dataStatement # data
+    | COPY (qualifiedName identifierList? | subquery) (FROM | TO) (STDIN | STDOUT | string)
+      WITH? (optionList | copyOption*) # copy
+    | CREATE UNLOGGED? TABLE ifNotExists? qualifiedName OPEN (tableElement (COMMA tableElement)*)? CLOSE_PAREN
+      (WITH optionList)? # createTable
+    | CREATE UNLOGGED? TABLE ifNotExists? qualifiedName identifierList? (WITH optionList)?
+      AS query (WITH NO? DATA)? # createTableAs
+    | CREATE (OR REPLACE)? VIEW qualifiedName identifierList? AS query # createView
+    | CREATE INDEX CONCURRENTLY? (ifNotExists? identifier)? ON ONLY? qualifiedName (USING identifier)?
+      open sortItem (COMMA sortItem)* CLOSE_PAREN (WHERE expression)? # createIndex
+    | DROP (TABLE | VIEW) ifExists? qualifiedNames (CASCADE | RESTRICT)? # drop
+    | TRUNCATE TABLE? ONLY? qualifiedNames ((RESTART | CONTINUE) IDENTITY)? (CASCADE | RESTRICT)? # truncate
+    | ALTER TABLE ifExists? ONLY? qualifiedName tableChange (COMMA tableChange)* # alterTable
+    | (ANALYZE | VACUUM) (optionList | (FULL | FREEZE | VERBOSE | ANALYZE)*)
+      (qualifiedName identifierList? (COMMA qualifiedName identifierList?)*)? # analyze
+    | (BEGIN (WORK | TRANSACTION)? | START TRANSACTION) transactionMode* # begin
+    | (COMMIT | END) (WORK | TRANSACTION)? # commit
+    | (ROLLBACK | ABORT) (WORK | TRANSACTION)? (TO SAVEPOINT? identifier)? # rollback
+    | SAVEPOINT identifier # savepoint
+    | RELEASE SAVEPOINT? identifier # release
+    | SET (SESSION CHARACTERISTICS AS | SESSION | LOCAL)? TRANSACTION transactionMode+ # setTransaction
+    | SET (SESSION | LOCAL)? setting # set
+    | RESET (ALL | settingName) # reset
+    | SHOW (ALL | settingName) # show
+    | DISCARD (ALL | identifier) # discard
+    | EXPLAIN (optionList | ANALYZE? VERBOSE?) statement # explain
+    | PREPARE identifier (OPEN typeName (COMMA typeName)* CLOSE_PAREN)? AS dataStatement # prepare
+    | EXECUTE identifier (open expressions CLOSE_PAREN)? # execute
+    | DEALLOCATE PREPARE? (ALL | identifier) # deallocate
+    | DECLARE identifier (NO SCROLL)? CURSOR (WITHOUT HOLD)? FOR query # declareCursor
+    | (FETCH | MOVE) (NEXT | FORWARD)? (ALL | NUMBER)? (FROM | IN)? identifier # fetch
+    | CLOSE (ALL | identifier) # closeCursor
+    | CREATE (ROLE | USER) identifier WITH? roleOption* # createRole
+    | ALTER (ROLE | USER) identifier (SET setting | RESET (ALL | settingName)) # alterRoleSetting
+    | ALTER (ROLE | USER) identifier WITH? roleOption+ # alterRole
+    | DROP (ROLE | USER) ifExists? identifiers # dropRole
+    | (GRANT identifiers TO | REVOKE identifiers FROM) identifiers # grantRole
+    ;
+
+ifExists: IF EXISTS;
+ifNotExists: IF NOT EXISTS;
+
+optionList: OPEN option (COMMA option)* CLOSE_PAREN;
+option: label EQUAL? (optionValue | OPEN optionValue (COMMA optionValue)* CLOSE_PAREN)?;
+optionValue: string | (PLUS | MINUS)? NUMBER | label | STAR;
+
+copyOption
+    : FORCE (QUOTE | NOT NULL | NULL) (STAR | identifiers)
+    | (DELIMITER | NULL | QUOTE | ESCAPE | ENCODING) AS? string
+    | BINARY | CSV | HEADER | FREEZE
+    ;
+
+roleOption
+    : ENCRYPTED? PASSWORD (string | NULL)
+    | IN ROLE identifiers
+    | IDENTIFIER
+    ;
+
+setting
+    : TIME ZONE optionValue
+    | settingName (TO | EQUAL) optionValue (COMMA optionValue)*
+    ;
+
+settingName: TIME ZONE | TRANSACTION ISOLATION LEVEL | SESSION AUTHORIZATION | identifier (DOT label)*;
+
+transactionMode
+    : COMMA? ( ISOLATION LEVEL isolationLevel | READ (ONLY | WRITE) | NOT? DEFERRABLE )
+    ;
+
+isolationLevel: SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED);
+
+tableElement: primaryKey | columnDefinition;
+primaryKey: (CONSTRAINT identifier)? PRIMARY KEY identifierList;
+columnDefinition: identifier typeName columnConstraint*;
+
+columnConstraint
+    : (CONSTRAINT identifier)? (NOT? NULL | PRIMARY KEY | DEFAULT valueExpression | COLLATE qualifiedName)
+    ;
+
+tableChange
+    : ADD primaryKey # addPrimaryKey
+    | ADD COLUMN? ifNotExists? columnDefinition # addColumn
+    | DROP COLUMN? ifExists? identifier RESTRICT? # dropColumn
+    | RENAME TO identifier # renameTable
+    | RENAME COLUMN? identifier TO identifier # renameColumn
+    | ALTER COLUMN? identifier (SET DEFAULT expression | DROP DEFAULT) # setDefault
+    | ALTER COLUMN? identifier (SET | DROP) NOT NULL # setNullable
+    ;
+
+// Queries and writes
+
+dataStatement: withClause? (orderedQuery | insert | update | delete);
+
+insert
+    : INSERT INTO qualifiedName (AS identifier)? identifierList? (query | DEFAULT VALUES) onConflict? returning?
+    ;
+
+onConflict: ON CONFLICT identifierList? DO (NOTHING | UPDATE setClauses (WHERE expression)?);
+update: UPDATE writeTarget setClauses (FROM fromList)? (WHERE expression)? returning?;
+delete: DELETE FROM writeTarget (USING fromList)? (WHERE expression)? returning?;
+writeTarget: ONLY? qualifiedName (AS? identifier)?;
+setClauses: SET setClause (COMMA setClause)*;
+setClause: (identifier | identifierList) EQUAL expression;
+returning: RETURNING selectItems;
+
+query: withClause? orderedQuery;
+subquery: QUERY_OPEN query CLOSE_PAREN;
+withClause: WITH RECURSIVE? commonTable (COMMA commonTable)*;
+commonTable: identifier identifierList? AS (NOT? MATERIALIZED)? subquery;
+orderedQuery: unionChain orderBy? (limit offset? | offset limit?)?;
+orderBy: ORDER BY sortItem (COMMA sortItem)*;
+sortItem: expression (ASC | DESC | USING (LESS | GREATER))? (NULLS (FIRST | LAST))?;
+
+limit
+    : LIMIT (ALL | expression)
+    | FETCH (FIRST | NEXT) valueExpression? (ROW | ROWS) (ONLY | WITH TIES)
+    ;
+
+offset: OFFSET expression (ROW | ROWS)?;
+unionChain: intersectChain (unionOperator intersectChain)*;
+unionOperator: (UNION | EXCEPT) (ALL | DISTINCT)?;
+intersectChain: queryPrimary (intersectOperator queryPrimary)*;
+intersectOperator: INTERSECT (ALL | DISTINCT)?;
+queryPrimary: select | VALUES valuesRow (COMMA valuesRow)* | TABLE qualifiedName | subquery;
+valuesRow: open expressions CLOSE_PAREN;
+
+select
+    : SELECT (ALL | DISTINCT (ON open expressions CLOSE_PAREN)?)? selectItems?
+      (FROM fromList)? (WHERE where=expression)? groupBy? (HAVING having=expression)?
+      (WINDOW namedWindow (COMMA namedWindow)*)?
+    ;
+
+selectItems: selectItem (COMMA selectItem)*;
+selectItem: STAR | expression (AS label | identifier)?;
+groupBy: GROUP BY (ALL | DISTINCT)? groupingItem (COMMA groupingItem)*;
+
+groupingItem
+    : OPEN CLOSE_PAREN
+    | (ROLLUP | CUBE) open expressions CLOSE_PAREN
+    | GROUPING SETS open groupingItem (COMMA groupingItem)* CLOSE_PAREN
+    | expression
+    ;
+
+namedWindow: identifier AS windowDefinition;
+windowDefinition: OPEN identifier?? (PARTITION BY expressions)? orderBy? frame? CLOSE_PAREN;
+
+frame
+    : unit=(ROWS | RANGE | GROUPS) (BETWEEN frameBound AND frameBound | frameBound) (EXCLUDE frameExclusion)?
+    ;
+
+frameBound: UNBOUNDED (PRECEDING | FOLLOWING) | CURRENT ROW | valueExpression (PRECEDING | FOLLOWING);
+frameExclusion: CURRENT ROW | GROUP | TIES | NO OTHERS;
+
+fromList: tableReference (COMMA tableReference)*;
+tableReference: tablePrimary join*;
+
+join
+    : CROSS JOIN tablePrimary
+    | NATURAL joinType? JOIN tablePrimary
+    | joinType? JOIN tableReference (ON expression | USING identifierList)
+    ;
+
+joinType: INNER | (LEFT | RIGHT | FULL) OUTER?;
+
+tablePrimary
+    : LATERAL? subquery alias?
+    | LATERAL? functionCall (WITH ORDINALITY)? alias?
+    | ONLY? qualifiedName alias?
+    | OPEN tableReference CLOSE_PAREN alias?
+    ;
+
+alias: AS? identifier identifierList?;
+
+// Expressions. Alternatives are in descending order of precedence.
+
+expressions: expression (COMMA expression)*;
+
+expression
+    : valueExpression # value
+    | expression NOT? BETWEEN (SYMMETRIC | ASYMMETRIC)? valueExpression AND valueExpression # between
+    | expression NOT? IN (subquery | OPEN expressions CLOSE_PAREN) # in
+    | expression NOT? (LIKE | ILIKE | SIMILAR TO) valueExpression (ESCAPE valueExpression)? # like
+    | expression (comparisonOperator | otherOperator | NOT? (LIKE | ILIKE)) (ANY | SOME | ALL)
+      (subquery | OPEN expression CLOSE_PAREN) # quantified
+    | expression comparisonOperator expression # comparison
+    | expression IS NOT? DISTINCT FROM expression # distinctTest
+    | expression (IS NOT? (NULL | TRUE | FALSE | UNKNOWN) | ISNULL | NOTNULL) # test
+    | NOT expression # negation
+    | expression AND expression # conjunction
+    | expression OR expression # disjunction
+    ;
+
+comparisonOperator: EQUAL | NOT_EQUAL | LESS | LESS_OR_EQUAL | GREATER | GREATER_OR_EQUAL;
+
+otherOperator
+    : OTHER_OPERATOR
+    | OPERATOR OPEN (identifier DOT)? symbol=~CLOSE_PAREN CLOSE_PAREN
+    ;
+
+valueExpression
+    : primary # primaryValue
+    | valueExpression DOUBLE_COLON typeName # cast
+    | valueExpression OPEN_BRACKET lower=expression? (COLON upper=expression?)? CLOSE_BRACKET # subscript
+    | symbol=(PLUS | MINUS) valueExpression # signed
+    | valueExpression COLLATE qualifiedName # collate
+    | valueExpression AT TIME ZONE valueExpression # atTimeZone
+    | valueExpression symbol=CARET valueExpression # arithmetic
+    | valueExpression symbol=(STAR | SLASH | PERCENT) valueExpression # arithmetic
+    | valueExpression symbol=(PLUS | MINUS) valueExpression # arithmetic
+    | OTHER_OPERATOR valueExpression # prefixOperation
+    | valueExpression otherOperator valueExpression # infixOperation
+    | valueExpression OVERLAPS valueExpression # overlaps
+    ;
+
+primary
+    : (NUMBER | string | TRUE | FALSE | NULL | DEFAULT | PARAMETER) # literal
+    | INTERVAL string intervalUnit? # intervalLiteral
+    | literalType string # typedLiteral
+    | subquery # scalarSubquery
+    | OPEN expressions CLOSE_PAREN (DOT label)? # parenthesized
+    | ROW open expressions? CLOSE_PAREN # row
+    | EXISTS subquery # exists
+    | ARRAY (subquery | OPEN_BRACKET expressions? CLOSE_BRACKET) # array
+    | CASE operand=expression? (WHEN conditions+=expression THEN results+=expression)+
+      (ELSE otherwise=expression)? END # caseWhen
+    | CAST OPEN expression AS typeName CLOSE_PAREN # castCall
+    | EXTRACT OPEN (identifier | string) FROM expression CLOSE_PAREN # extract
+    | POSITION OPEN valueExpression IN valueExpression CLOSE_PAREN # position
+    | (SUBSTRING | OVERLAY) OPEN expressions (PLACING placing=expression)? (FROM from=expression)?
+      (FOR length=expression)? CLOSE_PAREN # substring
+    | TRIM open (BOTH | LEADING | TRAILING)? characters=expressions? (FROM source=expressions)? CLOSE_PAREN # trim
+    | ( CURRENT_DATE | CURRENT_TIME | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
+      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? ) # keywordFunction
+    | functionCall (WITHIN GROUP OPEN orderBy CLOSE_PAREN)? (FILTER OPEN WHERE expression CLOSE_PAREN)?
+      (OVER (identifier | windowDefinition))? # call
+    | identifier (DOT label)* (DOT STAR)? # name
+    ;
+
+functionCall: functionName open (STAR | (ALL | DISTINCT)? expressions orderBy?)? CLOSE_PAREN;
+functionName: identifier DOT label | plainIdentifier | LEFT | RIGHT;
+
+// A function's only argument may be a subquery, which makes its parenthesis look like the start of a query.
+open: OPEN | QUERY_OPEN;
+
+typeName: baseType (OPEN_BRACKET NUMBER? CLOSE_BRACKET | ARRAY)?;
+
+baseType
+    : multiWordType
+    | INTERVAL intervalUnit
+    | qualifiedName typeModifiers?
+    ;
+
+literalType: multiWordType | identifier;
+
+multiWordType
+    : DOUBLE PRECISION
+    | (CHARACTER | CHAR) VARYING typeModifiers?
+    | (TIMESTAMP | TIME) typeModifiers? (WITH | WITHOUT) TIME ZONE
+    ;
+
+typeModifiers: OPEN NUMBER (COMMA MINUS? NUMBER)? CLOSE_PAREN;
+intervalUnit: YEAR | MONTH | DAY | HOUR | MINUTE | SECOND;
+string: STRING | ESCAPE_STRING | DOLLAR_STRING;
+
+// Names
+
+qualifiedNames: qualifiedName (COMMA qualifiedName)*;
+qualifiedName: identifier (DOT label (DOT label)?)?;
+identifierList: OPEN identifiers CLOSE_PAREN;
+identifiers: identifier (COMMA identifier)*;
+label: identifier | reservedWord;
+identifier: plainIdentifier | specialFunctionWord;
+plainIdentifier: IDENTIFIER | QUOTED_IDENTIFIER | unreservedWord;
+
+// These name columns, but their calls have a syntax of their own.
+specialFunctionWord: EXISTS | EXTRACT | POSITION | SUBSTRING | OVERLAY | TRIM | ROW | VALUES | OPERATOR | ROLLUP | CUBE;
+
+reservedWord
+    : ALL | ANALYZE | AND | ANY | ARRAY | AS | ASC | ASYMMETRIC | AUTHORIZATION | BINARY | BOTH | CASE | CAST
+    | CHECK | COLLATE | COLUMN | CONCURRENTLY | CONSTRAINT | CREATE | CROSS | CURRENT_CATALOG | CURRENT_DATE
+    | CURRENT_ROLE | CURRENT_SCHEMA | CURRENT_TIME | CURRENT_TIMESTAMP | CURRENT_USER | DEFAULT | DEFERRABLE | DESC
+    | DISTINCT | DO | ELSE | END | EXCEPT | FALSE | FETCH | FOR | FOREIGN | FREEZE | FROM | FULL | GRANT | GROUP
+    | HAVING | ILIKE | IN | INNER | INTERSECT | INTO | IS | ISNULL | JOIN | LATERAL | LEADING | LEFT | LIKE | LIMIT
+    | LOCALTIME | LOCALTIMESTAMP | NATURAL | NOT | NOTNULL | NULL | OFFSET | ON | ONLY | OR | ORDER | OUTER
+    | OVERLAPS | PLACING | PRIMARY | REFERENCES | RETURNING | RIGHT | SELECT | SESSION_USER | SIMILAR | SOME
+    | SYMMETRIC | TABLE | TABLESAMPLE | THEN | TO | TRAILING | TRUE | UNION | UNIQUE | USER | USING | VARIADIC
+    | VERBOSE | WHEN | WHERE | WINDOW | WITH
+    ;
+
+unreservedWord
+    : ABORT | ADD | ALTER | AT | BEGIN | BETWEEN | BY | CASCADE | CHAR | CHARACTER | CHARACTERISTICS | CLOSE
+    | COMMIT | COMMITTED | CONFLICT | CONTINUE | COPY | CSV | CURRENT | CURSOR | DATA | DAY | DEALLOCATE | DECLARE
+    | DELETE | DELIMITER | DISCARD | DOUBLE | DROP | ENCODING | ENCRYPTED | ESCAPE | EXCLUDE | EXECUTE | EXPLAIN
+    | FILTER | FIRST | FOLLOWING | FORCE | FORWARD | GROUPING | GROUPS | HEADER | HOLD | HOUR | IDENTITY | IF
+    | INDEX | INSERT | INTERVAL | ISOLATION | KEY | LAST | LEVEL | LOCAL | MATERIALIZED | MINUTE | MONTH | MOVE
+    | NEXT | NO | NOTHING | NULLS | ORDINALITY | OTHERS | OVER | PARTITION | PASSWORD | PRECEDING | PRECISION
+    | PREPARE | QUOTE | RANGE | READ | RECURSIVE | RELEASE | RENAME | REPEATABLE | REPLACE | RESET | RESTART
+    | RESTRICT | REVOKE | ROLE | ROLLBACK | ROWS | SAVEPOINT | SCROLL | SECOND | SERIALIZABLE | SESSION | SET | SETS
+    | SHOW | START | STDIN | STDOUT | TIES | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNBOUNDED | UNCOMMITTED
+    | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
+    ;
+
+// Tokens
+
+ABORT: 'ABORT'; ADD: 'ADD'; ALL: 'ALL'; ALTER: 'ALTER'; ANALYZE: 'ANALYZE'; AND: 'AND'; ANY: 'ANY'; ARRAY: 'ARRAY';
+AS: 'AS'; ASC: 'ASC'; ASYMMETRIC: 'ASYMMETRIC'; AT: 'AT'; AUTHORIZATION: 'AUTHORIZATION'; BEGIN: 'BEGIN';
+BETWEEN: 'BETWEEN'; BINARY: 'BINARY'; BOTH: 'BOTH'; BY: 'BY'; CASCADE: 'CASCADE'; CASE: 'CASE'; CAST: 'CAST';
+CHAR: 'CHAR'; CHARACTER: 'CHARACTER'; CHARACTERISTICS: 'CHARACTERISTICS'; CHECK: 'CHECK'; CLOSE: 'CLOSE';
+COLLATE: 'COLLATE'; COLUMN: 'COLUMN'; COMMIT: 'COMMIT'; COMMITTED: 'COMMITTED'; CONCURRENTLY: 'CONCURRENTLY';
+CONFLICT: 'CONFLICT'; CONSTRAINT: 'CONSTRAINT'; CONTINUE: 'CONTINUE'; COPY: 'COPY'; CREATE: 'CREATE';
+CROSS: 'CROSS'; CSV: 'CSV'; CUBE: 'CUBE'; CURRENT: 'CURRENT'; CURRENT_CATALOG: 'CURRENT_CATALOG';
+CURRENT_DATE: 'CURRENT_DATE'; CURRENT_ROLE: 'CURRENT_ROLE'; CURRENT_SCHEMA: 'CURRENT_SCHEMA';
+CURRENT_TIME: 'CURRENT_TIME'; CURRENT_TIMESTAMP: 'CURRENT_TIMESTAMP'; CURRENT_USER: 'CURRENT_USER';
+CURSOR: 'CURSOR'; DATA: 'DATA'; DAY: 'DAY'; DEALLOCATE: 'DEALLOCATE'; DECLARE: 'DECLARE'; DEFAULT: 'DEFAULT';
+DEFERRABLE: 'DEFERRABLE'; DELETE: 'DELETE'; DELIMITER: 'DELIMITER'; DESC: 'DESC'; DISCARD: 'DISCARD';
+DISTINCT: 'DISTINCT'; DO: 'DO'; DOUBLE: 'DOUBLE'; DROP: 'DROP'; ELSE: 'ELSE'; ENCODING: 'ENCODING';
+ENCRYPTED: 'ENCRYPTED'; END: 'END'; ESCAPE: 'ESCAPE'; EXCEPT: 'EXCEPT'; EXCLUDE: 'EXCLUDE'; EXECUTE: 'EXECUTE';
+EXISTS: 'EXISTS'; EXPLAIN: 'EXPLAIN'; EXTRACT: 'EXTRACT'; FALSE: 'FALSE'; FETCH: 'FETCH'; FILTER: 'FILTER';
+FIRST: 'FIRST'; FOLLOWING: 'FOLLOWING'; FOR: 'FOR'; FORCE: 'FORCE'; FOREIGN: 'FOREIGN'; FORWARD: 'FORWARD';
+FREEZE: 'FREEZE'; FROM: 'FROM'; FULL: 'FULL'; GRANT: 'GRANT'; GROUP: 'GROUP'; GROUPING: 'GROUPING';
+GROUPS: 'GROUPS'; HAVING: 'HAVING'; HEADER: 'HEADER'; HOLD: 'HOLD'; HOUR: 'HOUR'; IDENTITY: 'IDENTITY'; IF: 'IF';
+ILIKE: 'ILIKE'; IN: 'IN'; INDEX: 'INDEX'; INNER: 'INNER'; INSERT: 'INSERT'; INTERSECT: 'INTERSECT';
+INTERVAL: 'INTERVAL'; INTO: 'INTO'; IS: 'IS'; ISNULL: 'ISNULL'; ISOLATION: 'ISOLATION'; JOIN: 'JOIN'; KEY: 'KEY';
+LAST: 'LAST'; LATERAL: 'LATERAL'; LEADING: 'LEADING'; LEFT: 'LEFT'; LEVEL: 'LEVEL'; LIKE: 'LIKE'; LIMIT: 'LIMIT';
+LOCAL: 'LOCAL'; LOCALTIME: 'LOCALTIME'; LOCALTIMESTAMP: 'LOCALTIMESTAMP'; MATERIALIZED: 'MATERIALIZED';
+MINUTE: 'MINUTE'; MONTH: 'MONTH'; MOVE: 'MOVE'; NATURAL: 'NATURAL'; NEXT: 'NEXT'; NO: 'NO'; NOT: 'NOT';
+NOTHING: 'NOTHING'; NOTNULL: 'NOTNULL'; NULL: 'NULL'; NULLS: 'NULLS'; OFFSET: 'OFFSET'; ON: 'ON'; ONLY: 'ONLY';
+OPERATOR: 'OPERATOR'; OR: 'OR'; ORDER: 'ORDER'; ORDINALITY: 'ORDINALITY'; OTHERS: 'OTHERS'; OUTER: 'OUTER';
+OVER: 'OVER'; OVERLAPS: 'OVERLAPS'; OVERLAY: 'OVERLAY'; PARTITION: 'PARTITION'; PASSWORD: 'PASSWORD';
+PLACING: 'PLACING'; POSITION: 'POSITION'; PRECEDING: 'PRECEDING'; PRECISION: 'PRECISION'; PREPARE: 'PREPARE';
+PRIMARY: 'PRIMARY'; QUOTE: 'QUOTE'; RANGE: 'RANGE'; READ: 'READ'; RECURSIVE: 'RECURSIVE'; REFERENCES: 'REFERENCES';
+RELEASE: 'RELEASE'; RENAME: 'RENAME'; REPEATABLE: 'REPEATABLE'; REPLACE: 'REPLACE'; RESET: 'RESET';
+RESTART: 'RESTART'; RESTRICT: 'RESTRICT'; RETURNING: 'RETURNING'; REVOKE: 'REVOKE'; RIGHT: 'RIGHT'; ROLE: 'ROLE';
+ROLLBACK: 'ROLLBACK'; ROLLUP: 'ROLLUP'; ROW: 'ROW'; ROWS: 'ROWS'; SAVEPOINT: 'SAVEPOINT'; SCROLL: 'SCROLL';
+SECOND: 'SECOND'; SELECT: 'SELECT'; SERIALIZABLE: 'SERIALIZABLE'; SESSION: 'SESSION'; SESSION_USER: 'SESSION_USER';
+SET: 'SET'; SETS: 'SETS'; SHOW: 'SHOW'; SIMILAR: 'SIMILAR'; SOME: 'SOME'; START: 'START'; STDIN: 'STDIN';
+STDOUT: 'STDOUT'; SUBSTRING: 'SUBSTRING'; SYMMETRIC: 'SYMMETRIC'; TABLE: 'TABLE'; TABLESAMPLE: 'TABLESAMPLE';
+THEN: 'THEN'; TIES: 'TIES'; TIME: 'TIME'; TIMESTAMP: 'TIMESTAMP'; TO: 'TO'; TRAILING: 'TRAILING';
+TRANSACTION: 'TRANSACTION'; TRIM: 'TRIM'; TRUE: 'TRUE'; TRUNCATE: 'TRUNCATE'; UNBOUNDED: 'UNBOUNDED';
+UNCOMMITTED: 'UNCOMMITTED'; UNION: 'UNION'; UNIQUE: 'UNIQUE'; UNKNOWN: 'UNKNOWN'; UNLOGGED: 'UNLOGGED';
+UPDATE: 'UPDATE'; USER: 'USER'; USING: 'USING'; VACUUM: 'VACUUM'; VALUES: 'VALUES'; VARIADIC: 'VARIADIC';
+VARYING: 'VARYING'; VERBOSE: 'VERBOSE'; VIEW: 'VIEW'; WHEN: 'WHEN'; WHERE: 'WHERE'; WINDOW: 'WINDOW'; WITH: 'WITH';
+WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; WORK: 'WORK'; WRITE: 'WRITE'; YEAR: 'YEAR'; ZONE: 'ZONE';
+
+OPEN: '(';
+CLOSE_PAREN: ')';
+OPEN_BRACKET: '[';
+CLOSE_BRACKET: ']';
+COMMA: ',';
+SEMICOLON: ';';
+DOT: '.';
+COLON: ':';
+DOUBLE_COLON: '::';
+PLUS: '+';
+MINUS: '-';
+STAR: '*';
+SLASH: '/';
+PERCENT: '%';
+CARET: '^';
+EQUAL: '=';
+NOT_EQUAL: '<>' | '!=';
+LESS: '<';
+LESS_OR_EQUAL: '<=';
+GREATER: '>';
+GREATER_OR_EQUAL: '>=';
+
+OTHER_OPERATOR
+    : '||' | '!'? '~' '~'? '*'? | '&' | '|' | '#' | '<<' | '>>' | '@>' | '<@' | '&&' | '@' | '|/' | '||/' | '^@'
+    | '->' | '->>' | '#>' | '#>>' | '?' | '@@'
+    ;
+
+NUMBER: (DIGIT+ ('.' DIGIT*)? | '.' DIGIT+) ('E' [+-]? DIGIT+)?;
+PARAMETER: '$' DIGIT+;
+STRING: QUOTED_TEXT (CONTINUATION QUOTED_TEXT)*;
+ESCAPE_STRING: 'E\'' (~['\\] | '\\' . | '\'\'')* '\'';
+// Only the opening delimiters; StatementTokenizer finds the closing ones.
+DOLLAR_STRING: '$' (LETTER (LETTER | DIGIT)*)? '$';
+BLOCK_COMMENT: '/*';
+IDENTIFIER: LETTER (LETTER | DIGIT | '$')*;
+QUOTED_IDENTIFIER: '"' (~'"' | '""')+ '"';
+LINE_COMMENT: '--' ~[\r\n]* -> skip;
+WHITESPACE: [ \t\r\n\f]+ -> skip;
+UNRECOGNIZED: .;
+
+fragment QUOTED_TEXT: '\'' (~'\'' | '\'\'')* '\'';
+fragment CONTINUATION: [ \t]* [\r\n] [ \t\r\n]*;
+fragment DIGIT: [0-9];
+fragment LETTER options { caseInsensitive = false; }: [a-zA-Z_\u0080-\u{10FFFF}];

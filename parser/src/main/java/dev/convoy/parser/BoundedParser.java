@@ -1,0 +1,79 @@
+package dev.convoy.parser;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.parser.grammar.PostgresParser;
+import java.util.List;
+import java.util.function.Function;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+
+/** The generated parser, with a recursion limit and SQL errors. */
+final class BoundedParser extends PostgresParser {
+  /**
+   * A level of parentheses enters four rules, and a subquery fewer than four per level that it
+   * counts as.
+   */
+  private static final int MAX_RULE_DEPTH = 4 * NestingLimit.MAX_DEPTH;
+
+  private int ruleDepth;
+
+  private BoundedParser(List<CommonToken> tokens, PredictionMode mode) {
+    super(new CommonTokenStream(new ListTokenSource(tokens)));
+    removeErrorListeners();
+    setErrorHandler(new BailErrorStrategy());
+    getInterpreter().setPredictionMode(mode);
+  }
+
+  /** Parses with the fast SLL prediction, and repeats with full LL prediction if that fails. */
+  static <T> T parse(List<CommonToken> tokens, Function<PostgresParser, T> rule) {
+    try {
+      return rule.apply(new BoundedParser(tokens, PredictionMode.SLL));
+    } catch (ParseCancellationException _) {
+      try {
+        return rule.apply(new BoundedParser(tokens, PredictionMode.LL));
+      } catch (ParseCancellationException failure) {
+        throw SyntaxErrors.createFailure(
+            tokens,
+            ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken());
+      }
+    }
+  }
+
+  @Override
+  public void enterRule(ParserRuleContext context, int state, int ruleIndex) {
+    countRuleEntry();
+    super.enterRule(context, state, ruleIndex);
+  }
+
+  @Override
+  public void exitRule() {
+    ruleDepth--;
+    super.exitRule();
+  }
+
+  @Override
+  public void enterRecursionRule(
+      ParserRuleContext context, int state, int ruleIndex, int precedence) {
+    countRuleEntry();
+    super.enterRecursionRule(context, state, ruleIndex, precedence);
+  }
+
+  @Override
+  public void unrollRecursionContexts(ParserRuleContext parentContext) {
+    ruleDepth--;
+    super.unrollRecursionContexts(parentContext);
+  }
+
+  private void countRuleEntry() {
+    if (++ruleDepth > MAX_RULE_DEPTH) {
+      throw NestingLimit.createFailure();
+    }
+  }
+}

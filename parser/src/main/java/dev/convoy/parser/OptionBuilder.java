@@ -1,0 +1,106 @@
+package dev.convoy.parser;
+
+import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.Statement;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Builds option lists, settings and transaction modes from a parse tree. */
+final class OptionBuilder {
+  private OptionBuilder() {}
+
+  static List<Option> buildOptions(PostgresParser.@Nullable OptionListContext context) {
+    return context == null
+        ? List.of()
+        : context.option().stream()
+            .map(
+                option ->
+                    new Option(
+                        Lexemes.getName(option.label()),
+                        option.optionValue().stream().map(OptionBuilder::getValue).toList()))
+            .toList();
+  }
+
+  private static String getValue(PostgresParser.OptionValueContext context) {
+    if (context.string() != null) {
+      return Lexemes.getString(context.string());
+    }
+    return context.label() != null ? Lexemes.getName(context.label()) : context.getText();
+  }
+
+  static Option buildCopyOption(PostgresParser.CopyOptionContext context) {
+    if (context.FORCE() != null) {
+      String name =
+          context.QUOTE() != null
+              ? "force_quote"
+              : context.NOT() != null ? "force_not_null" : "force_null";
+      return new Option(
+          name, context.STAR() != null ? List.of("*") : Lexemes.getNames(context.identifiers()));
+    }
+    String keyword = Lexemes.getName(context);
+    if (context.CSV() != null || context.BINARY() != null) {
+      return new Option("format", List.of(keyword));
+    }
+    return new Option(
+        keyword,
+        context.string() == null ? List.of() : List.of(Lexemes.getString(context.string())));
+  }
+
+  static Option buildRoleOption(PostgresParser.RoleOptionContext context) {
+    if (context.PASSWORD() != null) {
+      return new Option(
+          "password",
+          context.string() == null ? List.of() : List.of(Lexemes.getString(context.string())));
+    }
+    return context.IN() != null
+        ? new Option("in_role", Lexemes.getNames(context.identifiers()))
+        : new Option(Lexemes.getName(context), List.of());
+  }
+
+  static String getSettingName(PostgresParser.SettingNameContext context) {
+    if (context.identifier() == null) {
+      return context.ZONE() != null
+          ? "timezone"
+          : context.LEVEL() != null ? "transaction_isolation" : "session_authorization";
+    }
+    return context.getText().replace("\"", "").toLowerCase(Locale.ROOT);
+  }
+
+  static @Nullable String findSettingName(PostgresParser.@Nullable SettingNameContext context) {
+    return context == null ? null : getSettingName(context);
+  }
+
+  static Statement.SetSetting buildSetting(PostgresParser.SettingContext context, boolean isLocal) {
+    String firstValue = context.optionValue(0).getText();
+    boolean isTimeZone = context.settingName() == null;
+    boolean isDefault =
+        firstValue.equalsIgnoreCase("default")
+            || (isTimeZone && firstValue.equalsIgnoreCase("local"));
+    return new Statement.SetSetting(
+        isTimeZone ? "timezone" : getSettingName(context.settingName()),
+        isDefault
+            ? null
+            : context.optionValue().stream()
+                .map(OptionBuilder::getValue)
+                .collect(Collectors.joining(", ")),
+        isLocal);
+  }
+
+  static Statement.TransactionModes buildTransactionModes(
+      List<PostgresParser.TransactionModeContext> modes) {
+    String isolationLevel = null;
+    Boolean isReadOnly = null;
+    for (PostgresParser.TransactionModeContext mode : modes) {
+      if (mode.isolationLevel() != null) {
+        isolationLevel =
+            Lexemes.getKeywords(mode.isolationLevel()).replace('_', ' ').toLowerCase(Locale.ROOT);
+      } else if (mode.READ() != null) {
+        isReadOnly = mode.ONLY() != null;
+      }
+    }
+    return new Statement.TransactionModes(isolationLevel, isReadOnly);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.convoy.parser;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.Token;
+
+/**
+ * Classifies text that the grammar rejects: PostgreSQL syntax that is not implemented (0A000), or a
+ * syntax error (42601).
+ */
+final class SyntaxErrors {
+  private static final int COMMAND_WORD_COUNT = 5;
+  private static final Pattern UNSUPPORTED_COMMAND =
+      Pattern.compile(
+          "(?:(?:CREATE|ALTER|DROP)(?: OR REPLACE)? (?:(?:TEMP|TEMPORARY|MATERIALIZED|RECURSIVE|FOREIGN|UNIQUE|DEFAULT) \\w+"
+              + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION"
+              + "|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TRIGGER|TYPE)"
+              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REASSIGN|REFRESH|REINDEX|SECURITY LABEL|UNLISTEN"
+              + "|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND)|SET (?:ROLE|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
+              + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD))\\b");
+
+  /** By the word at which parsing stops, or that word and the one before it. */
+  private static final Map<String, String> UNSUPPORTED_CLAUSES =
+      Map.ofEntries(
+          Map.entry("CHECK", "a CHECK constraint"),
+          Map.entry("UNIQUE", "a UNIQUE constraint"),
+          Map.entry("REFERENCES", "a foreign key"),
+          Map.entry("FOREIGN", "a foreign key"),
+          Map.entry("GENERATED", "a generated or identity column"),
+          Map.entry(") PARTITION", "table partitioning"),
+          Map.entry("INHERITS", "table inheritance"),
+          Map.entry("( LIKE", "CREATE TABLE (LIKE ...)"),
+          Map.entry("TABLESAMPLE", "TABLESAMPLE"),
+          Map.entry("VARIADIC", "VARIADIC"),
+          Map.entry("FOR", "a locking clause (FOR UPDATE, FOR SHARE)"),
+          Map.entry("INTO", "SELECT INTO"),
+          Map.entry("ROWS FROM", "ROWS FROM"),
+          Map.entry("CONFLICT ON", "ON CONFLICT ON CONSTRAINT"),
+          Map.entry("[ [", "a multidimensional array"),
+          Map.entry("= >", "a named argument"),
+          Map.entry("CURSOR WITH", "a cursor WITH HOLD"),
+          Map.entry("SCROLL", "a SCROLL cursor"),
+          Map.entry("OWNER", "ALTER TABLE OWNER TO"),
+          Map.entry("TYPE", "ALTER COLUMN TYPE"));
+
+  private SyntaxErrors() {}
+
+  static SqlException createFailure(List<CommonToken> tokens, Token offendingToken) {
+    String command =
+        tokens.stream()
+            .limit(COMMAND_WORD_COUNT)
+            .map(SyntaxErrors::getWord)
+            .collect(Collectors.joining(" "));
+    Matcher matcher = UNSUPPORTED_COMMAND.matcher(command);
+    if (matcher.lookingAt()) {
+      return SqlException.createUnsupported(matcher.group());
+    }
+    if (command.startsWith("GRANT ") || command.startsWith("REVOKE ")) {
+      return SqlException.createUnsupported(
+          getWord(tokens.getFirst()) + " of privileges on objects");
+    }
+    if (offendingToken.getType() == Token.EOF) {
+      return new SqlException(SqlState.SYNTAX_ERROR, "syntax error at end of input");
+    }
+    int index = offendingToken.getTokenIndex();
+    String word = getWord(offendingToken);
+    if (word.equals("(")
+        && index + 1 < tokens.size()
+        && getWord(tokens.get(index + 1)).matches("INSERT|UPDATE|DELETE")) {
+      return SqlException.createUnsupported("a data-modifying statement in WITH or COPY");
+    }
+    String clause =
+        index == 0
+            ? null
+            : UNSUPPORTED_CLAUSES.getOrDefault(
+                getWord(tokens.get(index - 1)) + " " + word, UNSUPPORTED_CLAUSES.get(word));
+    if (clause != null) {
+      return SqlException.createUnsupported(clause);
+    }
+    return new SqlException(
+        SqlState.SYNTAX_ERROR,
+        switch (word) {
+          case "'" -> "unterminated quoted string";
+          case "\"" -> "unterminated or zero-length quoted identifier";
+          default -> "syntax error at or near \"" + offendingToken.getText() + "\"";
+        });
+  }
+
+  private static String getWord(Token token) {
+    return token.getText().toUpperCase(Locale.ROOT);
+  }
+}

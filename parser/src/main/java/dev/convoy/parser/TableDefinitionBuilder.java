@@ -1,0 +1,107 @@
+package dev.convoy.parser;
+
+import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableChange;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Builds CREATE TABLE and ALTER TABLE, moving a column's PRIMARY KEY to the table. */
+final class TableDefinitionBuilder {
+  private TableDefinitionBuilder() {}
+
+  static Statement buildCreateTable(
+      PostgresParser.CreateTableContext context, List<Option> options) {
+    QualifiedName name = Lexemes.getQualifiedName(context.qualifiedName());
+    List<ColumnDefinition> columns = new ArrayList<>();
+    List<List<String>> primaryKeys = new ArrayList<>();
+    for (PostgresParser.TableElementContext element : context.tableElement()) {
+      if (element.primaryKey() != null) {
+        primaryKeys.add(Lexemes.getNames(element.primaryKey().identifierList()));
+        continue;
+      }
+      columns.add(buildColumn(element.columnDefinition()));
+      if (isPrimaryKey(element.columnDefinition())) {
+        primaryKeys.add(List.of(columns.getLast().name()));
+      }
+    }
+    if (primaryKeys.size() > 1) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + name.name() + "\" are not allowed");
+    }
+    return new Statement.CreateTable(
+        name,
+        context.ifNotExists() != null,
+        List.copyOf(columns),
+        primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst(),
+        options);
+  }
+
+  static Statement buildAlterTable(PostgresParser.AlterTableContext context) {
+    List<TableChange> changes = new ArrayList<>();
+    for (PostgresParser.TableChangeContext change : context.tableChange()) {
+      changes.add(buildChange(change));
+      if (change instanceof PostgresParser.AddColumnContext add
+          && isPrimaryKey(add.columnDefinition())) {
+        changes.add(
+            new TableChange.AddPrimaryKey(
+                List.of(Lexemes.getName(add.columnDefinition().identifier()))));
+      }
+    }
+    return new Statement.AlterTable(
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.ifExists() != null,
+        List.copyOf(changes));
+  }
+
+  private static TableChange buildChange(PostgresParser.TableChangeContext context) {
+    return switch (context) {
+      case PostgresParser.AddPrimaryKeyContext add ->
+          new TableChange.AddPrimaryKey(Lexemes.getNames(add.primaryKey().identifierList()));
+      case PostgresParser.AddColumnContext add ->
+          new TableChange.AddColumn(buildColumn(add.columnDefinition()), add.ifNotExists() != null);
+      case PostgresParser.DropColumnContext drop ->
+          new TableChange.DropColumn(Lexemes.getName(drop.identifier()), drop.ifExists() != null);
+      case PostgresParser.RenameTableContext rename ->
+          new TableChange.RenameTable(Lexemes.getName(rename.identifier()));
+      case PostgresParser.RenameColumnContext rename ->
+          new TableChange.RenameColumn(
+              Lexemes.getName(rename.identifier(0)), Lexemes.getName(rename.identifier(1)));
+      case PostgresParser.SetDefaultContext set ->
+          new TableChange.SetDefault(
+              Lexemes.getName(set.identifier()),
+              set.expression() == null ? null : Lexemes.getSourceText(set.expression()));
+      case PostgresParser.SetNullableContext set ->
+          new TableChange.SetNullable(Lexemes.getName(set.identifier()), set.DROP() != null);
+      default -> throw new IllegalArgumentException("unknown table change: " + context.getClass());
+    };
+  }
+
+  private static boolean isPrimaryKey(PostgresParser.ColumnDefinitionContext context) {
+    return context.columnConstraint().stream().anyMatch(constraint -> constraint.PRIMARY() != null);
+  }
+
+  private static ColumnDefinition buildColumn(PostgresParser.ColumnDefinitionContext context) {
+    boolean isNotNull = false;
+    String defaultSql = null;
+    for (PostgresParser.ColumnConstraintContext constraint : context.columnConstraint()) {
+      isNotNull |= constraint.NOT() != null;
+      if (constraint.DEFAULT() != null) {
+        defaultSql = Lexemes.getSourceText(constraint.valueExpression());
+      } else if (constraint.COLLATE() != null) {
+        Lexemes.checkCollation(constraint.qualifiedName());
+      }
+    }
+    return new ColumnDefinition(
+        Lexemes.getName(context.identifier()),
+        Lexemes.getTypeName(context.typeName()),
+        isNotNull,
+        defaultSql);
+  }
+}
