@@ -30,6 +30,10 @@ public final class SqlException extends RuntimeException {
       if (cause instanceof SqlException exception) {
         return exception;
       }
+      if (cause instanceof StackOverflowError) {
+        return new SqlException(
+            SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", failure);
+      }
       if (cause instanceof OutOfMemoryError) {
         return new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure);
       }

@@ -1,0 +1,84 @@
+package dev.convoy.server.activity;
+
+import dev.convoy.execution.query.QueryExecution;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels the command that a session is running. A request that arrives between commands has no
+ * effect. Thread-safe.
+ */
+public final class Canceller {
+  private static final java.util.concurrent.ScheduledThreadPoolExecutor TIMER = createTimer();
+
+  private long commandNumber;
+  private boolean isRunning;
+  private @Nullable ScheduledFuture<?> timeout;
+  private @Nullable QueryExecution execution;
+  private volatile @Nullable SqlException reason;
+
+  /** Starts a command, which is cancelled after {@code timeoutMillis} unless that is 0. */
+  public synchronized void startCommand(long timeoutMillis) {
+    long number = ++commandNumber;
+    isRunning = true;
+    if (timeoutMillis > 0) {
+      timeout = TIMER.schedule(() -> expireCommand(number), timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  public synchronized void finishCommand() {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    isRunning = false;
+    timeout = null;
+    execution = null;
+    reason = null;
+  }
+
+  public synchronized void cancel(SqlException cause) {
+    if (isRunning && reason == null) {
+      reason = cause;
+      if (execution != null) {
+        execution.cancel(cause);
+      }
+    }
+  }
+
+  /** Raises the reason if the command is cancelled. */
+  public void checkCancellation() {
+    SqlException cause = reason;
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  /** Reads from {@code source}, such that a cancellation interrupts the read. */
+  public @Nullable Batch readBatch(QueryExecution source) {
+    synchronized (this) {
+      execution = source;
+    }
+    checkCancellation();
+    return source.readBatch();
+  }
+
+  private synchronized void expireCommand(long number) {
+    if (number == commandNumber) {
+      cancel(
+          new SqlException(
+              SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
+    }
+  }
+
+  private static java.util.concurrent.ScheduledThreadPoolExecutor createTimer() {
+    var timer =
+        new java.util.concurrent.ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("statement-timer").factory());
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
+  }
+}

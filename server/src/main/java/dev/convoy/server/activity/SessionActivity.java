@@ -1,0 +1,85 @@
+package dev.convoy.server.activity;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.concurrent.TimeUnit;
+
+/** The part of a session that other threads see. */
+public final class SessionActivity {
+  private final int processId;
+  private final int secretKey;
+  private final String userName;
+  private final String clientAddress;
+  private final QueryLog queryLog;
+  private final Runnable disconnector;
+  private final Instant startTime = Instant.now();
+  private final Canceller canceller = new Canceller();
+  private volatile String applicationName = "";
+  private volatile String idleState = "idle";
+  private volatile @Nullable StatementTrace currentTrace;
+  private volatile @Nullable StatementTrace previousTrace;
+
+  SessionActivity(int processId, int secretKey, String userName, String clientAddress, QueryLog queryLog, Runnable disconnector) {
+    this.processId = processId;
+    this.secretKey = secretKey;
+    this.userName = userName;
+    this.clientAddress = clientAddress;
+    this.queryLog = queryLog;
+    this.disconnector = disconnector;
+  }
+
+  public int getProcessId() { return processId; }
+
+  public int getSecretKey() { return secretKey; }
+
+  public String getUserName() { return userName; }
+
+  public Canceller getCanceller() { return canceller; }
+
+  /** Returns the statement that {@code convoy.last_query} describes. */
+  public @Nullable StatementTrace getPreviousTrace() { return previousTrace; }
+
+  public StatementTrace startTrace(String sql) {
+    StatementTrace trace = new StatementTrace(processId, userName, sql);
+    currentTrace = trace;
+    return trace;
+  }
+
+  public void finishTrace(StatementTrace trace) {
+    queryLog.finishTrace(trace);
+    if (!trace.readsLastQuery()) {
+      previousTrace = trace;
+    }
+  }
+
+  /** Publishes what the session shows while it waits for its client. */
+  public void setIdleStatus(String state, String currentApplicationName) {
+    idleState = state;
+    applicationName = currentApplicationName;
+  }
+
+  void cancelStatement() {
+    canceller.cancel(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+  }
+
+  void terminate() {
+    canceller.cancel(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    disconnector.run();
+  }
+
+  SessionStatus getStatus(int nodeId) {
+    StatementTrace trace = currentTrace;
+    return new SessionStatus(nodeId, processId, userName, applicationName, clientAddress, toMicroseconds(startTime),
+        trace == null ? null : toMicroseconds(trace.getStartTime()),
+        trace != null && trace.isRunning() ? "active" : idleState,
+        trace == null ? "" : trace.getSql());
+  }
+
+  /** Returns the boxed timestamp of {@code time}. */
+  public static long toMicroseconds(Instant time) {
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
+  }
+}

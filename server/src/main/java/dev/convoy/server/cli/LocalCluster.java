@@ -1,0 +1,231 @@
+package dev.convoy.server.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.NodeState;
+import dev.convoy.server.NodePorts;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of background processes on loopback, described by a file in its directory.
+ *
+ * @param founderCount the node count at creation; later nodes have joined
+ */
+record LocalCluster(
+    Path directory,
+    String name,
+    int founderCount,
+    int nodeCount,
+    int shardCount,
+    int replicaCount,
+    int firstPort,
+    String memory) {
+  private static final String FILE_NAME = "cluster.properties";
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_PERIOD = Duration.ofMillis(50);
+
+  static String getLauncher() {
+    return requireNonNull(
+        System.getProperty("convoy.launcher"),
+        "convoy.launcher is not set: run this program through bin/convoy");
+  }
+
+  static boolean exists(Path directory) {
+    return Files.exists(directory.resolve(FILE_NAME));
+  }
+
+  static LocalCluster load(Path directory) throws IOException {
+    if (!exists(directory)) {
+      throw new IOException(
+          "there is no cluster in " + directory + ": " + FILE_NAME + " is missing");
+    }
+    Properties properties = new Properties();
+    try (Reader reader = Files.newBufferedReader(directory.resolve(FILE_NAME))) {
+      properties.load(reader);
+    }
+    ToIntFunction<String> number = key -> Integer.parseInt(properties.getProperty(key));
+    return new LocalCluster(
+        directory.toAbsolutePath().normalize(),
+        properties.getProperty("name"),
+        number.applyAsInt("founders"),
+        number.applyAsInt("nodes"),
+        number.applyAsInt("shards"),
+        number.applyAsInt("replicas"),
+        number.applyAsInt("port"),
+        properties.getProperty("memory"));
+  }
+
+  List<LocalNode> getNodes() {
+    return IntStream.range(0, nodeCount)
+        .mapToObj(
+            index ->
+                new LocalNode(
+                    directory, index + 1, new NodePorts(firstPort + index * NodePorts.COUNT)))
+        .toList();
+  }
+
+  String getPsqlCommand() {
+    return "psql -h " + LocalNode.HOST + " -p " + firstPort + " -U convoy convoy";
+  }
+
+  /** Starts the nodes that are not running, and waits until all are up. */
+  void start(@Nullable Integer coreCount, List<String> nodeOptions)
+      throws IOException, InterruptedException {
+    List<LocalNode> stoppedNodes = new ArrayList<>();
+    for (LocalNode node : getNodes()) {
+      if (node.getPidFile().findRunningPid().isEmpty()) {
+        checkPortsAreFree(node.ports());
+        stoppedNodes.add(node);
+      }
+    }
+    store();
+    String peers =
+        getNodes().stream()
+            .limit(founderCount)
+            .map(node -> node.nodeId() + "=" + LocalNode.HOST + ":" + node.ports().sqlPort())
+            .collect(Collectors.joining(","));
+    int cores =
+        coreCount != null
+            ? coreCount
+            : Math.ceilDiv(Runtime.getRuntime().availableProcessors(), nodeCount);
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--peers",
+                peers,
+                "--cluster-name",
+                name,
+                "--shards",
+                Integer.toString(shardCount),
+                "--replicas",
+                Integer.toString(replicaCount),
+                "--memory",
+                memory,
+                "--cores",
+                Integer.toString(cores)));
+    options.addAll(nodeOptions);
+    Map<LocalNode, Process> processes = new LinkedHashMap<>();
+    for (LocalNode node : stoppedNodes) {
+      processes.put(node, node.startProcess(options));
+    }
+    waitUntilUp(processes);
+  }
+
+  /** Returns the number of nodes that were running. */
+  int stop() throws IOException, InterruptedException {
+    int runningCount = signalNodes(ProcessHandle::destroy);
+    long deadline = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    while (signalNodes(System.nanoTime() < deadline ? _ -> {} : ProcessHandle::destroyForcibly)
+        > 0) {
+      Thread.sleep(POLL_PERIOD);
+    }
+    return runningCount;
+  }
+
+  private int signalNodes(Consumer<ProcessHandle> signal) throws IOException {
+    int runningCount = 0;
+    for (LocalNode node : getNodes()) {
+      OptionalLong pid = node.getPidFile().findRunningPid();
+      if (pid.isPresent()) {
+        ProcessHandle.of(pid.getAsLong()).ifPresent(signal);
+        runningCount++;
+      }
+    }
+    return runningCount;
+  }
+
+  private void waitUntilUp(Map<LocalNode, Process> processes)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+    for (LocalNode node : getNodes()) {
+      while (node.getState() != NodeState.UP) {
+        for (Map.Entry<LocalNode, Process> started : processes.entrySet()) {
+          if (!started.getValue().isAlive()) {
+            processes.values().forEach(Process::destroy);
+            throw new IOException(
+                "node %d exited with status %d. The end of %s:%n%s"
+                    .formatted(
+                        started.getKey().nodeId(),
+                        started.getValue().exitValue(),
+                        started.getKey().getLogFile(),
+                        started.getKey().readLastLogLines(15)));
+          }
+        }
+        if (System.nanoTime() > deadline) {
+          throw new IOException(
+              "node %d is not up after %d s; it keeps running, and its log is %s"
+                  .formatted(node.nodeId(), START_TIMEOUT.toSeconds(), node.getLogFile()));
+        }
+        Thread.sleep(POLL_PERIOD);
+      }
+    }
+  }
+
+  private static void checkPortsAreFree(NodePorts ports) throws IOException {
+    for (int port = ports.sqlPort(); port <= ports.getHttpPort(); port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.ofLiteral(LocalNode.HOST)).close();
+      } catch (IOException failure) {
+        throw new IOException(
+            "cannot listen on port "
+                + port
+                + " ("
+                + failure.getMessage()
+                + "); free it, or choose another range with --port",
+            failure);
+      }
+    }
+  }
+
+  private void store() throws IOException {
+    Properties properties = new Properties();
+    Map.of(
+            "name",
+            name,
+            "founders",
+            founderCount,
+            "nodes",
+            nodeCount,
+            "shards",
+            shardCount,
+            "replicas",
+            replicaCount,
+            "port",
+            firstPort,
+            "memory",
+            memory)
+        .forEach((key, value) -> properties.setProperty(key, value.toString()));
+    Path temporary = Files.createDirectories(directory).resolve(FILE_NAME + ".new");
+    try (Writer writer =
+        Files.newBufferedWriter(
+            temporary,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.SYNC)) {
+      properties.store(writer, "Written by convoy cluster start");
+    }
+    Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.convoy.server.cli;
+
+import java.util.ArrayList;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import dev.convoy.server.NodePorts;
+import dev.convoy.cluster.NodeState;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.net.URI;
+
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+
+/** One node of a local cluster. Its log and process id are kept beside its data directory. */
+record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
+  static final String HOST = "127.0.0.1";
+
+  private static final int HEALTH_TIMEOUT_MILLIS = 2000;
+
+  Path getDataDirectory() {
+    return clusterDirectory.resolve("node-" + nodeId);
+  }
+
+  Path getLogFile() {
+    return clusterDirectory.resolve("node-" + nodeId + ".log");
+  }
+
+  PidFile getPidFile() {
+    return new PidFile(clusterDirectory.resolve("node-" + nodeId + ".pid"));
+  }
+
+  /** Starts the node in a session of its own, so that it outlives the terminal. */
+  Process startProcess(List<String> options) throws IOException {
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
+      command.add("/usr/bin/setsid");
+    }
+    command.addAll(List.of(LocalCluster.getLauncher(), "node", "--directory", getDataDirectory().toString(), "--node-id", Integer.toString(nodeId),
+        "--port", Integer.toString(ports.sqlPort()), "--pid-file", getPidFile().path().toString()));
+    command.addAll(options);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile())).start();
+    process.getOutputStream().close();
+    return process;
+  }
+
+  /** A process that has not opened its ports yet is recovering, and one that is paused is down. */
+  NodeState getState() throws IOException {
+    if (getPidFile().findRunningPid().isEmpty()) {
+      return NodeState.DOWN;
+    }
+    var connection = (HttpURLConnection) URI.create("http://" + HOST + ":" + ports.getHttpPort() + "/health").toURL().openConnection(java.net.Proxy.NO_PROXY);
+    connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+    connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+    try {
+      return connection.getResponseCode() == HttpURLConnection.HTTP_OK ? NodeState.UP : NodeState.RECOVERING;
+    } catch (SocketTimeoutException _) {
+      return NodeState.DOWN;
+    } catch (IOException _) {
+      return NodeState.RECOVERING;
+    } finally {
+      connection.disconnect();
+    }
+  }
+
+  String readLastLogLines(int lineCount) throws IOException {
+    List<String> lines = Files.readAllLines(getLogFile(), StandardCharsets.ISO_8859_1);
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - lineCount), lines.size()));
+  }
+}

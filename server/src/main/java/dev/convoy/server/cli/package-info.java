@@ -1,0 +1,2 @@
+/** The command line behind bin/convoy. */
+package dev.convoy.server.cli;

@@ -1,0 +1,171 @@
+package dev.convoy.server.copy;
+
+import dev.convoy.types.vector.Batch;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.evaluation.CompiledExpression;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.types.vector.FlatVector;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.format.TextFormat;
+import java.util.TreeMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.convoy.types.format.ValueParser;
+import dev.convoy.types.vector.Vector;
+
+/** Parses one chunk after another into batches of a table's columns. */
+final class ChunkParser {
+  private static final int MAX_SHOWN_VALUE_LENGTH = 100;
+
+  private final Chunk chunk = new Chunk();
+  private final CopyOptions options;
+  private final RowTokenizer tokenizer;
+  private final String tableName;
+  private final List<ColumnDescriptor> fieldColumns;
+  private final boolean hasColumnList;
+  private final ValueParser[] parsers;
+  private final FlatVector[] fieldVectors;
+  private final Vector[] tableVectors;
+  private final Map<Integer, CompiledExpression> defaults = new TreeMap<>();
+
+  ChunkParser(BoundStatement.CopyFrom copy, CopyOptions options, EvaluationContext context) {
+    this.options = options;
+    tokenizer = new RowTokenizer(options);
+    tableName = copy.table().name();
+    fieldColumns = copy.ordinals().stream().map(copy.table().columns()::get).toList();
+    hasColumnList = !fieldColumns.equals(copy.table().columns());
+    parsers = fieldColumns.stream().map(column -> TextFormat.createParser(column.type(), context)).toArray(ValueParser[]::new);
+    fieldVectors = fieldColumns.stream().map(column -> FlatVector.create(column.type())).toArray(FlatVector[]::new);
+    tableVectors = new Vector[copy.table().columns().size()];
+    for (int field = 0; field < fieldVectors.length; field++) {
+      tableVectors[copy.ordinals().get(field)] = fieldVectors[field];
+    }
+    copy.defaults().forEach((ordinal, expression) -> defaults.put(ordinal, ExpressionCompiler.compile(expression, List.of(), context)));
+  }
+
+  Chunk getChunk() {
+    return chunk;
+  }
+
+  void startChunk() {
+    tokenizer.reset(chunk);
+    if (chunk.isFirst && options.header() != CopyOptions.Header.ABSENT) {
+      checkHeader();
+    }
+  }
+
+  /** Returns the next rows of the chunk, which are valid until the next call, or null at its end. */
+  @Nullable Batch readBatch() {
+    for (FlatVector vector : fieldVectors) {
+      vector.clear();
+    }
+    int rowCount = 0;
+    while (rowCount < Batch.MAX_ROW_COUNT && readRow()) {
+      if (tokenizer.getFieldCount() != parsers.length) {
+        throw createFieldCountError();
+      }
+      for (int field = 0; field < parsers.length; field++) {
+        parseField(field);
+      }
+      rowCount++;
+    }
+    if (rowCount == 0) {
+      return null;
+    }
+    Batch noColumns = new Batch(rowCount);
+    defaults.forEach((ordinal, expression) -> tableVectors[ordinal] = expression.evaluate(noColumns));
+    return new Batch(rowCount, tableVectors);
+  }
+
+  int getLineCount() {
+    return tokenizer.getLineCount();
+  }
+
+  /** Skips blank lines, except for a single column, where a blank line is a value. */
+  private boolean readRow() {
+    while (tokenizer.readRow()) {
+      if (parsers.length == 1 || !tokenizer.isBlankLine()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void parseField(int field) {
+    try {
+      if (isNull(field)) {
+        if (!fieldColumns.get(field).isNullable()) {
+          throw NotNullConstraint.createViolation(tableName, fieldColumns.get(field));
+        }
+        fieldVectors[field].appendNull();
+      } else if (options.encoding().equals(UTF_8)) {
+        parsers[field].parseValue(tokenizer.getBytes(), tokenizer.getStart(field), tokenizer.getLength(field), fieldVectors[field]);
+      } else {
+        byte[] converted = tokenizer.getText(field).getBytes(UTF_8);
+        parsers[field].parseValue(converted, 0, converted.length, fieldVectors[field]);
+      }
+    } catch (SqlException exception) {
+      String hint = "";
+      if (exception.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE) {
+        hint = "; if the input is not UTF-8, set the option ENCODING";
+      } else if (chunk.isFirst && tokenizer.getRowLine() == 1 && tokenizer.getText(field).equalsIgnoreCase(fieldColumns.get(field).name())) {
+        hint = "; if the first line is a header, set the option HEADER";
+      }
+      throw new CopyException(exception.getState(), tokenizer.getRowLine(),
+          "column " + fieldColumns.get(field).name() + ": " + showField(field), exception.getMessage() + hint);
+    }
+  }
+
+  private boolean isNull(int field) {
+    return tokenizer.isNull(field)
+        ? !options.forceNotNull().contains(fieldColumns.get(field).name())
+        : !options.forceNull().isEmpty() && options.forceNull().contains(fieldColumns.get(field).name()) && tokenizer.isQuotedNullText(field);
+  }
+
+  /** PostgreSQL ignores the header. A header that contradicts the column order is refused instead. */
+  private void checkHeader() {
+    if (!readRow()) {
+      return;
+    }
+    List<String> actual = IntStream.range(0, tokenizer.getFieldCount()).mapToObj(tokenizer::getText).toList();
+    List<String> expected = fieldColumns.stream().map(ColumnDescriptor::name).toList();
+    boolean isReordered = !hasColumnList && !normalizeNames(actual).equals(normalizeNames(expected))
+        && Set.copyOf(normalizeNames(actual)).equals(Set.copyOf(normalizeNames(expected)));
+    if (isReordered || (options.header() == CopyOptions.Header.MATCH && !actual.equals(expected))) {
+      throw new CopyException(SqlState.BAD_COPY_FILE_FORMAT, tokenizer.getRowLine(), null,
+          "the header names the columns " + actual + ", but " + expected + " are expected; list the columns after the table name in the order of the input");
+    }
+  }
+
+  private static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
+  }
+
+  private CopyException createFieldCountError() {
+    int fieldCount = tokenizer.getFieldCount();
+    String message = fieldCount > parsers.length
+        ? "extra data after last expected column: " + showField(parsers.length)
+        : "missing data for column \"" + fieldColumns.get(fieldCount).name() + "\"";
+    String firstField = tokenizer.getText(0);
+    for (String delimiter : List.of(";", "\t", "|", ",")) {
+      if (firstField.contains(delimiter)) {
+        message += "; if fields are separated by '%s', set the option DELIMITER".formatted(delimiter.replace("\t", "\\t"));
+        break;
+      }
+    }
+    return new CopyException(SqlState.BAD_COPY_FILE_FORMAT, tokenizer.getRowLine(), null, message);
+  }
+
+  private String showField(int field) {
+    String text = tokenizer.getText(field);
+    return '"' + (text.length() > MAX_SHOWN_VALUE_LENGTH ? text.substring(0, MAX_SHOWN_VALUE_LENGTH) + "..." : text) + '"';
+  }
+}

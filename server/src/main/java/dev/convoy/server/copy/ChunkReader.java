@@ -1,0 +1,113 @@
+package dev.convoy.server.copy;
+
+import java.util.Arrays;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.convoy.types.SqlState;
+
+/** Cuts an input stream at row boundaries. */
+final class ChunkReader {
+  static final int MAX_ROW_BYTES = 32 << 20;
+
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  private final InputStream input;
+  private final CopyOptions options;
+  private final ByteSearch quotes;
+  private byte[] remainder = new byte[0];
+  private boolean isFirst = true;
+  private boolean isAtEnd;
+
+  ChunkReader(InputStream input, CopyOptions options) {
+    this.input = input;
+    this.options = options;
+    quotes = new ByteSearch(options.quote(), options.quote(), options.escape(), options.escape());
+  }
+
+  /** Fills {@code chunk}, or returns false at the end of the input. */
+  boolean readChunk(Chunk chunk) throws IOException {
+    if (isAtEnd) {
+      return false;
+    }
+    int size = remainder.length;
+    chunk.ensureCapacity(size + Chunk.INITIAL_CAPACITY / 2);
+    System.arraycopy(remainder, 0, chunk.bytes, 0, size);
+    while (true) {
+      size += input.readNBytes(chunk.bytes, size, chunk.getCapacity() - size);
+      isAtEnd = size < chunk.getCapacity();
+      chunk.end = isAtEnd ? size : findLastRowEnd(chunk.bytes, size);
+      if (isAtEnd || chunk.end > 0) {
+        break;
+      }
+      if (size >= MAX_ROW_BYTES) {
+        throw new CopyException(SqlState.PROGRAM_LIMIT_EXCEEDED, 1, null,
+            "row is longer than " + MAX_ROW_BYTES + " bytes" + (options.isCsv() ? "; check for an unterminated quote" : ""));
+      }
+      chunk.ensureCapacity(Math.min(MAX_ROW_BYTES, 2 * size));
+    }
+    remainder = Arrays.copyOfRange(chunk.bytes, chunk.end, size);
+    chunk.isFirst = isFirst;
+    chunk.start = isFirst ? skipByteOrderMark(chunk) : 0;
+    isFirst = false;
+    return chunk.start < chunk.end;
+  }
+
+  private static int skipByteOrderMark(Chunk chunk) {
+    byte[] bytes = chunk.bytes;
+    if (chunk.end >= 2 && ((bytes[0] == -1 && bytes[1] == -2) || (bytes[0] == -2 && bytes[1] == -1))) {
+      throw new CopyException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, 1, null, "the input is UTF-16; convert it to UTF-8");
+    }
+    int length = BYTE_ORDER_MARK.length;
+    return chunk.end >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length) ? length : 0;
+  }
+
+  /** Returns the end of the last complete row in {@code bytes[0, size)}, or 0. */
+  private int findLastRowEnd(byte[] bytes, int size) {
+    // The last byte is left out: a carriage return there may be the first half of a line break.
+    return options.isCsv() ? findLastCsvRowEnd(bytes, size - 1) : findLastTextRowEnd(bytes, size - 1);
+  }
+
+  private static int findLastTextRowEnd(byte[] bytes, int limit) {
+    int rowEnd = findLastLineEnd(bytes, 0, limit);
+    while (rowEnd > 0 && isEscaped(bytes, rowEnd - 1)) {
+      rowEnd = findLastLineEnd(bytes, 0, rowEnd - 1);
+    }
+    return rowEnd;
+  }
+
+  private static boolean isEscaped(byte[] bytes, int position) {
+    int first = position;
+    while (first > 0 && bytes[first - 1] == '\\') {
+      first--;
+    }
+    return (position - first) % 2 == 1;
+  }
+
+  private int findLastCsvRowEnd(byte[] bytes, int limit) {
+    int rowEnd = 0;
+    int unquotedStart = 0;
+    boolean isQuoted = false;
+    for (int position = quotes.findNext(bytes, 0, limit); position < limit; position = quotes.findNext(bytes, position + 1, limit)) {
+      byte next = bytes[position + 1];
+      if (isQuoted && bytes[position] == options.escape() && (next == options.quote() || next == options.escape())) {
+        position++;
+      } else if (bytes[position] == options.quote()) {
+        if (!isQuoted) {
+          rowEnd = Math.max(rowEnd, findLastLineEnd(bytes, unquotedStart, position));
+        }
+        isQuoted = !isQuoted;
+        unquotedStart = position + 1;
+      }
+    }
+    return isQuoted ? rowEnd : Math.max(rowEnd, findLastLineEnd(bytes, unquotedStart, limit));
+  }
+
+  private static int findLastLineEnd(byte[] bytes, int start, int end) {
+    for (int position = end - 1; position >= start; position--) {
+      if (bytes[position] == '\n' || (bytes[position] == '\r' && bytes[position + 1] != '\n')) {
+        return position + 1;
+      }
+    }
+    return 0;
+  }
+}

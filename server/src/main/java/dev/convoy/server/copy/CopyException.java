@@ -1,0 +1,26 @@
+package dev.convoy.server.copy;
+
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+
+/** A bad row. {@code line} counts from the start of the chunk, whose position only the loader knows. */
+final class CopyException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final SqlState state;
+  private final int line;
+  private final @Nullable String field;
+
+  /** {@code field} names the column and the value, if the error concerns one field. */
+  CopyException(SqlState state, int line, @Nullable String field, String message) {
+    super(message);
+    this.state = state;
+    this.line = line;
+    this.field = field;
+  }
+
+  SqlException toSqlException(String tableName, long precedingLineCount) {
+    return new SqlException(state, "%s (COPY %s, line %d%s)".formatted(getMessage(), tableName, precedingLineCount + line, field == null ? "" : ", " + field));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.convoy.server.copy;
+
+import java.util.ArrayDeque;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.optimizer.binder.BoundStatement;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.Deque;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.io.InputStream;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.types.SqlException;
+import dev.convoy.runtime.TaskContext;
+
+/** Runs one COPY FROM. Its memory is bounded by one chunk and one batch per parallel task. */
+public final class CopyLoader {
+  private static final int MAX_PARALLELISM = 12;
+
+  private record ChunkTask(ChunkParser parser, CompletableFuture<Integer> rowCount) {}
+
+  private final BoundStatement.CopyFrom copy;
+  private final CopyOptions options;
+  private final EvaluationContext context;
+  private final NodeResources resources;
+  private final Consumer<Batch> sink;
+  private final Deque<ChunkTask> tasks = new ArrayDeque<>();
+  private long lineCount;
+  private long rowCount;
+
+  /** {@code sink} borrows batches of the table's columns, and is called from several threads. */
+  public CopyLoader(BoundStatement.CopyFrom copy, EvaluationContext context, NodeResources resources, Consumer<Batch> sink) {
+    this.copy = copy;
+    this.context = context;
+    this.resources = resources;
+    this.sink = sink;
+    options = CopyOptions.parse(copy.options(), copy.ordinals().stream().map(ordinal -> copy.table().columns().get(ordinal).name()).toList());
+  }
+
+  /** Returns the row count. Of several bad rows, the first is reported. No task outlives the call. */
+  public long loadRows(InputStream input) throws IOException {
+    ChunkReader reader = new ChunkReader(input, options);
+    int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
+    try (QueryResources query = resources.openQuery(0);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      while (true) {
+        boolean canReuse = !tasks.isEmpty() && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
+        ChunkParser parser = canReuse ? finishOldestTask() : new ChunkParser(copy, options, context);
+        if (!readChunk(reader, parser.getChunk())) {
+          finishAllTasks();
+          return rowCount;
+        }
+        tasks.add(new ChunkTask(parser, CompletableFuture.supplyAsync(() -> loadChunk(parser, query.createTask()), executor)));
+      }
+    } catch (CopyException exception) {
+      throw exception.toSqlException(copy.table().name(), lineCount);
+    }
+  }
+
+  private boolean readChunk(ChunkReader reader, Chunk chunk) throws IOException {
+    try {
+      return reader.readChunk(chunk);
+    } catch (CopyException exception) {
+      finishAllTasks();
+      throw exception;
+    }
+  }
+
+  private void finishAllTasks() {
+    while (!tasks.isEmpty()) {
+      finishOldestTask();
+    }
+  }
+
+  private ChunkParser finishOldestTask() {
+    ChunkTask task = tasks.removeFirst();
+    try {
+      rowCount += task.rowCount().join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof CopyException exception ? exception : SqlException.from(failure);
+    }
+    lineCount += task.parser().getLineCount();
+    return task.parser();
+  }
+
+  private int loadChunk(ChunkParser parser, TaskContext task) {
+    parser.startChunk();
+    int chunkRowCount = 0;
+    while (true) {
+      Batch batch;
+      task.acquirePermit();
+      try {
+        batch = parser.readBatch();
+      } finally {
+        task.releasePermit();
+      }
+      if (batch == null) {
+        return chunkRowCount;
+      }
+      sink.accept(batch);
+      chunkRowCount += batch.getRowCount();
+    }
+  }
+}

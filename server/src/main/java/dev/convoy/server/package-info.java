@@ -1,0 +1,2 @@
+/** Assembles a node from the other modules. */
+package dev.convoy.server;

@@ -1,0 +1,175 @@
+package dev.convoy.server.protocol;
+
+import dev.convoy.server.security.AccessPolicy;
+import java.util.concurrent.CompletableFuture;
+import dev.convoy.server.security.Credentials;
+import java.time.Duration;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.security.ScramExchange;
+import java.util.concurrent.Semaphore;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.settings.Settings;
+import java.net.Socket;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.concurrent.TimeUnit;
+
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import javax.net.ssl.SSLSocket;
+
+/** One client's socket: negotiates TLS, authenticates, and then processes commands. */
+final class ClientConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final int CANCEL_REQUEST = 80_877_102;
+  private static final int TLS_REQUEST = 80_877_103;
+  private static final int GSS_REQUEST = 80_877_104;
+  private static final int MAJOR_VERSION = 3;
+  private static final int AUTHENTICATION_OK = 0;
+  private static final int AUTHENTICATION_SASL = 10;
+  private static final int AUTHENTICATION_SASL_CONTINUE = 11;
+  private static final int AUTHENTICATION_SASL_FINAL = 12;
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Socket plainSocket;
+  private final NodeServices node;
+  private final AccessPolicy policy;
+  private final Semaphore sessionSlots;
+  private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
+  private Socket socket;
+
+  ClientConnection(Socket socket, NodeServices node, AccessPolicy policy, Semaphore sessionSlots) {
+    this.plainSocket = socket;
+    this.socket = socket;
+    this.node = node;
+    this.policy = policy;
+    this.sessionSlots = sessionSlots;
+  }
+
+  void serve() {
+    var _ = startup.orTimeout(STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).exceptionally(_ -> {
+      disconnect();
+      return false;
+    });
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      negotiate();
+    } catch (ProtocolException failure) {
+      sendFatalError(new SqlException(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage())));
+    } catch (SocketTimeoutException _) {
+      sendFatalError(new SqlException(SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout"));
+    } catch (IOException failure) {
+      LOGGER.debug("Connection from {} ended", plainSocket.getRemoteSocketAddress(), failure);
+    } catch (SqlException failure) {
+      sendFatalError(failure);
+    } finally {
+      startup.complete(true);
+      closeSocket(socket);
+    }
+  }
+
+  private void negotiate() throws IOException {
+    while (true) {
+      Message message = MessageReader.readStartupMessage(socket.getInputStream());
+      int code = message.readInt();
+      Credentials credentials = policy.credentials();
+      if (code == CANCEL_REQUEST) {
+        node.sessions().cancelWithKey(message.readInt(), message.readInt());
+        return;
+      } else if (code == TLS_REQUEST && credentials != null && !(socket instanceof SSLSocket)) {
+        socket.getOutputStream().write('S');
+        socket = credentials.tlsContext().getSocketFactory().createSocket(socket, null, true);
+      } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
+        socket.getOutputStream().write('N');
+      } else if (code >> 16 != MAJOR_VERSION) {
+        throw SqlException.createUnsupported("frontend protocol " + (code >> 16) + "." + (code & 0xFFFF));
+      } else if (credentials != null && !(socket instanceof SSLSocket)) {
+        throw new SqlException(SqlState.INVALID_AUTHORIZATION, "this node requires TLS; connect with sslmode=require or stricter");
+      } else {
+        runSession(StartupParameters.read(message), code & 0xFFFF);
+        return;
+      }
+    }
+  }
+
+  private void runSession(StartupParameters parameters, int minorVersion) throws IOException {
+    MessageReader reader = new MessageReader(socket.getInputStream());
+    MessageWriter writer = new MessageWriter(socket.getOutputStream());
+    if (minorVersion > 0 || !parameters.getProtocolOptions().isEmpty()) {
+      writer.writeProtocolNegotiation(parameters.getProtocolOptions());
+    }
+    Role role = authenticate(parameters.getUserName(), reader, writer);
+    parameters.checkDatabase();
+    Settings settings = parameters.createSettings(role);
+    if (!sessionSlots.tryAcquire()) {
+      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many clients already; the limit is set by --max-connections");
+    }
+    startup.complete(true);
+    writer.writeAuthentication(AUTHENTICATION_OK, "");
+    writer.writeParameterStatus("is_superuser", role.isSuperuser() ? "on" : "off");
+    writer.writeParameterStatus("session_authorization", role.name());
+    SessionActivity activity = node.sessions().register(role.name(), plainSocket.getInetAddress().getHostAddress(), this::disconnect);
+    try (CommandProcessor processor = new CommandProcessor(reader, writer, node, activity, settings)) {
+      processor.processMessages(socket);
+    } finally {
+      sessionSlots.release();
+    }
+  }
+
+  private Role authenticate(String userName, MessageReader reader, MessageWriter writer) throws IOException {
+    AccessPolicy.Challenge challenge = policy.getChallenge(userName);
+    if (challenge.requiresPassword()) {
+      writer.writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM_NAME + "\0\0");
+      Message first = exchangeMessages(reader, writer);
+      if (!first.readString().equals(ScramExchange.MECHANISM_NAME)) {
+        throw new ProtocolException("client selected an invalid SASL authentication mechanism");
+      }
+      ScramExchange exchange = new ScramExchange(userName, challenge.password(), Message.decodeText(first.readBytes(first.readInt())));
+      writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
+      String serverFinalMessage = exchange.verifyProof(exchangeMessages(reader, writer).readRemainingText())
+          .orElseThrow(() -> new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\""));
+      writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinalMessage);
+      writer.flush();
+    }
+    if (challenge.role() == null) {
+      throw new SqlException(SqlState.INVALID_AUTHORIZATION, "role \"%s\" does not exist or may not log in; the built-in role is \"%s\"".formatted(userName, Role.ADMINISTRATOR.name()));
+    }
+    return challenge.role();
+  }
+
+  private static Message exchangeMessages(MessageReader reader, MessageWriter writer) throws IOException {
+    writer.flush();
+    Message message = reader.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES);
+    if (message.getType() != 'p') {
+      throw new ProtocolException("expected a SASL response, got message type " + (int) message.getType());
+    }
+    return message;
+  }
+
+  private void sendFatalError(SqlException error) {
+    try {
+      MessageWriter writer = new MessageWriter(socket.getOutputStream());
+      writer.writeError("FATAL", error);
+      writer.flush();
+    } catch (IOException failure) {
+      LOGGER.debug("Could not report an error to {}", plainSocket.getRemoteSocketAddress(), failure);
+    }
+  }
+
+  private void disconnect() {
+    closeSocket(plainSocket);
+  }
+
+  private static void closeSocket(Socket target) {
+    try {
+      target.close();
+    } catch (IOException failure) {
+      LOGGER.debug("Could not close a client socket", failure);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.convoy.server.protocol;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.CharacterCodingException;
+
+/** A message from the client. Reading past its end raises 08P01. */
+final class Message {
+  private final char type;
+  private final ByteBuffer body;
+
+  Message(char type, byte[] body) {
+    this.type = type;
+    this.body = ByteBuffer.wrap(body);
+  }
+
+  char getType() { return type; }
+
+  char readCharacter() { return (char) require(1).get(); }
+
+  int readUnsignedShort() { return Short.toUnsignedInt(require(Short.BYTES).getShort()); }
+
+  int readInt() { return require(Integer.BYTES).getInt(); }
+
+  byte[] readBytes(int length) {
+    ByteBuffer source = require(length);
+    byte[] bytes = new byte[length];
+    source.get(bytes);
+    return bytes;
+  }
+
+  /** Reads a string that ends with a zero byte. */
+  String readString() {
+    int end = body.position();
+    while (end < body.limit() && body.get(end) != 0) {
+      end++;
+    }
+    String text = decodeText(readBytes(end - body.position()));
+    require(1).get();
+    return text;
+  }
+
+  String readRemainingText() {
+    return decodeText(readBytes(body.remaining()));
+  }
+
+  /** Reads a list of format codes, and returns whether each is binary. */
+  List<Boolean> readFormats() {
+    List<Boolean> formats = new ArrayList<>();
+    for (int count = readUnsignedShort(); count > 0; count--) {
+      int code = readUnsignedShort();
+      if (code > 1) {
+        throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unsupported format code: " + code);
+      }
+      formats.add(code == 1);
+    }
+    return formats;
+  }
+
+  /** Returns one format for each of {@code count} values. */
+  static List<Boolean> expandFormats(List<Boolean> formats, int count) {
+    if (formats.size() <= 1) {
+      return Collections.nCopies(count, formats.contains(true));
+    }
+    if (formats.size() != count) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "bind message has " + formats.size() + " formats for " + count + " values");
+    }
+    return formats;
+  }
+
+  static String decodeText(byte[] bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException exception) {
+      throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", exception);
+    }
+  }
+
+  private ByteBuffer require(int byteCount) {
+    if (byteCount < 0 || byteCount > body.remaining()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "message of type '" + type + "' is too short");
+    }
+    return body;
+  }
+}

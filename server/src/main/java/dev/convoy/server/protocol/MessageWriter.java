@@ -1,0 +1,220 @@
+package dev.convoy.server.protocol;
+
+import dev.convoy.types.io.ByteWriter;
+import java.util.function.Consumer;
+import dev.convoy.types.vector.FlatVector;
+import java.io.IOException;
+import java.util.List;
+import java.io.OutputStream;
+import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.server.session.PreparedQuery;
+import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.server.session.TransactionStatus;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.convoy.types.format.ValueWriter;
+
+/** Buffers and sends the messages of the server. */
+final class MessageWriter {
+  private static final int FLUSH_THRESHOLD_BYTES = 128 << 10;
+  private static final int MAX_IDLE_BUFFER_BYTES = 32 << 10;
+
+  private final OutputStream output;
+  private ByteWriter buffer = new ByteWriter();
+
+  MessageWriter(OutputStream output) {
+    this.output = output;
+  }
+
+  void flush() throws IOException {
+    sendBuffer();
+    if (buffer.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
+      buffer = new ByteWriter();
+    }
+  }
+
+  void flushIfFull() throws IOException {
+    if (buffer.getSize() >= FLUSH_THRESHOLD_BYTES) {
+      sendBuffer();
+    }
+  }
+
+  /** Writes a message without a body. */
+  void writeEmpty(char type) {
+    endMessage(startMessage(type));
+  }
+
+  void writeAuthentication(int code, String data) {
+    int start = startMessage('R');
+    writeInt(code);
+    writeText(data);
+    endMessage(start);
+  }
+
+  void writeProtocolNegotiation(List<String> unknownOptions) {
+    int start = startMessage('v');
+    writeInt(3 << 16);
+    writeInt(unknownOptions.size());
+    unknownOptions.forEach(this::writeString);
+    endMessage(start);
+  }
+
+  void writeBackendKey(int processId, int secretKey) {
+    int start = startMessage('K');
+    writeInt(processId);
+    writeInt(secretKey);
+    endMessage(start);
+  }
+
+  void writeParameterStatus(String name, String value) {
+    int start = startMessage('S');
+    writeString(name);
+    writeString(value);
+    endMessage(start);
+  }
+
+  void writeReadyForQuery(TransactionStatus status) {
+    int start = startMessage('Z');
+    buffer.writeByte(switch (status) {
+      case IDLE -> 'I';
+      case IN_BLOCK -> 'T';
+      case FAILED -> 'E';
+    });
+    endMessage(start);
+  }
+
+  void writeCommandComplete(String tag) {
+    int start = startMessage('C');
+    writeString(tag);
+    endMessage(start);
+  }
+
+  /** {@code severity} is ERROR or FATAL. */
+  void writeError(String severity, SqlException error) {
+    writeReport('E', severity, error.getState(), error.getMessage());
+  }
+
+  void writeNotice(String severity, SqlState state, String message) {
+    writeReport('N', severity, state, message);
+  }
+
+  void writeParameterDescription(List<SqlType> types) {
+    int start = startMessage('t');
+    writeShort(types.size());
+    types.forEach(type -> writeInt(PostgresTypes.getOid(type)));
+    endMessage(start);
+  }
+
+  void writeRowDescription(ResultColumns columns, List<Boolean> formats) {
+    List<Boolean> binaryColumns = Message.expandFormats(formats, columns.types().size());
+    int start = startMessage('T');
+    writeShort(binaryColumns.size());
+    for (int column = 0; column < binaryColumns.size(); column++) {
+      SqlType type = columns.types().get(column);
+      writeString(columns.names().get(column));
+      writeInt(0); // table OID
+      writeShort(0); // column number
+      writeInt(PostgresTypes.getOid(type));
+      writeShort(PostgresTypes.getSize(type));
+      writeInt(PostgresTypes.getModifier(type));
+      writeShort(binaryColumns.get(column) ? 1 : 0);
+    }
+    endMessage(start);
+  }
+
+  void writeDataRow(FlatVector[] vectors, ValueWriter[] writers, int row) {
+    int start = startMessage('D');
+    try {
+      writeShort(vectors.length);
+      for (int column = 0; column < vectors.length; column++) {
+        if (vectors[column].isNull(row)) {
+          writeInt(-1);
+        } else {
+          int lengthOffset = buffer.extend(Integer.BYTES);
+          writers[column].writeValue(vectors[column], row, buffer);
+          buffer.setInt(lengthOffset, Integer.reverseBytes(buffer.getSize() - lengthOffset - Integer.BYTES));
+        }
+      }
+    } catch (RuntimeException failure) {
+      throw discardMessage(start, failure);
+    }
+    endMessage(start);
+  }
+
+  /** Writes CopyInResponse or CopyOutResponse. */
+  void writeCopyResponse(char type, int columnCount) {
+    int start = startMessage(type);
+    buffer.writeByte(0);
+    writeShort(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      writeShort(0);
+    }
+    endMessage(start);
+  }
+
+  void writeCopyData(Consumer<ByteWriter> contentWriter) {
+    int start = startMessage('d');
+    try {
+      contentWriter.accept(buffer);
+    } catch (RuntimeException failure) {
+      throw discardMessage(start, failure);
+    }
+    endMessage(start);
+  }
+
+  private RuntimeException discardMessage(int lengthOffset, RuntimeException failure) {
+    buffer.clear();
+    buffer.extend(lengthOffset - 1);
+    return failure;
+  }
+
+  private void sendBuffer() throws IOException {
+    output.write(buffer.getBuffer(), 0, buffer.getSize());
+    output.flush();
+    buffer.clear();
+  }
+
+  private void writeReport(char type, String severity, SqlState state, String message) {
+    int start = startMessage(type);
+    writeString("S" + severity);
+    writeString("V" + severity);
+    writeString("C" + state.getCode());
+    writeString("M" + message);
+    if (message.equals(PreparedQuery.RESULT_TYPE_CHANGED)) {
+      writeString("RRevalidateCachedQuery");
+    }
+    buffer.writeByte(0);
+    endMessage(start);
+  }
+
+  /** Returns the offset of the length field. */
+  private int startMessage(char type) {
+    buffer.writeByte(type);
+    return buffer.extend(Integer.BYTES);
+  }
+
+  private void endMessage(int lengthOffset) {
+    buffer.setInt(lengthOffset, Integer.reverseBytes(buffer.getSize() - lengthOffset));
+  }
+
+  private void writeShort(int value) {
+    buffer.writeByte(value >> 8);
+    buffer.writeByte(value);
+  }
+
+  private void writeInt(int value) {
+    buffer.writeInt(Integer.reverseBytes(value));
+  }
+
+  private void writeText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    buffer.writeBytes(bytes, 0, bytes.length);
+  }
+
+  private void writeString(String text) {
+    writeText(text.replace("\0", "\\0"));
+    buffer.writeByte(0);
+  }
+}

@@ -1,0 +1,2 @@
+/** Roles, passwords and certificates. */
+package dev.convoy.server.security;

@@ -1,0 +1,71 @@
+package dev.convoy.server.session;
+
+import java.util.Arrays;
+import dev.convoy.server.statement.ClientChannel;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.types.SqlState;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.statement.StatementResult;
+import dev.convoy.server.activity.StatementTrace;
+
+/** Runs the statements that control the transaction and the settings. */
+record ControlStatementRunner(TransactionState transactions, Settings initialSettings, ClientChannel client) {
+  StatementResult beginBlock(Statement.Begin begin) {
+    if (transactions.getStatus() == TransactionStatus.IN_BLOCK) {
+      client.sendNotice(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+    }
+    transactions.beginBlock();
+    setModes(begin.modes(), false);
+    return new StatementResult.Command(begin.commandTag());
+  }
+
+  StatementResult endBlock(boolean isCommit, StatementTrace trace) {
+    if (transactions.getStatus() == TransactionStatus.IDLE) {
+      client.sendNotice(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+    }
+    if (!isCommit || transactions.getStatus() == TransactionStatus.FAILED) {
+      transactions.rollBack();
+      return new StatementResult.Command("ROLLBACK");
+    }
+    transactions.commit().ifPresent(trace::setCommitVersion);
+    return new StatementResult.Command("COMMIT");
+  }
+
+  void setModes(Statement.TransactionModes modes, boolean isSessionDefault) {
+    if (modes.isolationLevel() != null) {
+      transactions.changeSetting(isSessionDefault ? Setting.DEFAULT_TRANSACTION_ISOLATION : Setting.TRANSACTION_ISOLATION, modes.isolationLevel(), !isSessionDefault);
+    }
+    if (modes.isReadOnly() != null) {
+      transactions.changeSetting(isSessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY, modes.isReadOnly().toString(), !isSessionDefault);
+    }
+  }
+
+  /** A null {@code value} restores the session's initial value. */
+  void changeSetting(String name, @Nullable String value, boolean isLocal) {
+    Setting setting = Setting.getByName(name);
+    transactions.changeSetting(setting, value == null ? initialSettings.getValue(setting) : value, isLocal);
+  }
+
+  /** A null {@code name} resets all settings. */
+  void resetSetting(@Nullable String name) {
+    if (name == null) {
+      transactions.resetSettings(initialSettings);
+    } else {
+      changeSetting(name, null, false);
+    }
+  }
+
+  StatementResult.Rows showSetting(Statement.ShowSetting show) {
+    Settings settings = transactions.getSettings();
+    if (show.name() == null) {
+      return StatementResult.Rows.of(ResultColumns.ofText("name", "setting", "description"),
+          Arrays.stream(Setting.values()).map(setting -> List.of(setting.getParameterName(), settings.getValue(setting), "")).toList(), "SHOW");
+    }
+    Setting setting = Setting.getByName(show.name());
+    return StatementResult.Rows.of(ResultColumns.ofText(setting.getParameterName()), List.of(List.of(settings.getValue(setting))), "SHOW");
+  }
+}

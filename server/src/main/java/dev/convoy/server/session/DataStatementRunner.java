@@ -1,0 +1,310 @@
+package dev.convoy.server.session;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.LiteralPlans;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.statement.QueryRunner;
+import dev.convoy.server.statement.RowWriter;
+import dev.convoy.server.statement.SchemaWriter;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.server.statement.StatementResult;
+import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.server.system.SystemFunctions;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.function.EvaluationContext;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the statements that need a snapshot, and retries writes after conflicts. */
+final class DataStatementRunner {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
+  private static final int MAX_DUPLICATE_KEY_RETRY_COUNT = 8;
+
+  private final NodeServices node;
+  private final SessionActivity activity;
+  private final ClientChannel client;
+  private final TransactionState transactions;
+  // The context of a run of pipelined INSERT statements, whose rows are not flushed yet.
+  private @Nullable StatementContext batchContext;
+
+  DataStatementRunner(
+      NodeServices node,
+      SessionActivity activity,
+      ClientChannel client,
+      TransactionState transactions) {
+    this.node = node;
+    this.activity = activity;
+    this.client = client;
+    this.transactions = transactions;
+  }
+
+  /** Takes the statement's snapshot, which the caller closes. */
+  private StatementContext openContext(StatementTrace trace) {
+    batchContext = null;
+    Snapshot snapshot = transactions.getTransaction().acquireSnapshot();
+    trace.setSnapshotVersion(snapshot.getVersion());
+    return createContext(snapshot, trace);
+  }
+
+  <T> T withBinder(Function<Binder, T> action) {
+    batchContext = null;
+    try (Snapshot snapshot = transactions.acquireCatalogSnapshot()) {
+      return action.apply(
+          new Binder(
+              new SystemCatalog(snapshot.getCatalog()),
+              createEvaluationContext(Instant.now()),
+              new SystemFunctions(activity, transactions.getSettings())));
+    }
+  }
+
+  /** Runs a read. Its snapshot stays open until its rows are closed. */
+  StatementResult.Rows runRead(
+      StatementTrace trace, Function<StatementContext, StatementResult.Rows> read) {
+    StatementContext context = openContext(trace);
+    try {
+      StatementResult.Rows rows = read.apply(context);
+      return rows.withSource(
+          new ObservedSource(rows.source(), (_, _) -> context.snapshot().close()));
+    } catch (RuntimeException | Error failure) {
+      context.snapshot().close();
+      throw failure;
+    }
+  }
+
+  StatementResult runBindable(
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      StatementTrace trace,
+      Successor successor) {
+    if (statement instanceof Statement.Select || statement instanceof Statement.CopyTo) {
+      return runRead(
+          trace,
+          context ->
+              (StatementResult.Rows)
+                  runBound(context.bindStatement(statement, parameters), context));
+    }
+    if (statement instanceof Statement.Insert insert
+        && insert.onConflict() == null
+        && (successor == Successor.STATEMENT || isInBatch())) {
+      StatementResult result = bufferInsert(insert, parameters, trace, successor);
+      if (result != null) {
+        return result;
+      }
+    }
+    return runWrite(
+        statement,
+        trace,
+        successor,
+        context -> {
+          checkWritePrivilege(context);
+          return runBound(context.bindStatement(statement, parameters), context);
+        });
+  }
+
+  /**
+   * Runs a write until its constraints are checked, or until it is committed if nothing follows it.
+   */
+  StatementResult runWrite(
+      Statement statement,
+      StatementTrace trace,
+      Successor successor,
+      Function<StatementContext, StatementResult> write) {
+    boolean isAutocommit = successor == Successor.SYNC && transactions.isImplicitAndUnused();
+    boolean canRetry =
+        !(statement instanceof Statement.CopyFrom)
+            && (isAutocommit || !transactions.isRepeatableRead());
+    if (!(statement instanceof Statement.Analyze)) {
+      checkNotReadOnly();
+    }
+    int savepointId =
+        canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : 0;
+    for (int retryCount = 0; ; retryCount++) {
+      trace.setRetryCount(retryCount);
+      StatementContext context = openContext(trace);
+      try (var _ = context.snapshot()) {
+        StatementResult result = write.apply(context);
+        activity.getCanceller().checkCancellation();
+        if (isAutocommit) {
+          transactions.commitWrites().ifPresent(trace::setCommitVersion);
+        } else {
+          transactions.markWrites();
+          context.transaction().flush();
+        }
+        return result;
+      } catch (SqlException failure) {
+        if (!canRetry
+            || !isConflict(statement, failure, retryCount)
+            || trace.getDurationNanos() > RETRY_TIMEOUT.toNanos()) {
+          throw failure;
+        }
+      }
+      if (isAutocommit) {
+        transactions.discardWrites();
+      } else {
+        context.transaction().rollbackToSavepoint(savepointId);
+      }
+      long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
+      LockSupport.parkNanos(
+          TimeUnit.MICROSECONDS.toNanos(ThreadLocalRandom.current().nextLong(backoffLimit)));
+      activity.getCanceller().checkCancellation();
+    }
+  }
+
+  /** Ends a run of pipelined INSERT statements, and raises the errors of their rows. */
+  void flushBatch() {
+    if (isInBatch()) {
+      batchContext = null;
+      transactions.getTransaction().flush();
+    }
+  }
+
+  void discardBatch() {
+    batchContext = null;
+  }
+
+  private boolean isInBatch() {
+    return batchContext != null;
+  }
+
+  /**
+   * Adds the rows of INSERT ... VALUES to the transaction's buffer. A run of them shares one
+   * catalog and one round of replication. Returns null if the statement reads a table.
+   */
+  private @Nullable StatementResult bufferInsert(
+      Statement.Insert insert,
+      List<Constant> parameters,
+      StatementTrace trace,
+      Successor successor) {
+    checkNotReadOnly();
+    StatementContext context;
+    if (batchContext == null) {
+      context = openContext(trace);
+      try (var _ = context.snapshot()) {
+        checkWritePrivilege(context);
+      }
+    } else {
+      context = createContext(batchContext.snapshot(), trace);
+    }
+    if (!(context.bindStatement(insert, parameters) instanceof BoundStatement.Write write)
+        || !LiteralPlans.isLiteral(write.query().plan())) {
+      return null;
+    }
+    transactions.markWrites();
+    batchContext = context;
+    StatementResult result = new RowWriter(context).runWrite(write);
+    if (successor != Successor.STATEMENT) {
+      flushBatch();
+    }
+    return result;
+  }
+
+  private StatementResult runBound(BoundStatement bound, StatementContext context) {
+    return switch (bound) {
+      case BoundQuery query -> new QueryRunner(context).runSelect(query);
+      case BoundStatement.CopyTo copy -> new QueryRunner(context).runCopyTo(copy);
+      case BoundStatement.Write write -> new RowWriter(context).runWrite(write);
+      case BoundStatement.CopyFrom copy -> new RowWriter(context).runCopy(copy);
+      case BoundStatement.CreateTable create -> new SchemaWriter(context).createTable(create);
+      case BoundStatement.CreateView create -> new SchemaWriter(context).createView(create);
+      case BoundStatement.Drop drop -> new SchemaWriter(context).dropRelations(drop);
+      case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
+      case BoundStatement.AlterTable alter -> new SchemaWriter(context).alterTable(alter);
+      case BoundStatement.Skipped skipped -> new SchemaWriter(context).skipStatement(skipped);
+      case BoundStatement.Analyze analyze -> analyzeTables(analyze);
+    };
+  }
+
+  /**
+   * Statistics describe committed rows, so a transaction with writes refreshes them after its
+   * commit.
+   */
+  private StatementResult analyzeTables(BoundStatement.Analyze analyze) {
+    if (transactions.hasWrites()) {
+      transactions.addCommitAction(() -> analyzeCommittedTables(analyze.tables()));
+    } else {
+      node.cluster().analyzeTables(analyze.tables());
+    }
+    return new StatementResult.Command(analyze.commandTag());
+  }
+
+  private void analyzeCommittedTables(List<TableDescriptor> tables) {
+    try (Snapshot snapshot = node.cluster().acquireSnapshot()) {
+      node.cluster()
+          .analyzeTables(
+              tables.stream()
+                  .flatMap(
+                      table ->
+                          snapshot.getCatalog().findTable(table.schema(), table.name()).stream())
+                  .toList());
+    } catch (SqlException failure) {
+      client.sendNotice(
+          failure.getState(),
+          "the transaction is committed, but ANALYZE failed: " + failure.getMessage());
+    }
+  }
+
+  private StatementContext createContext(Snapshot snapshot, StatementTrace trace) {
+    return new StatementContext(
+        node,
+        transactions.getTransaction(),
+        snapshot,
+        activity,
+        trace,
+        transactions.getSettings(),
+        createEvaluationContext(trace.getStartTime()),
+        client);
+  }
+
+  private EvaluationContext createEvaluationContext(Instant statementStart) {
+    return new EvaluationContext(
+        transactions.getSettings().getValue(Setting.TIME_ZONE),
+        transactions.getStartMicroseconds(),
+        SessionActivity.toMicroseconds(statementStart));
+  }
+
+  /** Under ON CONFLICT, a duplicate key is normally a row that was inserted after the snapshot. */
+  private static boolean isConflict(Statement statement, SqlException failure, int retryCount) {
+    return failure.getState() == SqlState.SERIALIZATION_FAILURE
+        || (failure.getState() == SqlState.UNIQUE_VIOLATION
+            && retryCount < MAX_DUPLICATE_KEY_RETRY_COUNT
+            && statement instanceof Statement.Insert insert
+            && insert.onConflict() != null);
+  }
+
+  private void checkNotReadOnly() {
+    if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
+    }
+  }
+
+  private static void checkWritePrivilege(StatementContext context) {
+    Role role = context.getSystemContext().getRole();
+    if (!role.canWrite() && !role.isSuperuser()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: role \""
+              + role.name()
+              + "\" is read-only; a superuser can GRANT pg_write_all_data to it");
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.convoy.server.session;
+
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.SqlException;
+
+/** Reports once that a source has ended, failed or been closed. */
+final class ObservedSource implements BatchSource {
+  /** Runs after the source is closed. */
+  interface Listener {
+    void handleEnd(long rowCount, @Nullable SqlException failure);
+  }
+
+  private final BatchSource source;
+  private final Listener listener;
+  private long rowCount;
+  private @Nullable SqlException failure;
+  private boolean isClosed;
+
+  ObservedSource(BatchSource source, Listener listener) {
+    this.source = source;
+    this.listener = listener;
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (failure != null) {
+      throw failure;
+    }
+    Batch batch;
+    try {
+      batch = isClosed ? null : source.readBatch();
+    } catch (RuntimeException | StackOverflowError cause) {
+      SqlException exception = SqlException.from(cause);
+      failure = exception;
+      close();
+      throw exception;
+    }
+    if (batch == null) {
+      close();
+    } else {
+      rowCount += batch.getRowCount();
+    }
+    return batch;
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      isClosed = true;
+      try {
+        source.close();
+      } finally {
+        listener.handleEnd(rowCount, failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.convoy.server.session;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+
+/** The prepared statements and portals of a session. The unnamed ones have the empty name. */
+public final class SessionObjects {
+  private static final int MAX_PREPARED_QUERY_COUNT = 10_000;
+  private static final int MAX_PORTAL_COUNT = 1000;
+
+  private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
+  private final Map<String, Portal> portals = new HashMap<>();
+
+  public void addPreparedQuery(String name, PreparedQuery query) {
+    if (!name.isEmpty() && preparedQueries.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+    }
+    checkLimit(preparedQueries.size(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
+    preparedQueries.put(name, query);
+  }
+
+  public PreparedQuery getPreparedQuery(String name) {
+    PreparedQuery query = preparedQueries.get(name);
+    if (query == null) {
+      throw new SqlException(SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
+    }
+    return query;
+  }
+
+  public void removePreparedQuery(String name) {
+    preparedQueries.remove(name);
+  }
+
+  void removeAllPreparedQueries() {
+    preparedQueries.clear();
+  }
+
+  public void addPortal(String name, Portal portal) {
+    if (name.isEmpty()) {
+      closePortal(name);
+    } else if (portals.containsKey(name)) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+    checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
+    portals.put(name, portal);
+  }
+
+  public Portal getPortal(String name) {
+    Portal portal = portals.get(name);
+    if (portal == null) {
+      throw new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  public void closePortal(String name) {
+    Portal portal = portals.remove(name);
+    if (portal != null) {
+      portal.close();
+    }
+  }
+
+  void closeAllPortals() {
+    List.copyOf(portals.keySet()).forEach(this::closePortal);
+  }
+
+  boolean hasNamedPortals() {
+    return portals.size() > (portals.containsKey("") ? 1 : 0);
+  }
+
+  private static void checkLimit(int count, int limit, String description) {
+    if (count >= limit) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have at most " + limit + " " + description);
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.convoy.server.settings;
+
+import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run-time parameter, with its default and the function that validates and normalizes a value.
+ */
+public enum Setting {
+  SUBQUERY_STRATEGY(
+      "convoy.subquery_strategy", "auto", oneOf("auto", "unnest", "magic_set", "batched_apply")),
+  QUERY_MEMORY_LIMIT("convoy.query_memory_limit", "0", Units.BYTES::normalize),
+  ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
+  MEMO_TASK_BUDGET(
+      "convoy.memo_task_budget",
+      Integer.toString(OptimizerSettings.DEFAULT_TASK_BUDGET),
+      Units.COUNT::normalize),
+  STATEMENT_TIMEOUT("statement_timeout", "0", Units.MILLISECONDS::normalize),
+  LOCK_TIMEOUT("lock_timeout", "0", Units.MILLISECONDS::normalize),
+  IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
+      "idle_in_transaction_session_timeout", "10min", Units.MILLISECONDS::normalize),
+  DEFAULT_TRANSACTION_ISOLATION(
+      "default_transaction_isolation", "read committed", Setting::normalizeIsolation),
+  DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", Setting::normalizeBoolean),
+  TRANSACTION_ISOLATION("transaction_isolation", "read committed", Setting::normalizeIsolation),
+  TRANSACTION_READ_ONLY("transaction_read_only", "off", Setting::normalizeBoolean),
+  APPLICATION_NAME("application_name", "", value -> value),
+  TIME_ZONE("TimeZone", "UTC", Setting::normalizeTimeZone),
+  CLIENT_ENCODING("client_encoding", "UTF8", onlyMatching("UTF8", "utf-?8|unicode|sql_ascii")),
+  DATE_STYLE("DateStyle", "ISO, MDY", onlyMatching("ISO, MDY", "iso(, ?mdy)?|mdy")),
+  INTERVAL_STYLE("IntervalStyle", "postgres", onlyMatching("postgres", "postgres")),
+  STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", onlyMatching("on", "on|true")),
+  SEARCH_PATH("search_path", "\"$user\", public", value -> value),
+  CLIENT_MIN_MESSAGES(
+      "client_min_messages", "notice", oneOf("debug", "log", "notice", "warning", "error")),
+  // Accepted for drivers and dump files. They change nothing.
+  EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
+  SYNCHRONOUS_COMMIT("synchronous_commit", "on", Setting::normalizeBoolean),
+  CHECK_FUNCTION_BODIES("check_function_bodies", "on", Setting::normalizeBoolean),
+  ROW_SECURITY("row_security", "on", Setting::normalizeBoolean),
+  JIT("jit", "off", Setting::normalizeBoolean),
+  BYTEA_OUTPUT("bytea_output", "hex", oneOf("hex", "escape")),
+  XML_OPTION("xmloption", "content", oneOf("content", "document")),
+  DEFAULT_TABLESPACE("default_tablespace", "", value -> value),
+  DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", value -> value),
+  SERVER_VERSION("server_version", "15.0", null),
+  SERVER_VERSION_NUM("server_version_num", "150000", null),
+  SERVER_ENCODING("server_encoding", "UTF8", null),
+  LC_COLLATE("lc_collate", "C", null),
+  LC_CTYPE("lc_ctype", "C", null),
+  INTEGER_DATETIMES("integer_datetimes", "on", null),
+  MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", null),
+  MAX_INDEX_KEYS("max_index_keys", "32", null);
+
+  /** The parameters that a client is told about at startup and after each change. */
+  public static final List<Setting> REPORTED =
+      List.of(
+          APPLICATION_NAME,
+          CLIENT_ENCODING,
+          DATE_STYLE,
+          DEFAULT_TRANSACTION_READ_ONLY,
+          INTEGER_DATETIMES,
+          INTERVAL_STYLE,
+          SERVER_ENCODING,
+          SERVER_VERSION,
+          STANDARD_CONFORMING_STRINGS,
+          TIME_ZONE);
+
+  private final String parameterName;
+  private final String defaultValue;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The functions hold no state.
+  private final @Nullable UnaryOperator<String> normalizer;
+
+  Setting(String parameterName, String defaultValue, @Nullable UnaryOperator<String> normalizer) {
+    this.parameterName = parameterName;
+    this.defaultValue = defaultValue;
+    this.normalizer = normalizer;
+  }
+
+  /**
+   * Returns the parameter called {@code name}, in any letter case. Raises 42704 if there is none.
+   */
+  public static Setting getByName(String name) {
+    return Arrays.stream(values())
+        .filter(setting -> setting.parameterName.equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "unrecognized configuration parameter \"" + name + "\""));
+  }
+
+  public String getParameterName() {
+    return parameterName;
+  }
+
+  public String getDefaultValue() {
+    return defaultValue;
+  }
+
+  String normalizeValue(String value) {
+    if (normalizer == null) {
+      throw new SqlException(
+          SqlState.CANT_CHANGE_RUNTIME_PARAMETER,
+          "parameter \"" + parameterName + "\" cannot be changed");
+    }
+    try {
+      return normalizer.apply(value);
+    } catch (IllegalArgumentException exception) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": \"%s\" (%s)"
+              .formatted(parameterName, value, exception.getMessage()),
+          exception);
+    }
+  }
+
+  private static UnaryOperator<String> oneOf(String... choices) {
+    return value ->
+        Arrays.stream(choices)
+            .filter(value::equalsIgnoreCase)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException("expected one of: " + String.join(", ", choices)));
+  }
+
+  private static UnaryOperator<String> onlyMatching(String onlyValue, String spellingPattern) {
+    return value -> {
+      if (!value.toLowerCase(Locale.ROOT).matches("'?(" + spellingPattern + ")'?")) {
+        throw new IllegalArgumentException("only " + onlyValue + " is supported");
+      }
+      return onlyValue;
+    };
+  }
+
+  private static String normalizeBoolean(String value) {
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "on", "true", "yes", "t", "1" -> "on";
+      case "off", "false", "no", "f", "0" -> "off";
+      default -> throw new IllegalArgumentException("expected on or off");
+    };
+  }
+
+  private static String normalizeIsolation(String value) {
+    if (value.equalsIgnoreCase("serializable")) {
+      throw SqlException.createUnsupported("isolation level SERIALIZABLE");
+    }
+    return oneOf("read uncommitted", "read committed", "repeatable read").apply(value);
+  }
+
+  private static String normalizeTimeZone(String value) {
+    return ZoneId.getAvailableZoneIds().stream()
+        .filter(value::equalsIgnoreCase)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("expected a name such as UTC or Europe/Berlin"));
+  }
+}

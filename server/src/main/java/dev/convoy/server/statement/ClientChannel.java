@@ -1,0 +1,14 @@
+package dev.convoy.server.statement;
+
+import java.io.IOException;
+import java.io.InputStream;
+import dev.convoy.types.SqlState;
+
+/** What a running statement may exchange with its client. */
+public interface ClientChannel {
+  /** Sends a notice if {@code state} is 00000, else a warning. */
+  void sendNotice(SqlState state, String message);
+
+  /** Asks for the data of COPY FROM STDIN. */
+  InputStream openCopyInput(int columnCount) throws IOException;
+}

@@ -1,0 +1,58 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.plan.evaluation.CompiledExpression;
+import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.Vector;
+import java.util.List;
+
+/**
+ * Evaluates plans that consist of VALUES and projections, without the optimizer and without
+ * workers.
+ */
+public final class LiteralPlans {
+  private LiteralPlans() {}
+
+  public static boolean isLiteral(PlanNode plan) {
+    return plan instanceof Values
+        || (plan instanceof Project project && isLiteral(project.input()));
+  }
+
+  static BatchSource openPlan(PlanNode plan, EvaluationContext context) {
+    if (plan instanceof Project project) {
+      List<CompiledExpression> expressions =
+          project.assignments().stream()
+              .map(
+                  assignment ->
+                      ExpressionCompiler.compile(
+                          assignment.expression(), project.input().getOutputColumns(), context))
+              .toList();
+      return new MapOperator(
+          openPlan(project.input(), context),
+          batch ->
+              new Batch(
+                  batch.getRowCount(),
+                  expressions.stream()
+                      .map(expression -> expression.evaluate(batch))
+                      .toArray(Vector[]::new)));
+    }
+    BatchBuilder rows =
+        new BatchBuilder(plan.getOutputColumns().stream().map(Column::type).toList());
+    for (List<Expression> row : ((Values) plan).rows()) {
+      rows.appendValues(
+          row.stream().map(expression -> ConstantEvaluator.evaluate(expression, context)).toList());
+    }
+    return new BatchSlicer(rows.toBatch());
+  }
+}

@@ -1,0 +1,191 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.execution.query.QueryExecution;
+import dev.convoy.execution.query.QueryRequest;
+import dev.convoy.execution.query.QueryStatistics;
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.Optimizer;
+import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.SubqueryStrategy;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Optimizes, runs and explains bound queries. */
+public record QueryRunner(StatementContext context) {
+  public static final ResultColumns EXPLAIN_COLUMNS = ResultColumns.ofText("QUERY PLAN");
+
+  public StatementResult.Rows runSelect(BoundQuery query) {
+    return new StatementResult.Rows(
+        ResultColumns.of(query), openQuery(query), rowCount -> "SELECT " + rowCount);
+  }
+
+  public StatementResult.Rows runCopyTo(BoundStatement.CopyTo copy) {
+    BoundQuery query = copy.query();
+    CopyFormatter formatter =
+        new CopyFormatter(
+            copy.options(), query.columnNames(), query.getColumnTypes(), context.evaluation());
+    return new StatementResult.Rows(
+        ResultColumns.of(query), openQuery(query), rowCount -> "COPY " + rowCount, formatter);
+  }
+
+  public StatementResult.Rows runExplain(BoundStatement statement, List<Option> options) {
+    boolean isAnalyze = false;
+    boolean listsAlternatives = false;
+    for (Option option : options) {
+      switch (option.name()) {
+        case "analyze", "analyse" -> isAnalyze = option.getBoolean();
+        case "alternatives" -> listsAlternatives = option.getBoolean();
+        case "verbose", "costs", "buffers", "timing", "summary", "settings", "wal" -> {}
+        case "format" -> {
+          if (!option.getValue().equalsIgnoreCase("text")) {
+            throw SqlException.createUnsupported("EXPLAIN format " + option.getValue());
+          }
+        }
+        default ->
+            throw new SqlException(
+                SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + option.name() + "\"");
+      }
+    }
+    OptimizedPlan plan = optimizeQuery(getExplainedQuery(statement, isAnalyze));
+    List<String> lines =
+        isAnalyze
+            ? analyzePlan(plan, listsAlternatives)
+            : PlanExplainer.explainPlan(plan, listsAlternatives, List.of());
+    return StatementResult.Rows.of(
+        EXPLAIN_COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
+  }
+
+  BatchSource openQuery(BoundQuery query) {
+    return LiteralPlans.isLiteral(query.plan())
+        ? LiteralPlans.openPlan(query.plan(), context.evaluation())
+        : openPlan(optimizeQuery(query), false);
+  }
+
+  private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {
+    return switch (statement) {
+      case BoundQuery query -> query;
+      case BoundStatement.Write write when !isAnalyze -> write.query();
+      default ->
+          throw SqlException.createUnsupported(
+              (isAnalyze ? "EXPLAIN ANALYZE" : "EXPLAIN") + " of this kind of statement");
+    };
+  }
+
+  private List<String> analyzePlan(OptimizedPlan plan, boolean listsAlternatives) {
+    long startNanos = System.nanoTime();
+    long rowCount = 0;
+    try (BatchSource source = openPlan(plan, true)) {
+      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+        rowCount += batch.getRowCount();
+      }
+    }
+    long executionNanos = System.nanoTime() - startNanos;
+    QueryStatistics statistics = context.trace().awaitStatistics();
+    List<String> lines =
+        new ArrayList<>(PlanExplainer.explainPlan(plan, listsAlternatives, statistics.profiles()));
+    lines.add("Rows: " + rowCount);
+    lines.add(
+        "Round Trips: %d (bound %d)"
+            .formatted(statistics.roundTripCount(), statistics.roundTripBound()));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "CPU Time: %.3f ms (busiest node %.3f ms)",
+            statistics.cpuNanos() / 1e6,
+            statistics.maxNodeCpuNanos() / 1e6));
+    lines.add(
+        String.format(
+            Locale.ROOT, "Planning Time: %.3f ms", context.trace().getPlanningNanos() / 1e6));
+    lines.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", executionNanos / 1e6));
+    return lines;
+  }
+
+  private OptimizedPlan optimizeQuery(BoundQuery query) {
+    long startNanos = System.nanoTime();
+    OptimizedPlan plan =
+        Optimizer.optimize(
+            query.plan(),
+            query.ids(),
+            context.getCatalog(),
+            createOptimizerSettings(),
+            context.evaluation());
+    StatementTrace trace = context.trace();
+    trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
+    trace.setPlan(plan);
+    return plan;
+  }
+
+  private OptimizerSettings createOptimizerSettings() {
+    Snapshot snapshot = context.snapshot();
+    int shardCount = snapshot.getShardCount();
+    Set<Integer> nodeIds = new HashSet<>();
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
+    }
+    int nodeCount = Math.min(shardCount, nodeIds.size());
+    Settings settings = context.settings();
+    return new OptimizerSettings(
+        SubqueryStrategy.valueOf(
+            settings.getValue(Setting.SUBQUERY_STRATEGY).toUpperCase(Locale.ROOT)),
+        shardCount,
+        Math.min(shardCount, nodeCount * context.node().resources().getCoreCount()),
+        nodeCount,
+        Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE));
+  }
+
+  private BatchSource openPlan(OptimizedPlan plan, boolean isProfiled) {
+    Snapshot snapshot = context.snapshot();
+    long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
+    // A system table is computed once, so that all of its scans agree.
+    Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
+    QueryExecution execution =
+        context
+            .node()
+            .coordinator()
+            .execute(
+                new QueryRequest(
+                    plan.plan(),
+                    snapshot.getShardCount(),
+                    snapshot::getReplicaNodeIds,
+                    snapshot::getReadToken,
+                    table ->
+                        systemTables.computeIfAbsent(
+                            table.tableId(),
+                            _ -> SystemCatalog.readTable(table, context.getSystemContext())),
+                    context.evaluation(),
+                    memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
+                    isProfiled));
+    context.trace().setStatistics(execution.getStatistics());
+    return new BatchSource() {
+      @Override
+      public @Nullable Batch readBatch() {
+        return context.session().getCanceller().readBatch(execution);
+      }
+
+      @Override
+      public void close() {
+        execution.close();
+      }
+    };
+  }
+}

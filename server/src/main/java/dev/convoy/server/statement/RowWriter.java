@@ -1,0 +1,116 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.copy.CopyLoader;
+import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Runs INSERT, UPDATE, DELETE and COPY FROM. */
+public record RowWriter(StatementContext context) {
+  private static final long MAX_RETURNING_BYTES = 64 << 20;
+
+  public StatementResult runWrite(BoundStatement.Write write) {
+    TableDescriptor table = write.table();
+    int keyCount = write.deletesRows() ? 2 : 0;
+    int rowEnd =
+        keyCount + (write.kind() == BoundStatement.WriteKind.DELETE ? 0 : table.columns().size());
+    int[] rowColumns = IntStream.range(keyCount, rowEnd).toArray();
+    int[] returningColumns =
+        IntStream.range(rowEnd, rowEnd + write.returningNames().size()).toArray();
+    BatchBuilder returning = new BatchBuilder(write.getReturningTypes());
+    long rowCount =
+        consumeRows(
+            write.query(),
+            batch -> {
+              if (write.deletesRows()) {
+                deleteRows(
+                    table,
+                    batch.selectColumns(table.shardKey() < 0 ? new int[] {0} : new int[] {0, 1}));
+              }
+              if (write.kind() != BoundStatement.WriteKind.DELETE) {
+                insertRows(table, batch.selectColumns(rowColumns));
+              }
+              if (returningColumns.length > 0) {
+                // The rows are sent only after the write has succeeded.
+                returning.appendAll(batch.selectColumns(returningColumns));
+                if (returning.getRetainedBytes() > MAX_RETURNING_BYTES) {
+                  throw new SqlException(
+                      SqlState.PROGRAM_LIMIT_EXCEEDED,
+                      "the rows of RETURNING exceed " + MAX_RETURNING_BYTES + " bytes");
+                }
+              }
+            });
+    String tag =
+        write.kind() + (write.kind() == BoundStatement.WriteKind.INSERT ? " 0 " : " ") + rowCount;
+    return returningColumns.length == 0
+        ? new StatementResult.Command(tag)
+        : new StatementResult.Rows(
+            new ResultColumns(write.returningNames(), write.getReturningTypes()),
+            new BatchSlicer(returning.toBatch()),
+            _ -> tag);
+  }
+
+  public StatementResult runCopy(BoundStatement.CopyFrom copy) {
+    CopyLoader loader =
+        new CopyLoader(
+            copy,
+            context.evaluation(),
+            context.node().resources(),
+            batch -> insertRows(copy.table(), batch));
+    try {
+      long rowCount = loader.loadRows(context.client().openCopyInput(copy.ordinals().size()));
+      context.trace().setRowCount(rowCount);
+      return new StatementResult.Command("COPY " + rowCount);
+    } catch (IOException exception) {
+      throw new SqlException(
+          SqlState.CONNECTION_FAILURE, "could not receive COPY data: " + exception, exception);
+    }
+  }
+
+  /** Inserts the rows of {@code query}, and returns their count. */
+  long insertQuery(TableDescriptor table, BoundQuery query) {
+    return consumeRows(query, batch -> insertRows(table, batch));
+  }
+
+  private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {
+    long rowCount = 0;
+    try (BatchSource source = new QueryRunner(context).openQuery(query)) {
+      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+        consumer.accept(batch);
+        rowCount += batch.getRowCount();
+      }
+    }
+    context.trace().setRowCount(rowCount);
+    return rowCount;
+  }
+
+  private void insertRows(TableDescriptor table, Batch rows) {
+    context.session().getCanceller().checkCancellation();
+    NotNullConstraint.checkRows(table, rows);
+    context.transaction().insertRows(table, rows);
+  }
+
+  /** Deletes the rows whose id is not NULL. */
+  private void deleteRows(TableDescriptor table, Batch keys) {
+    Vector rowIds = keys.getVector(0);
+    int[] rows =
+        IntStream.range(0, keys.getRowCount()).filter(row -> !rowIds.isNull(row)).toArray();
+    if (rows.length > 0) {
+      context
+          .transaction()
+          .deleteRows(table, new RowSelector(keys.getTypes()).selectRows(keys, rows, rows.length));
+    }
+  }
+}

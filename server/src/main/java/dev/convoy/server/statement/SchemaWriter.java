@@ -1,0 +1,60 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.cluster.Transaction;
+
+/** Runs the statements that change tables and views. */
+public record SchemaWriter(StatementContext context) {
+  public StatementResult createTable(BoundStatement.CreateTable create) {
+    TableDescriptor table = create.table();
+    if (create.ifNotExists() && isNameInUse(table)) {
+      return skipStatement(new BoundStatement.Skipped("CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
+    }
+    TableDescriptor created = context.transaction().createTable(table);
+    BoundQuery rows = create.rows();
+    return new StatementResult.Command(rows == null ? "CREATE TABLE" : "SELECT " + new RowWriter(context).insertQuery(created, rows));
+  }
+
+  public StatementResult createView(BoundStatement.CreateView create) {
+    context.transaction().createView(create.view(), create.orReplace());
+    return new StatementResult.Command("CREATE VIEW");
+  }
+
+  public StatementResult dropRelations(BoundStatement.Drop drop) {
+    drop.notices().forEach(context::sendNotice);
+    drop.views().forEach(context.transaction()::dropView);
+    drop.tables().forEach(context.transaction()::dropTable);
+    return new StatementResult.Command(drop.commandTag());
+  }
+
+  public StatementResult truncateTables(BoundStatement.Truncate truncate) {
+    truncate.tables().forEach(context.transaction()::truncateTable);
+    return new StatementResult.Command("TRUNCATE TABLE");
+  }
+
+  public StatementResult alterTable(BoundStatement.AlterTable alter) {
+    Transaction transaction = context.transaction();
+    BoundQuery rows = alter.rows();
+    if (rows == null) {
+      transaction.alterTable(alter.newTable());
+    } else {
+      // The snapshot still holds the old table. A concurrent write to it fails one of the two transactions.
+      transaction.dropTable(alter.oldTable());
+      var _ = new RowWriter(context).insertQuery(transaction.createTable(alter.newTable()), rows);
+    }
+    return new StatementResult.Command("ALTER TABLE");
+  }
+
+  public StatementResult skipStatement(BoundStatement.Skipped skipped) {
+    context.sendNotice(skipped.notice());
+    return new StatementResult.Command(skipped.commandTag());
+  }
+
+  private boolean isNameInUse(TableDescriptor table) {
+    Catalog catalog = context.getCatalog();
+    return catalog.findTable(table.schema(), table.name()).isPresent() || catalog.findView(table.schema(), table.name()).isPresent();
+  }
+}

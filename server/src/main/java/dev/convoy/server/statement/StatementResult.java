@@ -1,0 +1,42 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a statement. The receiver closes a source of rows. */
+public sealed interface StatementResult {
+  /** A statement without a result set. */
+  record Command(String tag) implements StatementResult {}
+
+  /**
+   * A result set.
+   *
+   * @param tagFormatter returns the command tag for a row count
+   * @param copyFormatter non-null if the rows are sent as COPY data
+   */
+  record Rows(
+      ResultColumns columns,
+      BatchSource source,
+      LongFunction<String> tagFormatter,
+      @Nullable CopyFormatter copyFormatter)
+      implements StatementResult {
+    public Rows(ResultColumns columns, BatchSource source, LongFunction<String> tagFormatter) {
+      this(columns, source, tagFormatter, null);
+    }
+
+    public static Rows of(ResultColumns columns, List<List<String>> values, String tag) {
+      BatchBuilder rows = new BatchBuilder(columns.types());
+      values.forEach(rows::appendValues);
+      return new Rows(columns, new BatchSlicer(rows.toBatch()), _ -> tag);
+    }
+
+    public Rows withSource(BatchSource newSource) {
+      return new Rows(columns, newSource, tagFormatter, copyFormatter);
+    }
+  }
+}

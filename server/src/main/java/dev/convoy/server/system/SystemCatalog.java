@@ -1,0 +1,57 @@
+package dev.convoy.server.system;
+
+import dev.convoy.types.vector.Batch;
+import dev.convoy.plan.catalog.Catalog;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.plan.catalog.ViewDescriptor;
+
+/** A snapshot's catalog, extended by the system tables. Their ids are negative. */
+public final class SystemCatalog implements Catalog {
+  private static final List<VirtualTable<?>> TABLES = ConvoyTables.createTables();
+  private static final Map<List<String>, TableDescriptor> DESCRIPTORS =
+      IntStream.range(0, TABLES.size()).mapToObj(index -> TABLES.get(index).createDescriptor(-1L - index))
+          .collect(Collectors.toUnmodifiableMap(table -> List.of(table.schema(), table.name()), table -> table));
+  private static final TableStatistics STATISTICS = new TableStatistics(100, List.of());
+
+  private final Catalog userCatalog;
+
+  public SystemCatalog(Catalog userCatalog) {
+    this.userCatalog = userCatalog;
+  }
+
+  /** Returns all rows of the system table {@code table}. */
+  public static Batch readTable(TableDescriptor table, SystemContext context) {
+    return TABLES.get((int) (-1 - table.tableId())).readRows(context);
+  }
+
+  @Override
+  public Optional<TableDescriptor> findTable(String schema, String name) {
+    return userCatalog.findTable(schema, name).or(() -> Optional.ofNullable(DESCRIPTORS.get(List.of(schema, name))));
+  }
+
+  @Override
+  public Optional<ViewDescriptor> findView(String schema, String name) {
+    return userCatalog.findView(schema, name);
+  }
+
+  @Override
+  public List<TableDescriptor> getTables() {
+    return userCatalog.getTables();
+  }
+
+  @Override
+  public List<ViewDescriptor> getViews() {
+    return userCatalog.getViews();
+  }
+
+  @Override
+  public TableStatistics getStatistics(long tableId) {
+    return tableId < 0 ? STATISTICS : userCatalog.getStatistics(tableId);
+  }
+}
