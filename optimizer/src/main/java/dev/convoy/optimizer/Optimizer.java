@@ -35,7 +35,7 @@ public final class Optimizer {
             : Math.min(settings.workerCount(), shardIds.size());
     PlanningContext planning =
         new PlanningContext(
-            new CostModel(workerCount, settings.nodeCount()),
+            new CostModel(workerCount, settings.nodeCount(), settings.costNoiseSeed()),
             ids,
             new PlanProperties(),
             new ExpressionFactory(context));

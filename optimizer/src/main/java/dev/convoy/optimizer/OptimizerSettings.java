@@ -7,8 +7,20 @@ package dev.convoy.optimizer;
  * @param nodeCount the nodes that run those workers
  * @param taskBudget the task count after which the search adds no alternative; 0 keeps the initial
  *     plan
+ * @param costNoiseSeed if not 0, makes the choice of plan random, so that tests on small tables
+ *     reach all kinds of plans
  */
 public record OptimizerSettings(
-    SubqueryStrategy strategy, int shardCount, int workerCount, int nodeCount, int taskBudget) {
+    SubqueryStrategy strategy,
+    int shardCount,
+    int workerCount,
+    int nodeCount,
+    int taskBudget,
+    long costNoiseSeed) {
+  public OptimizerSettings(
+      SubqueryStrategy strategy, int shardCount, int workerCount, int nodeCount, int taskBudget) {
+    this(strategy, shardCount, workerCount, nodeCount, taskBudget, 0);
+  }
+
   public static final int DEFAULT_TASK_BUDGET = 20_000;
 }

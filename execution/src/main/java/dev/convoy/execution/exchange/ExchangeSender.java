@@ -3,6 +3,8 @@ package dev.convoy.execution.exchange;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlType;
@@ -26,6 +28,7 @@ final class ExchangeSender {
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
   private final Fragment fragment;
+  private final int senderIndex;
   private final WorkerLayout layout;
   private final List<SqlType> types;
   private final Map<Integer, OutboundStream> streams;
@@ -35,10 +38,12 @@ final class ExchangeSender {
   /** {@code streams} is keyed by the receiving node. */
   ExchangeSender(
       Fragment fragment,
+      int senderIndex,
       WorkerLayout layout,
       Map<Integer, OutboundStream> streams,
       TaskContext task) {
     this.fragment = fragment;
+    this.senderIndex = senderIndex;
     this.layout = layout;
     this.types = ColumnLayout.getTypes(fragment.exchange().getOutputColumns());
     this.streams = streams;
@@ -49,7 +54,15 @@ final class ExchangeSender {
   long sendAll(BatchSource input) {
     int[] receivers = layout.getWorkerIndexes(fragment.target());
     if (fragment.exchange().routing() instanceof Routing.Hash hash && receivers.length > 1) {
-      sendPartitioned(input, hash, receivers);
+      sendPartitioned(input, hash.keys(), List.of(), false, receivers);
+    } else if (fragment.exchange().routing() instanceof Routing.SkewedHash skewed
+        && receivers.length > 1) {
+      sendPartitioned(
+          input,
+          List.of(skewed.key()),
+          skewed.frequentValues(),
+          skewed.replicatesFrequent(),
+          receivers);
     } else {
       sendToAll(input, receivers.length == 1);
     }
@@ -104,14 +117,29 @@ final class ExchangeSender {
     }
   }
 
-  private void sendPartitioned(BatchSource input, Routing.Hash routing, int[] receivers) {
-    int[] keyIndexes =
-        ColumnLayout.getIndexes(fragment.exchange().getOutputColumns(), routing.keys());
+  /** Rows are frequent by their hash, so that both inputs of a join agree even on a collision. */
+  private void sendPartitioned(
+      BatchSource input,
+      List<Column> keys,
+      List<Constant> frequentValues,
+      boolean replicatesFrequent,
+      int[] receivers) {
+    long[] frequentHashes =
+        frequentValues.stream()
+            .mapToLong(value -> VectorHasher.hashValue(value.type(), value.value()))
+            .toArray();
+    int frequentPartition = receivers.length;
+    int ownPosition =
+        fragment.exchange().source().equals(fragment.target())
+            ? Arrays.stream(receivers).boxed().toList().indexOf(senderIndex)
+            : -1;
+    int spreadPosition = senderIndex;
+    int[] keyIndexes = ColumnLayout.getIndexes(fragment.exchange().getOutputColumns(), keys);
     int[] bucketReceivers = layout.getBucketReceivers(fragment.target());
     BatchBuilder[] builders = new BatchBuilder[receivers.length];
     Arrays.setAll(builders, _ -> new BatchBuilder(types));
     VectorHasher hasher = new VectorHasher();
-    RowPartitioner partitioner = new RowPartitioner(receivers.length);
+    RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
     long[] hashes = new long[Batch.MAX_ROW_COUNT];
     int[] partitions = new int[Batch.MAX_ROW_COUNT];
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
@@ -120,13 +148,18 @@ final class ExchangeSender {
         partitions[row] =
             bucketReceivers[ShardFunction.getShard(hashes[row], bucketReceivers.length)];
       }
+      spreadPosition = ownPosition >= 0 ? ownPosition : (spreadPosition + 1) % receivers.length;
+      int destination = replicatesFrequent ? frequentPartition : spreadPosition;
+      for (long frequentHash : frequentHashes) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          partitions[row] = hashes[row] == frequentHash ? destination : partitions[row];
+        }
+      }
       partitioner.partitionRows(partitions, batch.getRowCount());
       for (int i = 0; i < receivers.length; i++) {
-        int count = partitioner.getRowCount(i);
-        if (builders[i].getRowCount() + count > Batch.MAX_ROW_COUNT) {
-          builders[i] = sendRows(receivers[i], builders[i]);
-        }
-        builders[i].appendSelected(batch, partitioner.getRows(), partitioner.getOffset(i), count);
+        builders[i] = appendPartition(batch, partitioner, i, receivers[i], builders[i]);
+        builders[i] =
+            appendPartition(batch, partitioner, frequentPartition, receivers[i], builders[i]);
       }
     }
     for (int i = 0; i < receivers.length; i++) {
@@ -134,6 +167,24 @@ final class ExchangeSender {
         sendRows(receivers[i], builders[i]);
       }
     }
+  }
+
+  private BatchBuilder appendPartition(
+      Batch batch,
+      RowPartitioner partitioner,
+      int partition,
+      int receiverIndex,
+      BatchBuilder builder) {
+    int count = partitioner.getRowCount(partition);
+    if (count == 0) {
+      return builder;
+    }
+    BatchBuilder target =
+        builder.getRowCount() + count > Batch.MAX_ROW_COUNT
+            ? sendRows(receiverIndex, builder)
+            : builder;
+    target.appendSelected(batch, partitioner.getRows(), partitioner.getOffset(partition), count);
+    return target;
   }
 
   private BatchBuilder sendRows(int receiverIndex, BatchBuilder builder) {

@@ -81,7 +81,7 @@ public final class NodeExchanges {
               outboundStreams.get(
                   new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId))));
     }
-    return new ExchangeSender(fragment, layout, streams, task).sendAll(input);
+    return new ExchangeSender(fragment, senderIndex, layout, streams, task).sendAll(input);
   }
 
   public void acceptMessage(int peerNodeId, StreamMessage message) {

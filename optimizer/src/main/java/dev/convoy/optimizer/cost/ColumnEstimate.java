@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,18 @@ public record ColumnEstimate(
       case DOUBLE -> 8;
       case TEXT, OBJECT -> 20;
     };
+  }
+
+  /**
+   * Returns the values that hold at least {@code minFraction} of the rows, as far as the table's
+   * statistics tell.
+   */
+  public List<ColumnStatistics.FrequentValue> getFrequentValues(double minFraction) {
+    return statistics == null || maxFrequency < minFraction
+        ? List.of()
+        : statistics.frequentValues().stream()
+            .filter(value -> value.fraction() >= minFraction)
+            .toList();
   }
 
   public boolean isClustered() {

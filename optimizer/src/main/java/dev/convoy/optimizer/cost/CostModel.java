@@ -5,6 +5,8 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.types.PhysicalType;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts row counts to work, and work to cost, for one cluster shape. All figures are
@@ -46,15 +48,35 @@ public final class CostModel {
 
   private static final double REMOTE_STAGE_DELAY = 1_000_000;
 
+  private static final double MAX_NOISE = 1e9;
+
   private final int workerCount;
   private final double remoteFraction;
-  private final double workersPerNode;
+  private final int nodeCount;
+  private final @Nullable SplittableRandom noise;
 
-  public CostModel(int workerCount, int nodeCount) {
+  /** A {@code noiseSeed} other than 0 adds random costs that outweigh those of small tables. */
+  public CostModel(int workerCount, int nodeCount, long noiseSeed) {
     this.workerCount = workerCount;
-    int usedNodeCount = Math.clamp(nodeCount, 1, workerCount);
-    remoteFraction = 1 - 1.0 / usedNodeCount;
-    workersPerNode = (double) workerCount / usedNodeCount;
+    this.nodeCount = Math.clamp(nodeCount, 1, workerCount);
+    remoteFraction = 1 - 1.0 / this.nodeCount;
+    noise = noiseSeed == 0 ? null : new SplittableRandom(noiseSeed);
+  }
+
+  /**
+   * Returns whether costs are random. Rules then apply wherever they are valid, however little they
+   * gain.
+   */
+  public boolean isRandomized() {
+    return noise != null;
+  }
+
+  private double drawNoise() {
+    return noise == null ? 0 : MAX_NOISE * Math.pow(noise.nextDouble(), 4);
+  }
+
+  public int getNodeCount(Placement placement) {
+    return Math.min(nodeCount, getWidth(placement));
   }
 
   public int getWorkerCount() {
@@ -73,23 +95,26 @@ public final class CostModel {
    * Returns the cost of {@code work} that is done {@code copyCount} times, with {@code
    * busiestFraction} of one copy on the busiest worker.
    */
-  public double getCost(double work, double busiestFraction, int copyCount) {
+  public double getCost(double work, double busiestFraction, double copyCount) {
     return work * (busiestFraction + LOAD_WEIGHT * copyCount / workerCount);
   }
 
   /** Returns the fixed cost of one operator. */
   public double getOperatorCost(Placement placement) {
-    return getCost(OPERATOR_WORK, 1, getWidth(placement));
+    return getCost(OPERATOR_WORK, 1, getWidth(placement)) + drawNoise();
   }
 
   /**
-   * Returns the cost of an exchange that does not depend on its rows. Workers of one node share
-   * their messages.
+   * Returns the cost of an exchange that does not depend on its rows. Each sender has one stream to
+   * each receiving node.
    */
   public double getStreamCost(Placement source, Placement target) {
+    if (noise != null) {
+      return drawNoise() / 10;
+    }
+    double streamWork = LOCAL_STREAM_WORK + remoteFraction * REMOTE_STREAM_WORK;
     int senderCount = getWidth(source);
-    int receiverCount = getWidth(target);
-    double streamWork = LOCAL_STREAM_WORK + remoteFraction * REMOTE_STREAM_WORK / workersPerNode;
+    int receiverCount = getNodeCount(target);
     return LOCAL_STAGE_DELAY
         + remoteFraction * REMOTE_STAGE_DELAY
         + getCost(streamWork * receiverCount, 1, senderCount)

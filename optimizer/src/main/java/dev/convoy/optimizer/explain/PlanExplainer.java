@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.explain;
 
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.evaluation.ExpressionFormatter;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Exchange;
@@ -136,6 +137,12 @@ public final class PlanExplainer {
               ? "gather"
               : "broadcast";
       case Routing.Merge _ -> "merge";
+      case Routing.SkewedHash skewed ->
+          "hash ["
+              + skewed.key().name()
+              + "], "
+              + (skewed.replicatesFrequent() ? "replicating " : "spreading ")
+              + skewed.frequentValues().stream().map(ExpressionFormatter::format).toList();
       case Routing.Hash hash -> "hash " + hash.keys().stream().map(Column::name).toList();
     };
   }

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * rows. Requires that equal values are identical: {@code r.x::text = '1.0'} tells 1.0 from 1.00.
  */
 final class DeduplicateExistenceInput implements ExplorationRule {
+  private static final double MAX_DISTINCT_FRACTION = 0.7;
+
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     if (!(expression instanceof Join join)
@@ -32,7 +34,8 @@ final class DeduplicateExistenceInput implements ExplorationRule {
     List<Column> keys =
         NodeExpressions.getReadColumns(join).stream().filter(right::containsColumn).toList();
     if (!keys.stream().allMatch(key -> key.type().isEqualityIdentity())
-        || right.getDistinctCount(keys) > 0.7 * right.rowCount()) {
+        || !memo.isPromising(
+            right.getDistinctCount(keys) <= MAX_DISTINCT_FRACTION * right.rowCount())) {
       return List.of();
     }
     if (keys.isEmpty()) {

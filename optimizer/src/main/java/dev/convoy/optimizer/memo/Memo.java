@@ -92,6 +92,13 @@ final class Memo {
         spools.get(spoolId), () -> "spool " + spoolId + " is read outside its With node");
   }
 
+  /**
+   * Returns whether an alternative is worth costing, given whether the estimates predict a gain.
+   */
+  boolean isPromising(boolean predictsGain) {
+    return predictsGain || context.model().isRandomized();
+  }
+
   void countTask() {
     taskCount++;
   }

@@ -69,7 +69,8 @@ final class PushAggregateBelowJoin implements ExplorationRule {
     if (keys.isEmpty()
         || !arguments.stream().allMatch(estimate::containsColumn)
         || !keys.stream().allMatch(key -> key.type().isEqualityIdentity())
-        || estimate.getDistinctCount(keys) > MAX_GROUP_FRACTION * estimate.rowCount()) {
+        || !memo.isPromising(
+            estimate.getDistinctCount(keys) <= MAX_GROUP_FRACTION * estimate.rowCount())) {
       return;
     }
     AggregateSplit split =

@@ -45,7 +45,7 @@ final class SummarizeMarkNulls implements ExplorationRule {
     if (!(expression instanceof Join join)
         || join.mark() == null
         || !join.condition().equals(Constant.TRUE)
-        || memo.getEstimate(join.right()).rowCount() < MIN_ROW_COUNT) {
+        || !memo.isPromising(memo.getEstimate(join.right()).rowCount() >= MIN_ROW_COUNT)) {
       return List.of();
     }
     Comparison test =

@@ -129,14 +129,23 @@ public final class Candidate {
 
   Candidate addExchange(Distribution target, Routing routing, CostModel model) {
     int width = model.getWidth(target.placement());
-    int copyCount = target.isReplicated() ? width : 1;
+    double copyCount = target.isReplicated() ? width : 1;
     double transferWork = model.getTransferWork(estimate);
-    double sendWork = transferWork * copyCount;
+    double sendWork =
+        transferWork * (target.isReplicated() ? model.getNodeCount(target.placement()) : 1);
     double receivedFraction = 1;
     if (routing instanceof Routing.Hash hash) {
       double frequency = estimate.getMaxFrequency(hash.keys());
       receivedFraction = frequency + (1 - frequency) / width;
       sendWork += CostModel.getPartitionWork(estimate);
+    } else if (routing instanceof Routing.SkewedHash skewed) {
+      double frequency =
+          Math.min(
+              1, estimate.getColumn(skewed.key()).maxFrequency() * skewed.frequentValues().size());
+      double replicatedFraction = skewed.replicatesFrequent() ? frequency : 0;
+      receivedFraction = replicatedFraction + (1 - replicatedFraction) / width;
+      copyCount = receivedFraction * width;
+      sendWork = transferWork * copyCount + 1.2 * CostModel.getPartitionWork(estimate);
     }
     double exchangeCost =
         model.getStreamCost(distribution.placement(), target.placement())

@@ -1,19 +1,27 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.optimizer.cost.ColumnEstimate;
+import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.Routing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Two inputs placed so that each pair of rows with equal keys meets on exactly one worker, or on
  * all of them if both are replicated.
  */
 record JoinPlacement(Candidate left, Candidate right) {
+  /** A key is frequent if its rows alone are this fraction of a worker's mean load. */
+  private static final double FREQUENT_KEY_LOAD = 0.25;
+
   /**
    * Returns the co-located, broadcast, repartitioned and gathered placements. An input whose
    * unmatched rows matter is replicated only together with the other.
@@ -58,7 +66,73 @@ record JoinPlacement(Candidate left, Candidate right) {
                     Distribution.createHashed(target.placement(), rightKeys))));
       }
     }
+    if (kind != JoinKind.FULL
+        && movement != JoinMovement.LEFT_TO_RIGHT
+        && movement != JoinMovement.RIGHT_TO_LEFT) {
+      for (JoinKey key : keys) {
+        splitFrequentKeys(
+            left,
+            key.left(),
+            right,
+            key.right(),
+            key.isNullSafe(),
+            (spread, replicated) -> placements.add(new JoinPlacement(spread, replicated)));
+        if (kind == JoinKind.INNER) {
+          splitFrequentKeys(
+              right,
+              key.right(),
+              left,
+              key.left(),
+              key.isNullSafe(),
+              (spread, replicated) -> placements.add(new JoinPlacement(replicated, spread)));
+        }
+      }
+    }
     return placements;
+  }
+
+  /**
+   * Repartitions both inputs, but leaves the rows of the frequent keys of {@code skewed} where they
+   * are and replicates their matches. Each row of {@code skewed} is still on one worker with all of
+   * its matches.
+   */
+  private static void splitFrequentKeys(
+      PlanSet skewed,
+      Column skewedKey,
+      PlanSet other,
+      Column otherKey,
+      boolean isNullSafe,
+      BiConsumer<Candidate, Candidate> consumer) {
+    CostModel model = skewed.model;
+    ColumnEstimate column = skewed.getCheapest().estimate.getColumn(skewedKey);
+    for (Placement placement : PlanSet.getTargetPlacements(model)) {
+      double minFraction = FREQUENT_KEY_LOAD / model.getWidth(placement);
+      if (Distribution.isSingleton(placement)
+          || Math.max(column.maxFrequency(), column.nullFraction()) < minFraction) {
+        continue;
+      }
+      List<Constant> values =
+          column.getFrequentValues(minFraction).stream()
+              .map(value -> new Constant(skewedKey.type(), value.value()))
+              .toList();
+      List<Constant> spreadValues = new ArrayList<>(values);
+      if (column.nullFraction() >= minFraction) {
+        spreadValues.add(new Constant(skewedKey.type(), null));
+      }
+      if (!spreadValues.isEmpty()) {
+        Distribution target = Distribution.createArbitrary(placement);
+        consumer.accept(
+            skewed
+                .getCheapest()
+                .addExchange(target, new Routing.SkewedHash(skewedKey, spreadValues, false), model),
+            other
+                .getCheapest()
+                .addExchange(
+                    target,
+                    new Routing.SkewedHash(otherKey, isNullSafe ? spreadValues : values, true),
+                    model));
+      }
+    }
   }
 
   /** Returns the ways to bring {@code other} to the workers of {@code fixed}. */

@@ -265,6 +265,10 @@ public final class NodeExpressions {
   }
 
   private static Routing mapRouting(Routing routing, UnaryOperator<Column> mapper) {
+    if (routing instanceof Routing.SkewedHash skewed) {
+      return new Routing.SkewedHash(
+          mapper.apply(skewed.key()), skewed.frequentValues(), skewed.replicatesFrequent());
+    }
     if (routing instanceof Routing.Merge merge) {
       return new Routing.Merge(mapOrder(merge.order(), mapper));
     }

@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import java.util.List;
 
 /** How an exchange chooses the receivers of a row. */
@@ -16,4 +17,12 @@ public sealed interface Routing {
    * the shard of that value.
    */
   record Hash(List<Column> keys) implements Routing {}
+
+  /**
+   * For the two inputs of a join: as Hash on {@code key}, except for the rows that hold one of
+   * {@code frequentValues}, which may include NULL. They go to every receiver if {@code
+   * replicatesFrequent}; otherwise they stay on their worker, or go to any one receiver.
+   */
+  record SkewedHash(Column key, List<Constant> frequentValues, boolean replicatesFrequent)
+      implements Routing {}
 }

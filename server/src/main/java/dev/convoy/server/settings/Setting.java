@@ -22,6 +22,7 @@ public enum Setting {
       "convoy.memo_task_budget",
       Integer.toString(OptimizerSettings.DEFAULT_TASK_BUDGET),
       Units.COUNT::normalize),
+  COST_NOISE_SEED("convoy.cost_noise_seed", "0", Units.COUNT::normalize),
   STATEMENT_TIMEOUT("statement_timeout", "0", Units.MILLISECONDS::normalize),
   LOCK_TIMEOUT("lock_timeout", "0", Units.MILLISECONDS::normalize),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(

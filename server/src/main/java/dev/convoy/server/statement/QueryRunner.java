@@ -150,7 +150,8 @@ public record QueryRunner(StatementContext context) {
         shardCount,
         Math.min(shardCount, nodeCount * context.node().resources().getCoreCount()),
         nodeCount,
-        Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE));
+        Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),
+        settings.getCount(Setting.COST_NOISE_SEED));
   }
 
   private BatchSource openPlan(OptimizedPlan plan, boolean isProfiled) {

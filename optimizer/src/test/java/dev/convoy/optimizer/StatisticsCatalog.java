@@ -1,0 +1,171 @@
+package dev.convoy.optimizer;
+
+import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.SqlFunctionProvider;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.Interval;
+import dev.convoy.types.function.EvaluationContext;
+import java.time.LocalDate;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Tables without rows, with the statistics that 45 days of freight data have. */
+final class StatisticsCatalog implements Catalog {
+  private static final int DAY_COUNT = 45;
+  private static final long END_DAY = LocalDate.of(2027, 1, 1).toEpochDay();
+
+  private final Map<String, TableDescriptor> tables = new LinkedHashMap<>();
+  private final Map<Long, TableStatistics> statistics = new HashMap<>();
+
+  StatisticsCatalog(long shipmentsPerDay) {
+    long laneCount = shipmentsPerDay / 100;
+    long customerCount = shipmentsPerDay / 5;
+    long rowCount = shipmentsPerDay * DAY_COUNT;
+    ColumnStatistics day = createRange(DAY_COUNT, END_DAY - DAY_COUNT, END_DAY - 1, true);
+    ColumnStatistics time =
+        createRange(
+            rowCount,
+            (END_DAY - DAY_COUNT) * Interval.MICROSECONDS_PER_DAY,
+            END_DAY * Interval.MICROSECONDS_PER_DAY,
+            true);
+    ColumnStatistics shipment = createRange(rowCount, 1, rowCount, true);
+    ColumnStatistics customer = createSkewed(customerCount, 1L, 0.06);
+    ColumnStatistics amount = createRange(100_000, 40, 1500, false);
+    addTable(
+        "carriers (carrier_id integer PRIMARY KEY, name text NOT NULL, country text NOT NULL, mode text NOT NULL) WITH (distribution = 'replicated')",
+        2000,
+        createUniform(2000),
+        createUniform(2000),
+        createUniform(8),
+        createUniform(4));
+    addTable(
+        "lanes (lane_id integer PRIMARY KEY, origin text NOT NULL, destination text NOT NULL, region text NOT NULL, distance_km integer NOT NULL)",
+        laneCount,
+        createUniform(laneCount),
+        createUniform(900),
+        createUniform(900),
+        createUniform(8),
+        createUniform(2950));
+    addTable(
+        "customers (customer_id integer PRIMARY KEY, name text NOT NULL, segment text NOT NULL, credit_limit numeric(12, 2))",
+        customerCount,
+        createUniform(customerCount),
+        createUniform(customerCount),
+        createUniform(5),
+        createUniform(95));
+    addTable(
+        """
+        shipments (shipment_id bigint PRIMARY KEY, lane_id integer NOT NULL, carrier_id integer, customer_id integer NOT NULL,
+          ship_date date NOT NULL, shipped_at timestamp NOT NULL, promised_at timestamp NOT NULL, delivered_at timestamp,
+          status text NOT NULL, service_level text NOT NULL, weight_kg numeric(9, 1) NOT NULL, cost numeric(12, 2),
+          tracking_code text NOT NULL)""",
+        rowCount,
+        shipment,
+        createSkewed(laneCount * 95 / 100, 1L, 0.4),
+        createUniform(2000),
+        customer,
+        day,
+        time,
+        time,
+        time,
+        createUniform(3),
+        createUniform(3),
+        amount,
+        amount,
+        createUniform(rowCount));
+    addTable(
+        """
+        invoices (invoice_id bigint NOT NULL, shipment_id bigint NOT NULL, customer_id integer NOT NULL, issued_on date NOT NULL,
+          due_on date NOT NULL, paid_on date, amount numeric(12, 2) NOT NULL, currency text NOT NULL, status text NOT NULL,
+          PRIMARY KEY (shipment_id, invoice_id))""",
+        rowCount,
+        shipment,
+        shipment,
+        customer,
+        day,
+        day,
+        day,
+        amount,
+        createUniform(3),
+        createSkewed(3, "disputed", 0.005));
+  }
+
+  BoundStatement bindStatement(String sql) {
+    return new Binder(this, EvaluationContext.DEFAULT, SqlFunctionProvider.NONE)
+        .bind(
+            (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(), List.of());
+  }
+
+  private void addTable(String definition, long rowCount, ColumnStatistics... columns) {
+    TableDescriptor table =
+        ((BoundStatement.CreateTable) bindStatement("CREATE TABLE " + definition)).table();
+    long tableId = tables.size() + 1L;
+    tables.put(
+        table.name(),
+        new TableDescriptor(
+            tableId,
+            table.schema(),
+            table.name(),
+            table.columns(),
+            table.distribution(),
+            table.shardKey(),
+            table.primaryKey(),
+            table.sortKey()));
+    statistics.put(tableId, new TableStatistics((double) rowCount, List.of(columns)));
+  }
+
+  private static ColumnStatistics createUniform(long distinctCount) {
+    return new ColumnStatistics((double) distinctCount, 0, 10, List.of(), List.of(), false);
+  }
+
+  private static ColumnStatistics createSkewed(long distinctCount, Object value, double fraction) {
+    return new ColumnStatistics(
+        (double) distinctCount,
+        0,
+        10,
+        List.of(),
+        List.of(new ColumnStatistics.FrequentValue(value, fraction)),
+        false);
+  }
+
+  private static ColumnStatistics createRange(
+      long distinctCount, long minimum, long maximum, boolean isClustered) {
+    return new ColumnStatistics(
+        (double) distinctCount, 0, 8, List.of(minimum, maximum), List.of(), isClustered);
+  }
+
+  @Override
+  public Optional<TableDescriptor> findTable(String schema, String name) {
+    return schema.equals("public") ? Optional.ofNullable(tables.get(name)) : Optional.empty();
+  }
+
+  @Override
+  public Optional<ViewDescriptor> findView(String schema, String name) {
+    return Optional.empty();
+  }
+
+  @Override
+  public List<TableDescriptor> getTables() {
+    return List.copyOf(tables.values());
+  }
+
+  @Override
+  public List<ViewDescriptor> getViews() {
+    return List.of();
+  }
+
+  @Override
+  public TableStatistics getStatistics(long tableId) {
+    return statistics.getOrDefault(tableId, TableStatistics.UNKNOWN);
+  }
+}
