@@ -6,6 +6,7 @@ import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.PlanExtractor;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.optimizer.physical.ShardPruner;
+import dev.convoy.optimizer.rewrite.LogicalRewriter;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.IdAllocator;
@@ -27,7 +28,7 @@ public final class Optimizer {
       Catalog catalog,
       OptimizerSettings settings,
       EvaluationContext context) {
-    PlanNode plan = boundPlan;
+    PlanNode plan = LogicalRewriter.rewrite(boundPlan, ids, context);
     List<Integer> shardIds = ShardPruner.findShards(plan, settings.shardCount());
     int workerCount =
         shardIds == null

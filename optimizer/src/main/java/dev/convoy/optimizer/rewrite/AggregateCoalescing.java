@@ -1,0 +1,210 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Computes scalar aggregates over the same rows, with the same correlation, in one Apply. */
+final class AggregateCoalescing {
+  private final RewriteContext context;
+
+  AggregateCoalescing(RewriteContext context) {
+    this.context = context;
+  }
+
+  /** {@code apply} returns {@code aggregate}, which has no keys, for each outer row. */
+  PlanNode coalesce(Apply apply, Aggregate aggregate) {
+    return context.properties.isVolatile(aggregate)
+        ? apply
+        : absorb(apply.left(), apply, aggregate).orElse(apply);
+  }
+
+  /** Returns {@code node} with the outputs of {@code added}, if an Apply in it can compute them. */
+  private Optional<PlanNode> absorb(PlanNode node, Apply apply, Aggregate added) {
+    if (node instanceof Apply earlier
+        && earlier.guard().equals(apply.guard())
+        && Plans.findScalarAggregate(earlier) instanceof Aggregate existing) {
+      Optional<PlanNode> merged =
+          new Merger()
+              .mergeAggregates(existing, added)
+              .map(right -> earlier.withInputs(List.of(earlier.left(), right)));
+      if (merged.isPresent()) {
+        return merged;
+      }
+    }
+    boolean isTransparent =
+        node instanceof Project || node instanceof Apply || node instanceof Filter;
+    // Below a filter the aggregate is evaluated for more outer rows.
+    if (!isTransparent || (!(node instanceof Project) && context.properties.canFail(added))) {
+      return Optional.empty();
+    }
+    return absorb(node.getInputs().getFirst(), apply, added)
+        .map(
+            input ->
+                node instanceof Project project
+                    ? Plans.extendProject(project, input, added.getOutputColumns())
+                    : Plans.replaceFirstInput(node, input));
+  }
+
+  /**
+   * Merges two subtrees that differ only in their column ids, their projections and their top
+   * filter.
+   */
+  private final class Merger {
+    private final Map<Column, Column> renames = new HashMap<>();
+    private List<Expression> firstOnly = List.of();
+    private List<Expression> secondOnly = List.of();
+
+    Optional<PlanNode> mergeAggregates(Aggregate first, Aggregate second) {
+      boolean allowsDifference =
+          !context.properties.canFail(first) && !context.properties.canFail(second);
+      return merge(first.input(), second.input(), allowsDifference)
+          .map(
+              input -> {
+                Projection projection = context.createProjection(input);
+                List<AggregateCall> renamed =
+                    ((Aggregate)
+                            NodeExpressions.mapColumns(
+                                second, column -> renames.getOrDefault(column, column)))
+                        .aggregates();
+                List<AggregateCall> calls =
+                    Plans.concatenate(
+                        addFilter(first.aggregates(), firstOnly, projection),
+                        addFilter(renamed, secondOnly, projection));
+                return Plans.createAggregate(projection.build(), List.of(), calls);
+              });
+    }
+
+    private List<AggregateCall> addFilter(
+        List<AggregateCall> calls, List<Expression> conjuncts, Projection projection) {
+      return conjuncts.isEmpty()
+          ? calls
+          : calls.stream()
+              .map(
+                  call -> {
+                    Expression filter =
+                        Expressions.createConjunction(
+                            call.filter() == null
+                                ? conjuncts
+                                : Plans.concatenate(conjuncts, List.of(call.filter())));
+                    return new AggregateCall(
+                        call.output(),
+                        call.name(),
+                        call.arguments(),
+                        call.isDistinct(),
+                        projection.addColumn("filter", filter),
+                        call.order());
+                  })
+              .toList();
+    }
+
+    private Optional<PlanNode> merge(PlanNode first, PlanNode second, boolean allowsDifference) {
+      if (first instanceof Project project) {
+        return merge(project.input(), second, allowsDifference)
+            .map(input -> appendComputed(input, project));
+      }
+      if (second instanceof Project project) {
+        return merge(first, project.input(), allowsDifference)
+            .map(input -> appendComputed(input, project));
+      }
+      if (first instanceof Filter left && second instanceof Filter right) {
+        return merge(left.input(), right.input(), false)
+            .flatMap(
+                input ->
+                    mergeFilters(
+                        input,
+                        getConjuncts(left.predicate()),
+                        getConjuncts(right.predicate()),
+                        allowsDifference));
+      }
+      if (first instanceof Join left
+          && second instanceof Join right
+          && left.kind() == right.kind()
+          && left.mark() == null) {
+        return merge(left.left(), right.left(), false)
+            .flatMap(
+                leftInput ->
+                    merge(left.right(), right.right(), false)
+                        .filter(
+                            _ ->
+                                Set.copyOf(getConjuncts(left.condition()))
+                                    .equals(Set.copyOf(getConjuncts(right.condition()))))
+                        .map(rightInput -> left.withInputs(List.of(leftInput, rightInput))));
+      }
+      return first instanceof Scan left
+              && second instanceof Scan right
+              && left.table().equals(right.table())
+          ? Optional.of(mergeScans(left, right))
+          : Optional.empty();
+    }
+
+    private List<Expression> getConjuncts(Expression predicate) {
+      return Expressions.getConjuncts(Expressions.substitute(predicate, renames));
+    }
+
+    private PlanNode appendComputed(PlanNode input, Project project) {
+      return Plans.appendColumns(
+          input,
+          project.assignments().stream()
+              .filter(item -> !item.column().equals(item.expression()))
+              .map(
+                  item ->
+                      new Assignment(
+                          item.column(), Expressions.substitute(item.expression(), renames)))
+              .toList());
+    }
+
+    private Optional<PlanNode> mergeFilters(
+        PlanNode input, List<Expression> first, List<Expression> second, boolean allowsDifference) {
+      List<Expression> common = first.stream().filter(second::contains).toList();
+      if (common.containsAll(first) && common.containsAll(second)) {
+        return Optional.of(Plans.createFilter(input, common));
+      }
+      firstOnly = first.stream().filter(conjunct -> !common.contains(conjunct)).toList();
+      secondOnly = second.stream().filter(conjunct -> !common.contains(conjunct)).toList();
+      if (!allowsDifference
+          || !Plans.concatenate(firstOnly, secondOnly).stream()
+              .allMatch(conjunct -> context.isComputable(conjunct, input))) {
+        return Optional.empty();
+      }
+      Expression either =
+          new Or(
+              List.of(
+                  Expressions.createConjunction(firstOnly),
+                  Expressions.createConjunction(secondOnly)));
+      return Optional.of(Plans.createFilter(input, Plans.concatenate(common, List.of(either))));
+    }
+
+    private Scan mergeScans(Scan first, Scan second) {
+      List<Column> columns = new ArrayList<>(first.columns());
+      List<Integer> ordinals = new ArrayList<>(first.ordinals());
+      for (int index = 0; index < second.columns().size(); index++) {
+        int existingIndex = ordinals.indexOf(second.ordinals().get(index));
+        if (existingIndex >= 0) {
+          renames.put(second.columns().get(index), columns.get(existingIndex));
+        } else {
+          columns.add(second.columns().get(index));
+          ordinals.add(second.ordinals().get(index));
+        }
+      }
+      return new Scan(first.table(), List.copyOf(columns), List.copyOf(ordinals));
+    }
+  }
+}

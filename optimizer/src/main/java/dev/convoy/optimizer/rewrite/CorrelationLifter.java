@@ -1,0 +1,266 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+
+/**
+ * Rewrites a correlated subtree R as a filter over an uncorrelated plan, so that R can be evaluated
+ * once for all keys, without a domain. A conjunct passes an aggregate, window or limit only if it
+ * is an equality, whose inner operand then becomes a key. It never passes an expression that can
+ * fail, which would then be evaluated on rows that no outer row selects.
+ */
+final class CorrelationLifter {
+  /**
+   * The subtree equals {@code plan} filtered by {@code conjuncts}; {@code plan} may have additional
+   * columns.
+   */
+  record Lifted(PlanNode plan, List<Expression> conjuncts) {}
+
+  private final RewriteContext context;
+  private final PlanProperties properties;
+  private final Set<Column> outerColumns;
+
+  private CorrelationLifter(RewriteContext context, Set<Column> outerColumns) {
+    this.context = context;
+    this.properties = context.properties;
+    this.outerColumns = outerColumns;
+  }
+
+  static Optional<Lifted> liftCorrelation(PlanNode plan, RewriteContext context) {
+    return new CorrelationLifter(context, context.properties.getFreeColumns(plan)).lift(plan);
+  }
+
+  private Optional<Lifted> lift(PlanNode node) {
+    if (!readsOuter(node)) {
+      return Optional.of(new Lifted(node, List.of()));
+    }
+    if (properties.isVolatile(node)) {
+      return Optional.empty();
+    }
+    return switch (node) {
+      case Filter filter ->
+          lift(filter.input())
+              .map(input -> liftConjuncts(input, Expressions.getConjuncts(filter.predicate())));
+      case Join join when join.kind() == JoinKind.INNER -> liftInnerJoin(join);
+      case Join join when join.kind() == JoinKind.FULL -> Optional.empty();
+      case Join join -> readsOuter(join.right()) ? liftSemiJoin(join) : liftFirstInput(node);
+      case Apply apply -> liftApply(apply);
+      case Project _, Sort _ -> liftFirstInput(node);
+      case Aggregate aggregate ->
+          aggregate.keys().isEmpty()
+              ? Optional.empty()
+              : liftByKeys(
+                  node,
+                  (input, keys) ->
+                      Plans.createAggregate(
+                          input,
+                          Plans.concatenate(aggregate.keys(), keys),
+                          aggregate.aggregates()));
+      case Window window ->
+          liftByKeys(
+              node,
+              (input, keys) ->
+                  new Window(
+                      input,
+                      prependKeys(keys, window.partitionKeys()),
+                      window.order(),
+                      window.calls()));
+      case TopNPerKey top ->
+          liftByKeys(
+              node,
+              (input, keys) ->
+                  new TopNPerKey(input, prependKeys(keys, top.keys()), top.order(), top.count()));
+      case Limit limit ->
+          liftByKeys(
+              node,
+              (input, keys) ->
+                  keys.isEmpty()
+                      ? limit.withInputs(List.of(input))
+                      : Limits.applyPerKey(limit, input, keys, context));
+      case Scan _,
+          Values _,
+          UnionAll _,
+          Expand _,
+          With _,
+          SpoolScan _,
+          RangeGroupJoin _,
+          AsOfJoin _,
+          Choice _,
+          HashJoin _,
+          Exchange _ ->
+          Optional.empty();
+    };
+  }
+
+  static List<Column> prependKeys(List<Column> first, List<Column> second) {
+    return Plans.concatenate(first, second).stream().distinct().toList();
+  }
+
+  private boolean readsOuter(PlanNode node) {
+    return !Collections.disjoint(properties.getFreeColumns(node), outerColumns);
+  }
+
+  private Lifted liftConjuncts(Lifted input, List<Expression> conjuncts) {
+    List<Expression> lifted = new ArrayList<>(input.conjuncts());
+    List<Expression> kept = new ArrayList<>();
+    conjuncts.forEach(
+        conjunct ->
+            (Predicates.readsAny(conjunct, outerColumns) || ExpressionFailures.canFail(conjunct)
+                    ? lifted
+                    : kept)
+                .add(conjunct));
+    return new Lifted(Plans.createFilter(input.plan(), kept), lifted);
+  }
+
+  private boolean blocksLifting(PlanNode node) {
+    return PlanProperties.canNodeFail(node)
+        || !Collections.disjoint(NodeExpressions.getReadColumns(node), outerColumns);
+  }
+
+  /** Lifts through a node that treats each row of its first input separately. */
+  private Optional<Lifted> liftFirstInput(PlanNode node) {
+    if (blocksLifting(node)) {
+      return Optional.empty();
+    }
+    return lift(node.getInputs().getFirst())
+        .map(
+            input -> {
+              Set<Column> columns = Predicates.getColumns(input.conjuncts());
+              columns.removeAll(outerColumns);
+              return new Lifted(
+                  node instanceof Project project
+                      ? Plans.extendProject(project, input.plan(), columns)
+                      : Plans.replaceFirstInput(node, input.plan()),
+                  input.conjuncts());
+            });
+  }
+
+  private Optional<Lifted> liftByKeys(
+      PlanNode node, BiFunction<PlanNode, List<Column>, PlanNode> rebuilder) {
+    if (blocksLifting(node)) {
+      return Optional.empty();
+    }
+    return lift(node.getInputs().getFirst())
+        .flatMap(
+            input -> {
+              Correlation correlation =
+                  Correlation.classify(
+                      input.conjuncts(), properties.getOutputColumns(input.plan()));
+              if (!correlation.hasOnlyEqualities()) {
+                return Optional.empty();
+              }
+              Projection projection = context.createProjection(input.plan());
+              List<Comparison> equalities = correlation.projectEqualities(projection);
+              return Optional.of(
+                  new Lifted(
+                      rebuilder.apply(projection.build(), Correlation.getInnerKeys(equalities)),
+                      Plans.concatenate(correlation.outerConjuncts(), equalities)));
+            });
+  }
+
+  private Optional<Lifted> liftApply(Apply apply) {
+    if (!readsOuter(apply.right())) {
+      return properties.canFail(apply.right()) ? Optional.empty() : liftFirstInput(apply);
+    }
+    boolean readsLeft =
+        !Collections.disjoint(
+            properties.getFreeColumns(apply.right()), properties.getOutputColumns(apply.left()));
+    return readsLeft || properties.canFail(apply.right())
+        ? Optional.empty()
+        : lift(Plans.toJoin(apply));
+  }
+
+  private Optional<Lifted> liftInnerJoin(Join join) {
+    return lift(join.left())
+        .flatMap(
+            left ->
+                lift(join.right())
+                    .map(
+                        right -> {
+                          List<Expression> conjuncts =
+                              new ArrayList<>(Expressions.getConjuncts(join.condition()));
+                          // a = outer and b = outer imply a = b, without which the join could
+                          // become a cross product.
+                          for (Comparison leftKey :
+                              Correlation.classify(
+                                      left.conjuncts(), properties.getOutputColumns(left.plan()))
+                                  .equalities()) {
+                            for (Comparison rightKey :
+                                Correlation.classify(
+                                        right.conjuncts(),
+                                        properties.getOutputColumns(right.plan()))
+                                    .equalities()) {
+                              if (leftKey.right().equals(rightKey.right())
+                                  && leftKey.operator() == rightKey.operator()) {
+                                conjuncts.add(
+                                    new Comparison(
+                                        leftKey.operator(), leftKey.left(), rightKey.left()));
+                              }
+                            }
+                          }
+                          return liftConjuncts(
+                              new Lifted(
+                                  Plans.createJoin(
+                                      JoinKind.INNER, left.plan(), right.plan(), List.of()),
+                                  Plans.concatenate(left.conjuncts(), right.conjuncts())),
+                              conjuncts);
+                        }));
+  }
+
+  /** A semi join on equalities is an inner join with the distinct keys of its right input. */
+  private Optional<Lifted> liftSemiJoin(Join join) {
+    Correlation correlation =
+        Correlation.classify(
+            Expressions.getConjuncts(join.condition()), properties.getOutputColumns(join.right()));
+    if (join.kind() != JoinKind.SEMI) {
+      return Optional.empty();
+    }
+    if (properties.hasAtMostOneMatch(join.right(), join.condition())) {
+      return liftInnerJoin(join);
+    }
+    if (!correlation.hasOnlyEqualities() || correlation.equalities().isEmpty()) {
+      return Optional.empty();
+    }
+    Projection right = context.createProjection(join.right());
+    List<Comparison> equalities = correlation.projectEqualities(right);
+    return liftInnerJoin(
+        Plans.createJoin(
+            JoinKind.INNER,
+            join.left(),
+            Plans.createAggregate(right.build(), Correlation.getInnerKeys(equalities), List.of()),
+            Plans.concatenate(correlation.outerConjuncts(), equalities)));
+  }
+}

@@ -1,0 +1,211 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Folds constants and applies the identities of three-valued logic. It keeps the order of operands.
+ */
+final class ExpressionSimplifier {
+  private final EvaluationContext evaluation;
+  private final ComparisonUnwrapper unwrapper;
+
+  ExpressionSimplifier(EvaluationContext evaluation, ComparisonUnwrapper unwrapper) {
+    this.evaluation = evaluation;
+    this.unwrapper = unwrapper;
+  }
+
+  Expression simplify(Expression expression) {
+    return Expressions.rewrite(expression, this::simplifyNode);
+  }
+
+  /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */
+  List<Expression> simplifyToConjuncts(Expression predicate) {
+    return Expressions.getConjuncts(equateNullWithFalse(simplify(predicate)));
+  }
+
+  private Expression equateNullWithFalse(Expression predicate) {
+    return switch (predicate) {
+      case Constant constant -> constant.value() == null ? Constant.FALSE : constant;
+      case And _, Or _ ->
+          simplifyNode(
+              predicate.withOperands(
+                  predicate.getOperands().stream().map(this::equateNullWithFalse).toList()));
+      case Comparison(ComparisonOperator operator, Expression left, Constant right)
+          when operator.isNullSafe()
+              && right.value() != null
+              && operator != ComparisonOperator.IDENTICAL ->
+          equateNullWithFalse(simplifyNode(new Comparison(ComparisonOperator.EQUAL, left, right)));
+      case Coalesce(List<Expression> operands)
+          when operands.size() == 2 && operands.getLast().equals(Constant.FALSE) ->
+          equateNullWithFalse(operands.getFirst());
+      default -> predicate;
+    };
+  }
+
+  private Expression simplifyNode(Expression node) {
+    return switch (node) {
+      case Column _, Constant _ -> node;
+      case And _ -> simplifyJunction(node, Constant.TRUE, Constant.FALSE);
+      case Or _ -> factorConjuncts(simplifyJunction(node, Constant.FALSE, Constant.TRUE));
+      case Not not -> negate(not.operand());
+      case Case branches -> simplifyCase(branches);
+      case Coalesce coalesce -> simplifyCoalesce(coalesce);
+      case Comparison comparison ->
+          fold(comparison) instanceof Constant constant ? constant : simplifyComparison(comparison);
+      case InList list when list.values().size() == 1 ->
+          simplifyNode(
+              new Comparison(ComparisonOperator.EQUAL, list.operand(), list.values().getFirst()));
+      case Call _, Cast _, IsNull _, InList _ -> fold(node);
+    };
+  }
+
+  private Expression fold(Expression node) {
+    for (Expression operand : node.getOperands()) {
+      if (!(operand instanceof Constant)) {
+        return node;
+      }
+    }
+    return ConstantEvaluator.foldConstants(node, evaluation);
+  }
+
+  private Expression simplifyComparison(Comparison original) {
+    Comparison comparison =
+        original.left() instanceof Constant ? Predicates.commute(original) : original;
+    if (!(comparison.right() instanceof Constant constant)) {
+      return comparison;
+    }
+    if (constant.value() == null) {
+      return comparison.operator().isNullSafe()
+          ? new IsNull(comparison.left())
+          : Predicates.createNull(SqlType.BOOLEAN);
+    }
+    if (comparison.operator() == ComparisonOperator.EQUAL
+        && constant.value() instanceof Boolean value) {
+      return value ? comparison.left() : negate(comparison.left());
+    }
+    return unwrapper
+        .unwrap(comparison.operator(), comparison.left(), constant)
+        .map(this::simplify)
+        .orElse(comparison);
+  }
+
+  private Expression negate(Expression operand) {
+    return switch (operand) {
+      case Constant constant ->
+          constant.value() instanceof Boolean value
+              ? new Constant(SqlType.BOOLEAN, !value)
+              : constant;
+      case Not not -> not.operand();
+      case And and -> simplifyNode(new Or(and.operands().stream().map(this::negate).toList()));
+      case Or or -> simplifyNode(new And(or.operands().stream().map(this::negate).toList()));
+      case Comparison comparison when !comparison.operator().isNullSafe() ->
+          new Comparison(
+              Predicates.negate(comparison.operator()), comparison.left(), comparison.right());
+      default -> new Not(operand);
+    };
+  }
+
+  private static Expression simplifyJunction(
+      Expression junction, Constant neutral, Constant dominant) {
+    List<Expression> operands = new ArrayList<>();
+    Set<Expression> distinctOperands = new HashSet<>();
+    for (Expression operand : junction.getOperands()) {
+      for (Expression part :
+          operand.getClass() == junction.getClass() ? operand.getOperands() : List.of(operand)) {
+        if (part.equals(dominant)) {
+          return dominant;
+        }
+        if (!part.equals(neutral) && (distinctOperands.add(part) || Expressions.isVolatile(part))) {
+          operands.add(part);
+        }
+      }
+    }
+    if (operands.size() <= 1) {
+      return operands.isEmpty() ? neutral : operands.getFirst();
+    }
+    return junction.withOperands(List.copyOf(operands));
+  }
+
+  /** (a AND b) OR (a AND c) = a AND (b OR c), which exposes a join key in a. */
+  private static Expression factorConjuncts(Expression expression) {
+    if (!(expression instanceof Or(List<Expression> operands))) {
+      return expression;
+    }
+    List<Expression> common = new ArrayList<>(Expressions.getConjuncts(operands.getFirst()));
+    operands.forEach(operand -> common.retainAll(Expressions.getConjuncts(operand)));
+    common.removeIf(conjunct -> !Predicates.isPure(conjunct));
+    if (common.isEmpty()) {
+      return expression;
+    }
+    List<Expression> remainders =
+        operands.stream()
+            .map(
+                operand ->
+                    Expressions.createConjunction(
+                        Expressions.getConjuncts(operand).stream()
+                            .filter(conjunct -> !common.contains(conjunct))
+                            .toList()))
+            .toList();
+    common.add(simplifyJunction(new Or(remainders), Constant.FALSE, Constant.TRUE));
+    return Expressions.createConjunction(common);
+  }
+
+  private static Expression simplifyCase(Case branches) {
+    List<Expression> operands = new ArrayList<>();
+    Expression otherwise = branches.operands().getLast();
+    for (int index = 0; index + 1 < branches.operands().size(); index += 2) {
+      Expression condition = branches.operands().get(index);
+      if (condition.equals(Constant.TRUE)) {
+        otherwise = branches.operands().get(index + 1);
+        break;
+      }
+      if (!(condition instanceof Constant)) {
+        operands.addAll(branches.operands().subList(index, index + 2));
+      }
+    }
+    operands.add(otherwise);
+    return keepType(branches, operands.size() == 1 ? otherwise : new Case(List.copyOf(operands)));
+  }
+
+  private static Expression simplifyCoalesce(Coalesce coalesce) {
+    List<Expression> operands = new ArrayList<>();
+    for (Expression operand : coalesce.operands()) {
+      if (!(operand instanceof Constant constant)) {
+        operands.add(operand);
+      } else if (constant.value() != null) {
+        operands.add(operand);
+        break;
+      }
+    }
+    if (operands.isEmpty()) {
+      return Predicates.createNull(coalesce.type());
+    }
+    return keepType(
+        coalesce, operands.size() == 1 ? operands.getFirst() : new Coalesce(List.copyOf(operands)));
+  }
+
+  private static Expression keepType(Expression original, Expression simplified) {
+    return simplified.type().equals(original.type()) ? simplified : original;
+  }
+}

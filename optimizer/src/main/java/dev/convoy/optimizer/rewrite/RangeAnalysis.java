@@ -1,0 +1,283 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives constant ranges of columns and expressions. A column with a range is not NULL. */
+final class RangeAnalysis {
+  private final PlanProperties properties;
+  private final EvaluationContext evaluation;
+  private final IdentityHashMap<PlanNode, Map<Column, ValueRange>> cache = new IdentityHashMap<>();
+
+  RangeAnalysis(PlanProperties properties, EvaluationContext evaluation) {
+    this.properties = properties;
+    this.evaluation = evaluation;
+  }
+
+  Map<Column, ValueRange> getRanges(PlanNode node) {
+    Map<Column, ValueRange> ranges = cache.get(node);
+    if (ranges == null) {
+      ranges = deriveRanges(node);
+      ranges.keySet().retainAll(properties.getOutputColumns(node));
+      cache.put(node, ranges);
+    }
+    return ranges;
+  }
+
+  /**
+   * Returns the range of {@code expression} if it is a constant or monotonic in one column with a
+   * range.
+   */
+  @Nullable ValueRange findRange(Expression expression, Map<Column, ValueRange> ranges) {
+    if (expression instanceof Constant constant) {
+      return constant.value() == null ? null : ValueRange.createPoint(constant.value());
+    }
+    if (expression instanceof Column column) {
+      return ranges.get(column);
+    }
+    ValueRange operandRange =
+        isMonotonic(expression)
+            ? findRange(expression.getOperands().get(getVariableIndex(expression)), ranges)
+            : null;
+    if (operandRange == null) {
+      return null;
+    }
+    try {
+      return new ValueRange(
+          mapEnd(expression, operandRange.lower()), mapEnd(expression, operandRange.upper()));
+    } catch (SqlException outOfRange) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the comparisons of {@code targets} with constants that {@code conjuncts} imply, given
+   * {@code ranges}.
+   */
+  List<Expression> inferConjuncts(
+      List<Expression> conjuncts, Map<Column, ValueRange> ranges, Set<Column> targets) {
+    List<Expression> inferred = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (!ranges.isEmpty()
+          && conjunct instanceof Comparison comparison
+          && !(comparison.right() instanceof Constant)) {
+        for (Comparison oriented : List.of(comparison, Predicates.commute(comparison))) {
+          Expression operand = oriented.left();
+          boolean isTarget =
+              (operand instanceof Cast cast && Predicates.isPure(cast) ? cast.operand() : operand)
+                      instanceof Column column
+                  && targets.contains(column);
+          ValueRange range = isTarget ? findRange(oriented.right(), ranges) : null;
+          ValueRange matching = range == null ? null : range.findMatchingRange(oriented.operator());
+          if (matching != null) {
+            inferred.addAll(matching.toConjuncts(operand));
+          }
+        }
+      }
+    }
+    return inferred;
+  }
+
+  /**
+   * Merges the comparisons of one column with constants into one range, and drops what {@code
+   * known} implies. Returns FALSE alone if they contradict.
+   */
+  static List<Expression> mergeRanges(List<Expression> conjuncts, Map<Column, ValueRange> known) {
+    Map<Column, ValueRange> ranges = new HashMap<>();
+    addRanges(conjuncts, ranges);
+    List<Expression> merged = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (findRestriction(conjunct) == null) {
+        merged.add(conjunct);
+        continue;
+      }
+      Column column = (Column) conjunct.getOperands().getFirst();
+      ValueRange range = ranges.remove(column);
+      ValueRange knownRange = known.get(column);
+      if (range != null && (knownRange == null ? range : range.intersect(knownRange)).isEmpty()) {
+        return List.of(Constant.FALSE);
+      }
+      if (range != null && (knownRange == null || !range.contains(knownRange))) {
+        merged.addAll(range.toConjuncts(column));
+      }
+    }
+    return merged;
+  }
+
+  private static void addRanges(List<Expression> conjuncts, Map<Column, ValueRange> ranges) {
+    for (Expression conjunct : conjuncts) {
+      ValueRange range = findRestriction(conjunct);
+      if (range != null) {
+        ranges.merge((Column) conjunct.getOperands().getFirst(), range, ValueRange::intersect);
+      }
+    }
+  }
+
+  private static @Nullable ValueRange findRestriction(Expression conjunct) {
+    return conjunct instanceof Comparison(ComparisonOperator operator, Column _, Constant constant)
+            && constant.value() != null
+        ? ValueRange.createPoint(constant.value()).findMatchingRange(operator)
+        : null;
+  }
+
+  private Map<Column, ValueRange> deriveRanges(PlanNode node) {
+    Map<Column, ValueRange> ranges = new HashMap<>();
+    switch (node) {
+      case Filter filter -> {
+        ranges.putAll(getRanges(filter.input()));
+        addRanges(Expressions.getConjuncts(filter.predicate()), ranges);
+      }
+      case Project project ->
+          project
+              .assignments()
+              .forEach(
+                  item ->
+                      putRange(
+                          ranges,
+                          item.column(),
+                          findRange(item.expression(), getRanges(project.input()))));
+      case Join join when join.kind() == JoinKind.FULL -> {}
+      case Join join when join.kind() == JoinKind.INNER ->
+          node.getInputs().forEach(input -> ranges.putAll(getRanges(input)));
+      case Apply apply when apply.kind() == JoinKind.INNER ->
+          node.getInputs().forEach(input -> ranges.putAll(getRanges(input)));
+      case With with -> ranges.putAll(getRanges(with.body()));
+      case SpoolScan scan -> {
+        PlanNode producer = properties.findProducer(scan.spoolId());
+        for (int index = 0; producer != null && index < scan.columns().size(); index++) {
+          putRange(
+              ranges,
+              scan.columns().get(index),
+              getRanges(producer).get(scan.producerColumns().get(index)));
+        }
+      }
+      case Scan _, Values _, UnionAll _, Choice _, HashJoin _, Exchange _ -> {}
+      case Join _,
+          Apply _,
+          Aggregate _,
+          Window _,
+          Sort _,
+          Limit _,
+          TopNPerKey _,
+          Expand _,
+          RangeGroupJoin _,
+          AsOfJoin _ ->
+          ranges.putAll(getRanges(node.getInputs().getFirst()));
+    }
+    return ranges;
+  }
+
+  private static void putRange(
+      Map<Column, ValueRange> ranges, Column column, @Nullable ValueRange range) {
+    if (range != null && (range.lower() != null || range.upper() != null)) {
+      ranges.put(column, range);
+    }
+  }
+
+  /**
+   * Returns whether {@code expression} never decreases when its only non-constant operand
+   * increases.
+   */
+  private static boolean isMonotonic(Expression expression) {
+    if (expression instanceof Cast cast) {
+      return (isCalendarType(cast.type()) && isCalendarType(cast.operand().type()))
+          || (isExactNumber(cast.type()) && isExactNumber(cast.operand().type()));
+    }
+    if (!(expression instanceof Call call) || call.arguments().size() != 2) {
+      return false;
+    }
+    int variableIndex = getVariableIndex(call);
+    SqlType type = call.arguments().get(variableIndex).type();
+    if (!(call.arguments().get(1 - variableIndex) instanceof Constant constant)
+        || constant.value() == null) {
+      return false;
+    }
+    // Months are clamped to the last day, and days in a time zone vary in length.
+    boolean isShift =
+        constant.value() instanceof Interval interval
+            ? (interval.months() == 0 || type.kind() == TypeKind.DATE)
+                && call.type().kind() != TypeKind.INTERVAL
+                && (isCalendarType(type)
+                    || (type.kind() == TypeKind.TIMESTAMPTZ && interval.days() == 0))
+            : isExactNumber(constant.type())
+                && (isExactNumber(type) || type.kind() == TypeKind.DATE);
+    return switch (call.function().name()) {
+      case "+" -> isShift;
+      case "-" -> isShift && variableIndex == 0;
+      case "date_trunc" -> variableIndex == 1 && type.kind() == TypeKind.TIMESTAMP;
+      default -> false;
+    };
+  }
+
+  private static int getVariableIndex(Expression expression) {
+    return expression.getOperands().getFirst() instanceof Constant
+        ? expression.getOperands().size() - 1
+        : 0;
+  }
+
+  private ValueRange.@Nullable End mapEnd(Expression expression, ValueRange.@Nullable End end) {
+    if (end == null) {
+      return null;
+    }
+    List<Expression> operands = new ArrayList<>(expression.getOperands());
+    int index = getVariableIndex(expression);
+    operands.set(index, ValueRange.createConstant(operands.get(index).type(), end.value()));
+    Object value = ConstantEvaluator.evaluate(expression.withOperands(operands), evaluation);
+    boolean isInjective =
+        expression instanceof Call call
+            && !call.function().name().equals("date_trunc")
+            && !(operands.get(1 - index) instanceof Constant(_, Interval interval)
+                && interval.months() != 0);
+    return value == null ? null : new ValueRange.End(value, end.isInclusive() || !isInjective);
+  }
+
+  private static boolean isCalendarType(SqlType type) {
+    return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
+  }
+
+  private static boolean isExactNumber(SqlType type) {
+    return type.isInteger() || type.kind() == TypeKind.NUMERIC;
+  }
+}

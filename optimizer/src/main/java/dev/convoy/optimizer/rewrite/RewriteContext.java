@@ -1,0 +1,80 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ExpressionFactory;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.FunctionSignature;
+import java.util.Arrays;
+import java.util.List;
+
+/** The services that the rewrite passes of one query share. */
+final class RewriteContext {
+  final IdAllocator ids;
+  final ExpressionFactory factory;
+  final ExpressionSimplifier simplifier;
+  final PlanProperties properties = new PlanProperties();
+  final RangeAnalysis ranges;
+
+  RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
+    this.ids = ids;
+    this.factory = new ExpressionFactory(evaluation);
+    this.simplifier = new ExpressionSimplifier(evaluation, new ComparisonUnwrapper(evaluation));
+    this.ranges = new RangeAnalysis(properties, evaluation);
+  }
+
+  Column copyColumn(Column column) {
+    return ids.createColumn(column.name(), column.type());
+  }
+
+  Projection createProjection(PlanNode input) {
+    return new Projection(input, ids);
+  }
+
+  Expression createCall(String name, Expression... arguments) {
+    return factory.createCall(name, List.of(arguments));
+  }
+
+  /** Creates a call that the caller knows not to fail on the values that reach it. */
+  Expression createTotalCall(String name, Expression... arguments) {
+    Expression expression = createCall(name, arguments);
+    if (!(expression instanceof Call(FunctionSignature function, List<Expression> operands))) {
+      return expression;
+    }
+    return new Call(
+        new FunctionSignature(
+            function.name(),
+            function.argumentTypes(),
+            function.resultType(),
+            false,
+            function.isStrict(),
+            false),
+        operands);
+  }
+
+  AggregateCall createAggregate(String name, Column... arguments) {
+    SqlType type =
+        AggregateRegistry.resolve(
+                name, Arrays.stream(arguments).map(Column::type).toList(), List.of())
+            .resultType();
+    return new AggregateCall(ids.createColumn(name, type), name, List.of(arguments));
+  }
+
+  /** Returns whether {@code expression} reads only output columns of {@code node}. */
+  boolean isComputable(Expression expression, PlanNode node) {
+    return properties.getOutputColumns(node).containsAll(Expressions.getColumns(expression));
+  }
+
+  /** Returns whether {@code expression} reads an output column of {@code node}. */
+  boolean readsOutput(Expression expression, PlanNode node) {
+    return Predicates.readsAny(expression, properties.getOutputColumns(node));
+  }
+}

@@ -1,0 +1,247 @@
+package dev.convoy.optimizer.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.SqlType;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** Rewrites each Apply into the shape that has the most forms. The result still has Apply nodes. */
+final class SubqueryNormalizer {
+  private final RewriteContext context;
+  private final PlanProperties properties;
+
+  SubqueryNormalizer(RewriteContext context) {
+    this.context = context;
+    this.properties = context.properties;
+  }
+
+  PlanNode rewrite(PlanNode plan) {
+    CountThreshold threshold = new CountThreshold(context);
+    PlanNode result =
+        Plans.rewriteBottomUp(
+            plan,
+            node ->
+                switch (node) {
+                  case Apply apply -> simplifyApply(apply);
+                  case Filter filter -> threshold.rewrite(filter);
+
+                  default -> node;
+                });
+    result = rewriteScalarAggregates(result, new AggregateCoalescing(context)::coalesce);
+    result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);
+    return rewriteScalarAggregates(result, this::groupScalarAggregate);
+  }
+
+  private static PlanNode rewriteScalarAggregates(
+      PlanNode plan, BiFunction<Apply, Aggregate, PlanNode> rule) {
+    return Plans.rewriteBottomUp(
+        plan,
+        node ->
+            node instanceof Apply apply
+                    && Plans.findScalarAggregate(apply) instanceof Aggregate aggregate
+                ? rule.apply(apply, aggregate)
+                : node);
+  }
+
+  private PlanNode simplifyApply(Apply apply) {
+    Mark mark = apply.mark();
+    if (mark != null && !mark.test().equals(Constant.TRUE)) {
+      return summarizeQuantifier(apply);
+    }
+    if (mark != null || apply.kind() == JoinKind.SEMI || apply.kind() == JoinKind.ANTI) {
+      return summarizeExistence(apply);
+    }
+    if (apply.condition().equals(Constant.TRUE)
+        && apply.right() instanceof Project project
+        && shouldHoist(project)) {
+      return hoistProjection(apply, project);
+    }
+    return apply;
+  }
+
+  private boolean shouldHoist(Project project) {
+    List<Expression> expressions = NodeExpressions.getExpressions(project);
+    return properties.isCorrelated(project)
+        && expressions.stream().noneMatch(Expressions::isVolatile)
+        && (Plans.hasExactlyOneRow(project.input())
+            || expressions.stream()
+                .anyMatch(
+                    expression ->
+                        ExpressionFailures.canFail(expression)
+                            || !context.isComputable(expression, project.input())));
+  }
+
+  /** Evaluates the select list above the Apply, for the outer rows that have a match. */
+  private PlanNode hoistProjection(Apply apply, Project project) {
+    Projection right = context.createProjection(project.input());
+    Expression isMatched =
+        apply.kind() == JoinKind.INNER || Plans.hasExactlyOneRow(project.input())
+            ? apply.guard()
+            : right.addColumn("matched", Constant.TRUE);
+    return Plans.appendGuarded(
+        simplifyApply((Apply) apply.withInputs(List.of(apply.left(), right.build()))),
+        project,
+        isMatched);
+  }
+
+  /**
+   * Decides x op ANY (S) for an ordered comparison or {@code <>} from four aggregates of S: its row
+   * count, its non-NULL count, its minimum and its maximum.
+   */
+  private PlanNode summarizeQuantifier(Apply apply) {
+    Mark mark = requireNonNull(apply.mark());
+    Comparison test =
+        Correlation.findOrientedComparison(mark.test(), properties.getOutputColumns(apply.right()));
+    if (test == null || Predicates.isEquality(test.operator())) {
+      return apply;
+    }
+    Projection input =
+        context.createProjection(Plans.createFilter(apply.right(), List.of(apply.condition())));
+    Column value = input.addColumn("value", test.left());
+    ExtremeSummary summary = ExtremeSummary.create(test.operator(), value, test.right(), context);
+    AggregateCall rowCount = context.createAggregate("count");
+    AggregateCall valueCount = context.createAggregate("count", value);
+    Aggregate aggregate =
+        Plans.createAggregate(
+            input.build(),
+            List.of(),
+            Plans.concatenate(List.of(rowCount, valueCount), summary.calls()));
+    Expression hasRows =
+        new Comparison(ComparisonOperator.GREATER, rowCount.output(), Predicates.ZERO);
+    Expression hasNull =
+        new And(
+            List.of(
+                new Comparison(ComparisonOperator.LESS, valueCount.output(), rowCount.output()),
+                Predicates.createNull(SqlType.BOOLEAN)));
+    Expression result = new And(List.of(hasRows, new Or(List.of(summary.hasMatch(), hasNull))));
+    return Plans.appendColumns(
+        simplifyApply(
+            new Apply(JoinKind.LEFT, apply.left(), aggregate, Constant.TRUE, null, apply.guard())),
+        List.of(new Assignment(mark.output(), Predicates.createGuarded(apply.guard(), result))));
+  }
+
+  /**
+   * Groups a correlated aggregate without keys by a constant, so that it has no row for an empty
+   * input, and supplies that row above a left join. The correlation can then pass the aggregate.
+   */
+  private PlanNode groupScalarAggregate(Apply apply, Aggregate aggregate) {
+    if (!properties.isCorrelated(aggregate)
+        || new RangeJoins(context).findForAggregate(aggregate, Constant.TRUE).isPresent()) {
+      return apply;
+    }
+    EmptyGroups groups = EmptyGroups.prepare(aggregate.aggregates(), context);
+    Projection input = context.createProjection(aggregate.input());
+    Column key = input.addColumn("group", Constant.TRUE);
+    return groups.restore(
+        new Apply(
+            JoinKind.LEFT,
+            apply.left(),
+            Plans.createAggregate(input.build(), List.of(key), groups.calls()),
+            Constant.TRUE,
+            null,
+            apply.guard()));
+  }
+
+  /**
+   * Turns an existence test that has several inequalities, or a disjunction, into a scalar
+   * aggregate, for which there are range joins and {@link CorrelationSplitting}. One inequality
+   * moves out of the correlation, because the extreme values decide it.
+   */
+  private PlanNode summarizeExistence(Apply apply) {
+    CorrelationLifter.Lifted lifted =
+        CorrelationLifter.liftCorrelation(
+                Plans.createFilter(apply.right(), List.of(apply.condition())), context)
+            .orElse(null);
+    if (lifted == null
+        || properties.hasAtMostOneMatch(
+            lifted.plan(), Expressions.createConjunction(lifted.conjuncts()))) {
+      return apply;
+    }
+    Correlation correlation =
+        Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
+            .guardOuterOperands();
+    List<Comparison> bounds = correlation.inequalities();
+    Comparison summarized =
+        bounds.size() < 2 || !correlation.residual().isEmpty()
+            ? null
+            : Collections.min(
+                bounds.reversed(),
+                Comparator.comparingInt(
+                    bound ->
+                        RangeCorrelation.countDimensions(
+                            bounds.stream().filter(other -> !other.equals(bound)).toList())));
+    boolean isDisjunction =
+        correlation.equalities().isEmpty()
+            && correlation.residual().size() == 1
+            && correlation.residual().getFirst() instanceof Or or
+            && Predicates.isPure(or)
+            && or.operands().stream()
+                .noneMatch(
+                    operand ->
+                        Correlation.classify(
+                                Expressions.getConjuncts(operand),
+                                properties.getOutputColumns(lifted.plan()))
+                            .equalities()
+                            .isEmpty());
+    if (summarized == null && !isDisjunction) {
+      return apply;
+    }
+    // A two-sided range stays whole, so that its constant limits prune the inner scan.
+    Comparison test = RangeCorrelation.countDimensions(bounds) == 1 ? null : summarized;
+    Projection input =
+        context.createProjection(
+            Plans.createFilter(
+                lifted.plan(),
+                correlation.getConjuncts().stream()
+                    .filter(conjunct -> !conjunct.equals(test))
+                    .toList()));
+    ExtremeSummary summary =
+        test == null
+            ? ExtremeSummary.create(
+                ComparisonOperator.GREATER,
+                input.addColumn("one", Predicates.createBigint(1)),
+                Predicates.ZERO,
+                context)
+            : ExtremeSummary.create(
+                test.operator(), input.addColumn("value", test.left()), test.right(), context);
+    Apply scalar =
+        new Apply(
+            JoinKind.LEFT,
+            apply.left(),
+            Plans.createAggregate(input.build(), List.of(), summary.calls()),
+            Constant.TRUE,
+            null,
+            apply.guard());
+    Expression exists =
+        new Coalesce(
+            List.of(Predicates.createGuarded(apply.guard(), summary.hasMatch()), Constant.FALSE));
+    return apply.mark() != null
+        ? Plans.appendColumns(scalar, List.of(new Assignment(apply.mark().output(), exists)))
+        : new Filter(scalar, apply.kind() == JoinKind.SEMI ? exists : new Not(exists));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Replaces each Apply, outermost first, by a Choice of its forms. The forms share the outer input.
+ * Each form has its own copy of the nested subqueries, so above the innermost levels a form commits
+ * the levels below it to its own kind: the plan grows linearly with the nesting depth.
+ */
+final class Unnester {
+  /** The number of innermost nesting levels for which all combinations of forms are generated. */
+  private static final int EXHAUSTIVE_LEVEL_COUNT = 2;
+
+  private enum Mode {
+    ALL_FORMS,
+    WITH_DOMAIN,
+    WITHOUT_DOMAIN
+  }
+
+  private final RewriteContext context;
+  private final PlanProperties properties;
+
+  Unnester(RewriteContext context) {
+    this.context = context;
+    this.properties = context.properties;
+  }
+
+  PlanNode rewrite(PlanNode plan, Collection<Column> required) {
+    return unnest(plan, new HashSet<>(required), Mode.ALL_FORMS);
+  }
+
+  private PlanNode unnest(PlanNode node, Set<Column> required, Mode mode) {
+    if (node instanceof With with) {
+      properties.registerSpool(with.spoolId(), with.producer());
+      return new With(
+          with.spoolId(),
+          unnest(with.producer(), properties.getOutputColumns(with.producer()), mode),
+          unnest(with.body(), required, mode));
+    }
+    Set<Column> inputColumns = NodeExpressions.getReadColumns(node);
+    inputColumns.addAll(required);
+    if (!(node instanceof Apply apply)) {
+      return Plans.mapInputs(node, input -> unnest(input, inputColumns, mode));
+    }
+    inputColumns.addAll(properties.getFreeColumns(apply.right()));
+    Projection guarded = context.createProjection(apply.left());
+    Expression guard =
+        apply.guard().equals(Constant.TRUE)
+            ? apply.guard()
+            : guarded.addColumn("guard", apply.guard());
+    Expressions.collectColumns(guard, inputColumns);
+    PlanNode left = guarded.build();
+    List<Column> leftColumns =
+        left.getOutputColumns().stream().filter(inputColumns::contains).toList();
+    SpoolScan outerRows = new SpoolScan(context.ids.allocateId(), leftColumns, leftColumns);
+    properties.registerSpool(outerRows.spoolId(), left);
+    List<Form> forms =
+        new FormGenerator(
+                context,
+                new Apply(
+                    apply.kind(), outerRows, apply.right(), apply.condition(), apply.mark(), guard),
+                outerRows)
+            .generateForms();
+    return createChoice(apply, forms, outerRows, unnest(left, inputColumns, mode), required, mode);
+  }
+
+  private PlanNode createChoice(
+      Apply apply,
+      List<Form> allForms,
+      SpoolScan outerRows,
+      PlanNode left,
+      Set<Column> required,
+      Mode mode) {
+    boolean isExhaustive = getNestingDepth(apply.right()) < EXHAUSTIVE_LEVEL_COUNT;
+    List<Form> forms =
+        isExhaustive || mode == Mode.ALL_FORMS
+            ? allForms
+            : List.of(
+                allForms.stream()
+                    .filter(form -> form.usesDomain() == (mode == Mode.WITH_DOMAIN))
+                    .findFirst()
+                    .orElse(allForms.getFirst()));
+    List<Column> columns = apply.getOutputColumns().stream().filter(required::contains).toList();
+    PlanNode producer = Plans.selectColumns(left, outerRows.columns());
+    List<PlanNode> plans = new ArrayList<>();
+    List<String> strategies = new ArrayList<>();
+    // The search falls back to the last form when its budget is exhausted.
+    for (Form form : forms.reversed()) {
+      Mode nestedMode =
+          forms.size() == 1 ? mode : form.usesDomain() ? Mode.WITH_DOMAIN : Mode.WITHOUT_DOMAIN;
+      PlanNode body =
+          ColumnPruning.pruneColumns(
+              new PredicatePushdown(context, false).rewrite(form.plan()), columns, context);
+      boolean isSpooled =
+          countScans(body, outerRows.spoolId()) != 1
+              || !isScan(getFirstLeaf(body), outerRows.spoolId());
+      body = Plans.selectColumns(unnest(body, new HashSet<>(columns), nestedMode), columns);
+      PlanNode plan =
+          isSpooled
+              ? new With(outerRows.spoolId(), producer, body)
+              : Plans.selectColumns(replaceFirstLeaf(body, left), columns);
+      for (String strategy : form.strategies()) {
+        plans.add(plan);
+        strategies.add(strategy);
+      }
+    }
+    return plans.size() == 1 && !properties.isCorrelated(apply.right())
+        ? plans.getFirst()
+        : new Choice(describe(apply), columns, List.copyOf(plans), List.copyOf(strategies));
+  }
+
+  private String describe(Apply apply) {
+    String outerColumns =
+        properties.getFreeColumns(apply.right()).stream()
+            .map(Column::name)
+            .collect(Collectors.joining(", "));
+    return apply.kind().name().toLowerCase(Locale.ROOT)
+        + " subquery"
+        + (outerColumns.isEmpty() ? "" : " correlated on " + outerColumns);
+  }
+
+  private static int getNestingDepth(PlanNode node) {
+    if (node instanceof Apply apply) {
+      return Math.max(getNestingDepth(apply.left()), 1 + getNestingDepth(apply.right()));
+    }
+    return node.getInputs().stream().mapToInt(Unnester::getNestingDepth).max().orElse(0);
+  }
+
+  private static int countScans(PlanNode node, int spoolId) {
+    return isScan(node, spoolId)
+        ? 1
+        : node.getInputs().stream().mapToInt(input -> countScans(input, spoolId)).sum();
+  }
+
+  private static boolean isScan(PlanNode node, int spoolId) {
+    return node instanceof SpoolScan scan && scan.spoolId() == spoolId;
+  }
+
+  private static PlanNode getFirstLeaf(PlanNode node) {
+    return node.getInputs().isEmpty() || node instanceof Apply
+        ? node
+        : getFirstLeaf(node.getInputs().getFirst());
+  }
+
+  private static PlanNode replaceFirstLeaf(PlanNode node, PlanNode leaf) {
+    return node.getInputs().isEmpty()
+        ? leaf
+        : Plans.replaceFirstInput(node, replaceFirstLeaf(node.getInputs().getFirst(), leaf));
+  }
+}
