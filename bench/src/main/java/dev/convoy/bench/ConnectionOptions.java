@@ -1,0 +1,95 @@
+package dev.convoy.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how to reach a cluster. */
+public final class ConnectionOptions {
+  private static final int DEFAULT_PORT = 5544;
+  private static final int CONNECT_TIMEOUT_SECONDS = 10;
+
+  @Option(
+      names = "--hosts",
+      split = ",",
+      arity = "1..*",
+      paramLabel = "HOST[:PORT]",
+      description = "The nodes over which connections are spread.")
+  private List<String> hosts = List.of("127.0.0.1:" + DEFAULT_PORT);
+
+  @Option(names = "--user", description = "The user name.")
+  private String user = "convoy";
+
+  @Option(names = "--database", description = "The database name.")
+  private String database = "convoy";
+
+  @Option(
+      names = "--password-file",
+      description = "A file that holds the password. Without it, PGPASSWORD is used.")
+  private @Nullable Path passwordFile;
+
+  @Option(
+      names = "--ssl-root-cert",
+      description =
+          "The certificate of the cluster's authority, against which servers are verified.")
+  private @Nullable Path rootCertificate;
+
+  @Option(
+      names = "--ssl-mode",
+      description = "A libpq sslmode. Default: verify-full with --ssl-root-cert, else prefer.")
+  private @Nullable String sslMode;
+
+  public int getHostCount() {
+    return hosts.size();
+  }
+
+  /**
+   * Connects to host number {@code hostIndex}, modulo the host count. Reads fail after {@code
+   * socketTimeout}, unless it is zero.
+   */
+  public Connection openConnection(int hostIndex, Duration socketTimeout) throws SQLException {
+    String host = hosts.get(Math.floorMod(hostIndex, hosts.size()));
+    Properties properties = new Properties();
+    properties.setProperty("user", user);
+    properties.setProperty(
+        "sslmode",
+        Objects.requireNonNullElse(sslMode, rootCertificate == null ? "prefer" : "verify-full"));
+    properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
+    properties.setProperty("loginTimeout", Integer.toString(3 * CONNECT_TIMEOUT_SECONDS));
+    properties.setProperty("socketTimeout", Long.toString(socketTimeout.toSeconds()));
+    if (rootCertificate != null) {
+      properties.setProperty("sslrootcert", rootCertificate.toString());
+    }
+    String password = readPassword();
+    if (password != null) {
+      properties.setProperty("password", password);
+    }
+    return DriverManager.getConnection(
+        "jdbc:postgresql://"
+            + (host.matches(".*:\\d+") ? host : host + ":" + DEFAULT_PORT)
+            + "/"
+            + database,
+        properties);
+  }
+
+  private @Nullable String readPassword() {
+    try {
+      return passwordFile == null
+          ? System.getenv("PGPASSWORD")
+          : Files.readString(passwordFile).strip();
+    } catch (IOException failure) {
+      throw new IllegalArgumentException(
+          "cannot read --password-file " + passwordFile + ": " + failure, failure);
+    }
+  }
+}

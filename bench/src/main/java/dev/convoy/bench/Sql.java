@@ -1,0 +1,48 @@
+package dev.convoy.bench;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+
+/** JDBC calls. */
+public final class Sql {
+  private Sql() {}
+
+  /** Executes a statement and returns the number of rows that it changed. */
+  public static long executeStatement(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return statement.getUpdateCount();
+    }
+  }
+
+  /**
+   * Returns the result of a query as text: values separated by {@code |}, each row ended by {@code
+   * ;}, and NULL as such.
+   */
+  public static String queryText(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      StringBuilder text = new StringBuilder();
+      int columnCount = rows.getMetaData().getColumnCount();
+      while (rows.next()) {
+        for (int column = 1; column <= columnCount; column++) {
+          text.append(Objects.requireNonNullElse(rows.getString(column), "NULL"))
+              .append(column < columnCount ? '|' : ';');
+        }
+      }
+      return text.toString();
+    }
+  }
+
+  /** Returns the first value of a query, or 0 if it is NULL. */
+  public static long queryLong(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      rows.next();
+      return rows.getLong(1);
+    }
+  }
+}

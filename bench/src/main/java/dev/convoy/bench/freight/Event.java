@@ -1,0 +1,118 @@
+package dev.convoy.bench.freight;
+
+import java.util.List;
+
+/** One line of a run log. */
+sealed interface Event {
+  /** Returns the fields of the line; the first names the kind. */
+  List<Object> getFields();
+
+  /** The first line of a log. The logs of several drivers with one {@code name} form one run. */
+  record Start(String name, DataSet data, double queriesPerMinute, int durationSeconds)
+      implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of(
+          "start",
+          name,
+          data.dayCount(),
+          data.shipmentsPerDay(),
+          data.seed(),
+          queriesPerMinute,
+          durationSeconds);
+    }
+  }
+
+  /**
+   * The time of a statement of {@code kind}: a template name or {@link #WRITE_KIND}.
+   *
+   * @param arrivalSeconds the scheduled arrival after the end of the warm-up; negative during it
+   * @param latencyMilliseconds from the scheduled arrival to the last row; infinite if {@code
+   *     error} is not empty
+   */
+  record Timing(
+      String kind,
+      double arrivalSeconds,
+      double latencyMilliseconds,
+      StatementCounters counters,
+      String error)
+      implements Event {
+    static final String WRITE_KIND = "write";
+
+    @Override
+    public List<Object> getFields() {
+      return List.of(
+          "timing",
+          kind,
+          arrivalSeconds,
+          latencyMilliseconds,
+          counters.snapshotVersion(),
+          counters.commitVersion(),
+          counters.cpuMilliseconds(),
+          counters.roundTripCount(),
+          counters.isWithinBound(),
+          error.replaceAll("\\s+", " "));
+    }
+  }
+
+  /** A query's result, as {@link Sql#queryText} formats it. */
+  record Answer(
+      QueryTemplate template, QueryParameters parameters, long snapshotVersion, String rows)
+      implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("answer", template.name(), parameters, snapshotVersion, rows);
+    }
+  }
+
+  /**
+   * A committed write. Its version is in the inclusive range, which is one value unless the
+   * acknowledgement was lost.
+   */
+  record Commit(long minVersion, long maxVersion, String sql) implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("commit", minVersion, maxVersion, sql);
+    }
+  }
+
+  static Event parse(String line) {
+    String[] fields = line.split("\t", -1);
+    return switch (fields[0]) {
+      case "start" ->
+          new Start(
+              fields[1],
+              new DataSet(
+                  Integer.parseInt(fields[2]),
+                  Integer.parseInt(fields[3]),
+                  Long.parseLong(fields[4])),
+              Double.parseDouble(fields[5]),
+              Integer.parseInt(fields[6]));
+      case "timing" ->
+          new Timing(
+              fields[1],
+              Double.parseDouble(fields[2]),
+              Double.parseDouble(fields[3]),
+              new StatementCounters(
+                  Long.parseLong(fields[4]),
+                  Long.parseLong(fields[5]),
+                  Double.parseDouble(fields[6]),
+                  Long.parseLong(fields[7]),
+                  Boolean.parseBoolean(fields[8])),
+              fields[9]);
+      case "answer" ->
+          new Answer(
+              QueryTemplate.findByPrefix(fields[1]),
+              QueryParameters.parse(fields[2]),
+              Long.parseLong(fields[3]),
+              fields[4]);
+      case "commit" -> new Commit(Long.parseLong(fields[1]), Long.parseLong(fields[2]), fields[3]);
+      default ->
+          throw new IllegalArgumentException("unknown event kind in a run log: " + fields[0]);
+    };
+  }
+
+  static <T extends Event> List<T> selectKind(List<Event> events, Class<T> kind) {
+    return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.convoy.bench.freight;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FreightBenchmarkTest {
+  private static final DataSet DATA = new DataSet(45, 2000, 1);
+
+  private static List<String[]> generateRows(DataSet data, Chunk chunk) throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    chunk.writeCsv(data, output);
+    return output.toString(UTF_8).lines().map(line -> line.split(",", -1)).toList();
+  }
+
+  private static double getFraction(List<String[]> rows, Predicate<String[]> predicate) {
+    return (double) rows.stream().filter(predicate).count() / rows.size();
+  }
+
+  @Test
+  void generatesTheSpecifiedDistributions() throws IOException {
+    List<String[]> shipments =
+        generateRows(DATA, new Chunk(FreightTable.SHIPMENTS, 1, DATA.getShipmentCount() + 1));
+    assertThat(getFraction(shipments, row -> row[1].equals("1"))).isCloseTo(0.4, within(0.01));
+    assertThat(getFraction(shipments, row -> Integer.parseInt(row[1]) > 190)).isZero();
+    assertThat(getFraction(shipments, row -> row[2].isEmpty())).isCloseTo(0.01, within(0.002));
+    assertThat(getFraction(shipments, row -> row[11].isEmpty())).isCloseTo(0.02, within(0.003));
+    assertThat(shipments.size() - shipments.stream().map(row -> row[12]).distinct().count())
+        .isBetween(1L, 25L);
+    assertThat(shipments.getLast()[5]).isEqualTo("2026-12-31 23:59:16.800");
+  }
+
+  @Test
+  void generatesAnyRangeOfTheFullSizeByItself() throws IOException {
+    DataSet full = new DataSet(1900, 5_000_000, 1);
+    long id = full.getShipmentCount();
+    String[] row = generateRows(full, new Chunk(FreightTable.SHIPMENTS, id, id + 1)).getFirst();
+    assertThat(row)
+        .isEqualTo(generateRows(full, new Chunk(FreightTable.SHIPMENTS, id - 9, id + 1)).getLast());
+    assertThat(row[12])
+        .isEqualTo(
+            "VF%012d",
+            BigInteger.valueOf(id)
+                .multiply(BigInteger.valueOf(618_033_988_749L))
+                .mod(BigInteger.TEN.pow(12)));
+  }
+
+  @Test
+  void schedulesBurstsAndWritesAtTheirRates() {
+    List<ArrivalSchedule.Arrival> arrivals =
+        ArrivalSchedule.drawArrivals(new SplittableRandom(1), QueryTemplate.ALL, 50, 100, 0, 1000);
+    List<QueryTemplate> queries =
+        arrivals.stream().flatMap(arrival -> arrival.templates().stream()).toList();
+    assertThat(queries.size()).isCloseTo(50_000, within(1500));
+    assertThat(arrivals.stream().filter(arrival -> arrival.templates().isEmpty()).count())
+        .isCloseTo(100_000, within(1500L));
+    assertThat(Collections.frequency(queries, QueryTemplate.findByPrefix("q01")))
+        .isCloseTo(10_000, within(500));
+  }
+
+  @Test
+  void countsAnErrorAsInfiniteLatency() {
+    List<Event> events = new ArrayList<>(List.of(new Event.Start("test", DATA, 60, 50)));
+    IntStream.range(0, 49)
+        .forEach(
+            second -> events.add(new Event.Timing("q01", second, 5, StatementCounters.NONE, "")));
+    assertThat(new Report(events).meetsTarget()).isTrue();
+    events.add(
+        new Event.Timing(
+            "q01", 49, Double.POSITIVE_INFINITY, StatementCounters.NONE, "57014 timeout"));
+    assertThat(new Report(events).meetsTarget()).isFalse();
+  }
+
+  @Test
+  void checksAnswersAtTheirSnapshotsWithOnlyTheDaysTheyRead(@TempDir Path directory)
+      throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    WriteGenerator writes = new WriteGenerator(DATA, DriverPart.WHOLE, DATA.getShipmentCount());
+    List<Event.Commit> commits =
+        LongStream.rangeClosed(1, 200)
+            .mapToObj(version -> new Event.Commit(version, version, writes.drawWrite(random).sql()))
+            .toList();
+    List<Event.Answer> answers = new ArrayList<>();
+    try (Reference whole = new Reference(directory)) {
+      whole.loadDays(DATA, DATA.getFirstDay(), DataSet.LAST_DAY);
+      whole.applyWrites(commits.subList(0, 100));
+      QueryParameters parameters = new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1);
+      for (QueryTemplate template : QueryTemplate.ALL) {
+        answers.add(
+            new Event.Answer(template, parameters, 100, whole.queryRows(template, parameters)));
+      }
+    }
+    AnswerChecker checker = new AnswerChecker(DATA, commits, directory);
+    for (Event.Answer answer : answers) {
+      assertThat(checker.findMismatches(List.of(answer))).isEmpty();
+    }
+    Event.Answer first = answers.getFirst();
+    assertThat(
+            checker.findMismatches(
+                List.of(new Event.Answer(first.template(), first.parameters(), 200, first.rows()))))
+        .hasSize(1);
+  }
+}
