@@ -26,13 +26,13 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
             .toArray();
     int rowCount = recentRows.length;
     Map<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
-    ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
+
     List<StoredSegment> segments = table.getSegments();
     for (int index = segments.size() - 1; index >= 0 && rowCount < rowIds.length; index--) {
       Segment segment = segments.get(index).segment();
       int[] positions =
           ids.overlaps(segment.getRowIdRanges())
-              ? findPositions(segment, reader, ids, rowIds.length - rowCount)
+              ? findPositions(segment, rowIdOrdinal, ids, rowIds.length - rowCount)
               : null;
       if (positions != null && positions.length > 0) {
         positionsBySegmentIndex.put(index, positions);
@@ -43,7 +43,9 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
   }
 
   private static int[] findPositions(
-      Segment segment, ColumnReader reader, ValueSet ids, int maxCount) {
+      Segment segment, int rowIdOrdinal, ValueSet ids, int maxCount) {
+    segment.prefetchColumn(rowIdOrdinal);
+    ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
     reader.open(segment);
     RowSelection selection = new RowSelection();
     int[] rows = new int[Batch.MAX_ROW_COUNT];

@@ -38,6 +38,7 @@ final class SegmentScanner {
   private final List<CodeFilter> codeFilters = new ArrayList<>();
   private final List<ScanFilter.Residual> residuals = new ArrayList<>();
   private @Nullable StoredSegment stored;
+  private int matchingBlockCount;
 
   /**
    * Requires the codes of a column to be in a set. Without {@link ColumnFormat#hasCodes} it only
@@ -106,13 +107,40 @@ final class SegmentScanner {
                     new RuntimeKeyFilter(source, filter.getColumnIndex(source.column()))));
   }
 
-  /** Moves to {@code next}. Returns false if it has no visible row that can match. */
+  /**
+   * Returns false only if {@code candidate} is invisible, or its header or Bloom filters show that
+   * no row matches.
+   */
+  boolean isCandidate(StoredSegment candidate) {
+    return mayMatch(candidate.segment()) && visibility.seesInsert().test(candidate.stamp());
+  }
+
+  /**
+   * Prefetches the columns that will probably be read entirely: in a search for keys only the key
+   * columns, until a second block matches.
+   */
+  void prefetchSegment(Segment segment) {
+    if (filter.getKeyHints().isEmpty()) {
+      prefetchAllColumns(segment);
+    } else {
+      filter
+          .getKeyHints()
+          .forEach(hint -> segment.prefetchColumn(storedOrdinals[hint.getColumnIndex()]));
+    }
+  }
+
+  private void prefetchAllColumns(Segment segment) {
+    for (int ordinal : storedOrdinals) {
+      segment.prefetchColumn(ordinal);
+    }
+  }
+
+  /** Moves to {@code next}, which is visible. Returns false if no row can match. */
   boolean openSegment(StoredSegment next) {
     Segment segment = next.segment();
-    if (!mayMatch(segment) || !visibility.seesInsert().test(next.stamp())) {
-      return false;
-    }
+
     stored = next;
+    matchingBlockCount = 0;
     for (ColumnReader reader : readers) {
       reader.open(segment);
     }
@@ -186,7 +214,7 @@ final class SegmentScanner {
   }
 
   /** Returns false only if the statistics of {@code block} show that no row matches. */
-  boolean mayMatch(int block) {
+  boolean mayMatchBlock(int block) {
     for (CodeFilter codeFilter : codeFilters) {
       if (!codeFilter.mayMatch(block)) {
         return false;
@@ -223,6 +251,9 @@ final class SegmentScanner {
     }
     for (RuntimeKeyFilter keyFilter : keyFilters) {
       applyKeyFilter(keyFilter, selection);
+    }
+    if (selection.getRowCount() > 0 && ++matchingBlockCount == 2) {
+      prefetchAllColumns(current.segment());
     }
     // Deleted rows are removed as late as possible, because whole blocks decode fastest, but they
     // must not raise errors.

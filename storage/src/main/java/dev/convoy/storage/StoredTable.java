@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 final class StoredTable {
   private final TableDescriptor descriptor;
   private final SegmentFiles files;
+  private final SketchCache sketchCache = new SketchCache();
   // Replaced on every change, so that a scan can keep it.
   private List<StoredSegment> segments = List.of();
   private RecentRows recentRows;
@@ -40,6 +41,10 @@ final class StoredTable {
 
   TableDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  SketchCache getSketchCache() {
+    return sketchCache;
   }
 
   synchronized List<StoredSegment> getSegments() {

@@ -9,7 +9,9 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ final class TableScan implements BatchSource {
   // The matches of several blocks are combined until a batch has this many rows.
   private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
+  private static final int PREFETCHED_SEGMENT_COUNT = 8;
+
   private final ScanFilter filter;
   private final StoredTable.Contents contents;
   private final Runnable yieldPoint;
@@ -25,6 +29,7 @@ final class TableScan implements BatchSource {
   private final int[] outputIndexes;
   private final RowSelection blockSelection = new RowSelection();
   private final RowSelection batchSelection = new RowSelection();
+  private final Queue<StoredSegment> candidates = new ArrayDeque<>();
   private int nextSegment;
   private int nextBlock;
   private int blockCount;
@@ -53,6 +58,7 @@ final class TableScan implements BatchSource {
     for (int i = 0; i < vectors.length; i++) {
       ColumnReader reader = new ColumnReader(types.get(ordinals.get(i)), ordinals.get(i));
       reader.open(segment);
+      segment.prefetchColumn(ordinals.get(i));
       vectors[i] = FlatVector.create(types.get(ordinals.get(i)));
       vectors[i].reset(segment.getRowCount());
       vectors[i].clear();
@@ -94,7 +100,7 @@ final class TableScan implements BatchSource {
         blockSelection.clear();
       } else if (nextBlock == blockCount) {
         return;
-      } else if (scanner.mayMatch(nextBlock++)) {
+      } else if (scanner.mayMatchBlock(nextBlock++)) {
         yieldPoint.run();
         scanner.selectRows(nextBlock - 1, blockSelection);
       }
@@ -102,8 +108,8 @@ final class TableScan implements BatchSource {
   }
 
   private boolean openNextSegment() {
-    while (nextSegment < contents.segments().size()) {
-      StoredSegment stored = contents.segments().get(nextSegment++);
+    while (findCandidates()) {
+      StoredSegment stored = candidates.remove();
       if (scanner.openSegment(stored)) {
         nextBlock = 0;
         blockCount = stored.segment().getBlockCount();
@@ -111,6 +117,19 @@ final class TableScan implements BatchSource {
       }
     }
     return false;
+  }
+
+  /** Tops up {@code candidates}, and returns whether there is one. */
+  private boolean findCandidates() {
+    while (candidates.size() < PREFETCHED_SEGMENT_COUNT
+        && nextSegment < contents.segments().size()) {
+      StoredSegment stored = contents.segments().get(nextSegment++);
+      if (scanner.isCandidate(stored)) {
+        scanner.prefetchSegment(stored.segment());
+        candidates.add(stored);
+      }
+    }
+    return !candidates.isEmpty();
   }
 
   private @Nullable Batch readRecentRows() {

@@ -36,12 +36,13 @@ final class TableSummarizer {
 
   private static final class ColumnState {
     final ColumnReader reader;
-    final DistinctSketch sketch = new DistinctSketch();
+    final DistinctSketch sketch;
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     double blockRangeSum;
 
-    ColumnState(SqlType type, int ordinal) {
+    ColumnState(SqlType type, int ordinal, DistinctSketch sketch) {
+      this.sketch = sketch;
       reader = new ColumnReader(type, ordinal);
     }
 
@@ -51,10 +52,12 @@ final class TableSummarizer {
     }
   }
 
-  private TableSummarizer(List<SqlType> types, long storedRowCount, long blockCount) {
+  private TableSummarizer(
+      List<SqlType> types, List<DistinctSketch> sketches, long storedRowCount, long blockCount) {
     this.types = types;
     sample = new BatchBuilder(types);
-    types.forEach(type -> columns.add(new ColumnState(type, columns.size())));
+    types.forEach(
+        type -> columns.add(new ColumnState(type, columns.size(), sketches.get(columns.size()))));
     samplingRate = Math.min(1, (double) SAMPLE_SIZE / storedRowCount);
     minBlockSampleSize =
         blockCount > MAX_SAMPLED_BLOCK_COUNT ? SAMPLE_SIZE / MAX_SAMPLED_BLOCK_COUNT : 1;
@@ -76,6 +79,9 @@ final class TableSummarizer {
       TableSummarizer summarizer =
           new TableSummarizer(
               descriptor.getColumnTypes(),
+              table
+                  .getSketchCache()
+                  .mergeSketches(contents.segments(), descriptor.columns().size()),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
               segments.stream().mapToLong(Segment::getBlockCount).sum());
@@ -88,7 +94,7 @@ final class TableSummarizer {
   private void addSegment(Segment segment) {
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       ColumnState column = columns.get(ordinal);
-      column.sketch.addSketch(segment.readDistinctSketch(ordinal));
+
       column.includeRange(
           segment.getColumn(ordinal).minimum(), segment.getColumn(ordinal).maximum());
       column.reader.open(segment);

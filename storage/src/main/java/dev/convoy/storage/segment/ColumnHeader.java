@@ -7,6 +7,7 @@ import dev.convoy.types.io.ByteWriter;
  * Describes one column of a segment.
  *
  * @param minimum the smallest code; above {@code maximum} if every row is NULL
+ * @param offset where the column starts: its symbols, its blocks and its directory follow
  * @param directory one entry of {@link #DIRECTORY_ENTRY_BYTES} per block: minimum, maximum, chunk
  *     offset, chunk length and NULL count
  * @param symbols the dictionary, or the digit count and prefix
@@ -17,6 +18,7 @@ public record ColumnHeader(
     long minimum,
     long maximum,
     boolean hasNulls,
+    int offset,
     Chunk directory,
     Chunk symbols,
     Chunk distinctSketch,
@@ -29,6 +31,7 @@ public record ColumnHeader(
     output.writeVarLong(minimum);
     output.writeVarLong(maximum);
     output.writeBoolean(hasNulls);
+    output.writeVarLong(offset);
     directory.write(output);
     symbols.write(output);
     distinctSketch.write(output);
@@ -42,6 +45,7 @@ public record ColumnHeader(
         input.readVarLong(),
         input.readVarLong(),
         input.readBoolean(),
+        input.readVarInt(),
         Chunk.read(input),
         Chunk.read(input),
         Chunk.read(input),

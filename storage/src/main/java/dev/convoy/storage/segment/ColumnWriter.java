@@ -47,6 +47,7 @@ final class ColumnWriter {
     if (role == Role.VALUE) {
       VectorHasher.hashVector(vector, hashes);
     }
+    int columnOffset = output.getSize();
     Encoding encoding = chooseEncoding(vector);
     ByteWriter entries = new ByteWriter();
     long minimum = Long.MAX_VALUE;
@@ -72,7 +73,16 @@ final class ColumnWriter {
     Chunk directory = writeChunk(entries.toByteArray());
     if (role != Role.VALUE) {
       return new ColumnHeader(
-          encoding.format(), minimum, maximum, hasNulls, directory, Chunk.NONE, Chunk.NONE, 0, 0);
+          encoding.format(),
+          minimum,
+          maximum,
+          hasNulls,
+          columnOffset,
+          directory,
+          Chunk.NONE,
+          Chunk.NONE,
+          0,
+          0);
     }
     DistinctSketch sketch = new DistinctSketch();
     sketch.addHashes(hashes, hashes.length);
@@ -87,6 +97,7 @@ final class ColumnWriter {
         minimum,
         maximum,
         hasNulls,
+        columnOffset,
         directory,
         encoding.symbols(),
         sketchChunk,

@@ -10,6 +10,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A memory-mapped segment file. Only its header is on the heap. Thread-safe. */
@@ -19,6 +20,8 @@ public final class Segment implements AutoCloseable {
   static final int MAGIC = 0x47535643;
   // The header's length, the format version and the magic number.
   private static final int TRAILER_BYTES = 3 * Integer.BYTES;
+
+  private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Path path;
   private final Arena arena;
@@ -31,6 +34,9 @@ public final class Segment implements AutoCloseable {
   private final ValueSet rowIdRanges;
   private final ColumnHeader[] columns;
   private volatile boolean isSynced;
+  // One bit per column, modulo 64. A race only repeats or omits a prefetch.
+  private volatile long prefetchedColumns;
+  private volatile long prefetchResetNanos = System.nanoTime();
 
   private Segment(
       Path path, Arena arena, MemorySegment mapping, Consumer<SqlException> corruptionListener) {
@@ -38,6 +44,7 @@ public final class Segment implements AutoCloseable {
     this.arena = arena;
     this.mapping = mapping;
     this.corruptionListener = corruptionListener;
+    PagePrefetcher.disableReadAhead(mapping);
     ByteReader header = readHeader();
     decodedByteCount = header.readVarLong();
     orderOrdinal = header.readVarInt();
@@ -150,6 +157,22 @@ public final class Segment implements AutoCloseable {
   /** Returns a table column, or one of the two hidden columns after them. */
   public ColumnHeader getColumn(int storedOrdinal) {
     return columns[storedOrdinal];
+  }
+
+  /** Starts reading a column from disk, unless that was done in the last seconds. Does not wait. */
+  public void prefetchColumn(int storedOrdinal) {
+    long now = System.nanoTime();
+    long prefetched = prefetchedColumns;
+    if (now - prefetchResetNanos > PREFETCH_INTERVAL_NANOS) {
+      prefetchResetNanos = now;
+      prefetched = 0;
+    }
+    if ((prefetched & (1L << storedOrdinal)) == 0) {
+      prefetchedColumns = prefetched | (1L << storedOrdinal);
+      ColumnHeader column = columns[storedOrdinal];
+      PagePrefetcher.prefetch(
+          mapping, column.offset(), column.directory().offset() + column.directory().length());
+    }
   }
 
   public byte[] readDistinctSketch(int ordinal) {
