@@ -40,6 +40,12 @@ public interface Transaction extends AutoCloseable {
 
   void dropTable(TableDescriptor table);
 
+  /**
+   * Drops a table whose rows the current statement copies. The commit fails with 40001 if another
+   * transaction has changed them since the statement's snapshot.
+   */
+  void dropUnchangedTable(TableDescriptor table);
+
   /** Returns the empty table that replaces {@code table}. */
   TableDescriptor truncateTable(TableDescriptor table);
 

@@ -1,6 +1,6 @@
 package dev.convoy.server;
 
-import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.execution.query.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.QueryLog;
@@ -13,7 +13,6 @@ import dev.convoy.server.security.Credentials;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
-import dev.convoy.types.SqlException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +51,7 @@ public final class Node implements AutoCloseable {
             (long) (Runtime.getRuntime().maxMemory() * QUERY_MEMORY_FRACTION),
             directory.resolve("spill"),
             (long) (Files.getFileStore(directory).getUsableSpace() * SPILL_DISK_FRACTION));
-    Cluster cluster = startCluster();
+    ClusterNode cluster = ClusterNode.start(configuration.cluster(), transport, resources);
     PrometheusRegistry registry = new PrometheusRegistry();
     QueryLog queryLog = new QueryLog(registry);
     services =
@@ -60,12 +59,7 @@ public final class Node implements AutoCloseable {
             nodeId,
             cluster,
             resources,
-            new QueryCoordinator(
-                transport,
-                resources,
-                (_, _) -> {
-                  throw new IllegalStateException();
-                }),
+            new QueryCoordinator(transport, resources, cluster::openShard),
             queryLog,
             new SessionRegistry(transport, queryLog));
     registry.register(new NodeMetrics(services, transport.getCounters()));
@@ -74,10 +68,6 @@ public final class Node implements AutoCloseable {
     httpEndpoint =
         new HttpEndpoint(
             new InetSocketAddress(address, ports.getHttpPort()), services, policy, registry);
-  }
-
-  private static Cluster startCluster() {
-    throw SqlException.createUnsupported("starting a node without the cluster module");
   }
 
   @Override

@@ -1,21 +1,26 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.cluster.Transaction;
 
 /** Runs the statements that change tables and views. */
 public record SchemaWriter(StatementContext context) {
   public StatementResult createTable(BoundStatement.CreateTable create) {
     TableDescriptor table = create.table();
     if (create.ifNotExists() && isNameInUse(table)) {
-      return skipStatement(new BoundStatement.Skipped("CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
+      return skipStatement(
+          new BoundStatement.Skipped(
+              "CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
     }
     TableDescriptor created = context.transaction().createTable(table);
     BoundQuery rows = create.rows();
-    return new StatementResult.Command(rows == null ? "CREATE TABLE" : "SELECT " + new RowWriter(context).insertQuery(created, rows));
+    return new StatementResult.Command(
+        rows == null
+            ? "CREATE TABLE"
+            : "SELECT " + new RowWriter(context).insertQuery(created, rows));
   }
 
   public StatementResult createView(BoundStatement.CreateView create) {
@@ -41,8 +46,9 @@ public record SchemaWriter(StatementContext context) {
     if (rows == null) {
       transaction.alterTable(alter.newTable());
     } else {
-      // The snapshot still holds the old table. A concurrent write to it fails one of the two transactions.
-      transaction.dropTable(alter.oldTable());
+      // The snapshot still holds the old table. A concurrent write to it fails one of the two
+      // transactions.
+      transaction.dropUnchangedTable(alter.oldTable());
       var _ = new RowWriter(context).insertQuery(transaction.createTable(alter.newTable()), rows);
     }
     return new StatementResult.Command("ALTER TABLE");
@@ -55,6 +61,7 @@ public record SchemaWriter(StatementContext context) {
 
   private boolean isNameInUse(TableDescriptor table) {
     Catalog catalog = context.getCatalog();
-    return catalog.findTable(table.schema(), table.name()).isPresent() || catalog.findView(table.schema(), table.name()).isPresent();
+    return catalog.findTable(table.schema(), table.name()).isPresent()
+        || catalog.findView(table.schema(), table.name()).isPresent();
   }
 }

@@ -1,0 +1,101 @@
+package dev.convoy.cluster.gateway;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Commits this node's transactions in batches. A batch is retried until it has an answer. */
+final class Committer {
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration RETRY_TIMEOUT = Duration.ofDays(365);
+  private static final int MAX_BATCH_WEIGHT = 2048;
+
+  private final MetadataClient metadata;
+  private final GatewayLease lease;
+  private final Batcher<CommitRequest, MetadataReply> batcher =
+      new Batcher<>(
+          this::sendBatch, request -> 1 + request.participants().size(), MAX_BATCH_WEIGHT);
+  private final AtomicLong lastBatchNumber = new AtomicLong();
+
+  Committer(MetadataClient metadata, GatewayLease lease) {
+    this.metadata = metadata;
+    this.lease = lease;
+  }
+
+  /**
+   * Returns the commit version, and finishes the transaction once it can no longer commit. Throws
+   * 08007 if the outcome is unknown; after any other failure it has aborted.
+   */
+  long commit(CommitRequest request) {
+    TransactionId transaction = request.transaction();
+    CompletableFuture<MetadataReply> reply = batcher.submit(request);
+    // Until the log has answered, the commit may still arrive, so shards must keep the writes.
+    var _ = reply.thenRun(() -> lease.finishTransaction(transaction));
+    return switch (awaitReply(reply, transaction)) {
+      case MetadataReply.Committed(long version) -> version;
+      case MetadataReply.Rejected rejected -> throw rejected.toException();
+      default -> {
+        lease.replaceEpoch(transaction.epoch());
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was aborted, because its node was out of contact with the cluster");
+      }
+    };
+  }
+
+  private MetadataReply awaitReply(
+      CompletableFuture<MetadataReply> reply, TransactionId transaction) {
+    try {
+      return Uninterruptibles.getUninterruptibly(
+          reply, REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      String cause = "the metadata group did not answer within " + REPLY_TIMEOUT.toSeconds() + " s";
+      if (batcher.withdraw(reply)) {
+        lease.finishTransaction(transaction);
+        throw Futures.createUnavailable("the transaction was rolled back: " + cause);
+      }
+      throw createUnknownOutcome(cause, e);
+    } catch (ExecutionException e) {
+      throw createUnknownOutcome(SqlException.from(e).getMessage(), e);
+    }
+  }
+
+  private static SqlException createUnknownOutcome(String cause, Exception failure) {
+    return new SqlException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        "the transaction may or may not have committed: " + cause,
+        failure);
+  }
+
+  /** The transactions of an older epoch than the batch's are rejected, as that epoch has ended. */
+  private CompletableFuture<List<MetadataReply>> sendBatch(List<CommitRequest> requests) {
+    long epoch =
+        requests.stream().mapToLong(request -> request.transaction().epoch()).max().orElseThrow();
+    return metadata
+        .execute(
+            new MetadataCommand.CommitBatch(epoch, lastBatchNumber.incrementAndGet(), requests),
+            MetadataReply.BatchResults.class,
+            RETRY_TIMEOUT)
+        .thenApply(MetadataReply.BatchResults::results)
+        // Ending the epoch settles the batch: the shards then ask the commit log.
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                lease.replaceEpoch(epoch);
+              }
+            });
+  }
+}

@@ -1,0 +1,158 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.metadata.Heartbeat;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.storage.TransactionId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The snapshots and transactions of one node. */
+public final class Gateway {
+  /** How long the metadata group may be silent before this node reports that it is not ready. */
+  private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final MetadataClient metadata;
+  private final ShardClient shards;
+  private final TopologyCache topology;
+  private final Executor encodingExecutor;
+  private final ViewReader views;
+  private final GatewayLease lease;
+  private final Committer committer;
+  private final WriteMemory writeMemory;
+  private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
+  private final LongAdder commitCount = new LongAdder();
+  private final LongAdder abortCount = new LongAdder();
+  private volatile long lastContactNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
+
+  /** {@code writeMemoryBytes} bounds the rows that all transactions have not yet prepared. */
+  public Gateway(
+      NodeDescriptor localNode,
+      MetadataClient metadata,
+      ShardClient shards,
+      TopologyCache topology,
+      Executor encodingExecutor,
+      long writeMemoryBytes) {
+    this.metadata = metadata;
+    this.shards = shards;
+    this.topology = topology;
+    this.encodingExecutor = encodingExecutor;
+    views = new ViewReader(metadata, topology);
+    lease = new GatewayLease(localNode, metadata, topology);
+    committer = new Committer(metadata, lease);
+    writeMemory = new WriteMemory(writeMemoryBytes);
+  }
+
+  public Snapshot acquireSnapshot() {
+    return new ViewSnapshot(this, views.readPinned(), null);
+  }
+
+  public Transaction beginTransaction(IsolationLevel isolationLevel) {
+    return new GatewayTransaction(this, isolationLevel, writeMemory.openAccount());
+  }
+
+  /** Makes a linearizable read of the metadata, which also refreshes the topology. */
+  public CompletableFuture<ClusterView> readView() {
+    return views.read();
+  }
+
+  /** Returns the first of {@code count} consecutive ids that are unique in the cluster. */
+  public long allocateIds(int count) {
+    return lease.allocateIds(count);
+  }
+
+  /** Returns whether the metadata group has accepted this node and sent it the topology. */
+  public boolean hasRegistered() {
+    return lease.hasRegistered();
+  }
+
+  public boolean isInContact() {
+    return System.nanoTime() - lastContactNanos < CONTACT_TIMEOUT_NANOS;
+  }
+
+  /** Registers if necessary, and renews the lease. */
+  public CompletableFuture<Void> sendHeartbeat(NodeState state, List<Integer> ledGroupIds) {
+    return lease
+        .getEpoch()
+        .thenCompose(
+            epoch ->
+                metadata
+                    .sendHeartbeat(
+                        lease.createHeartbeat(epoch, state, ledGroupIds, views.getOldestVersion()))
+                    .thenAccept(reply -> handleHeartbeatReply(epoch, reply)));
+  }
+
+  /** Adds this gateway's metrics, by Prometheus name. */
+  public void addMetrics(Map<String, Long> metrics) {
+    metrics.put("convoy_commits_total", commitCount.sum());
+    metrics.put("convoy_aborts_total", abortCount.sum());
+    metrics.put("convoy_open_write_transactions", (long) lease.getActiveTransactionCount());
+    metrics.put("convoy_open_snapshots", (long) views.getPinCount());
+  }
+
+  private void handleHeartbeatReply(long epoch, Heartbeat.Reply reply) {
+    topology.offer(reply.topology());
+    views.observeVersion(reply.version());
+    if (reply.hasEpochEnded()) {
+      lease.replaceEpoch(epoch);
+    } else {
+      lastContactNanos = System.nanoTime();
+    }
+  }
+
+  long commit(CommitRequest request) {
+    long version = committer.commit(request);
+    commitCount.increment();
+    return version;
+  }
+
+  void recordAbort(TransactionId transaction) {
+    lease.finishTransaction(transaction);
+    abortCount.increment();
+  }
+
+  long allocateTableId() {
+    return Futures.await(
+            metadata.execute(
+                new MetadataCommand.AllocateTableId(),
+                MetadataReply.AllocatedId.class,
+                MetadataClient.TIMEOUT))
+        .id();
+  }
+
+  ShardChannel getChannel(int shardId) {
+    return channels.computeIfAbsent(shardId, _ -> new ShardChannel(shardId, shards, views));
+  }
+
+  Topology getTopology() {
+    return topology.getTopology();
+  }
+
+  ViewReader getViews() {
+    return views;
+  }
+
+  GatewayLease getLease() {
+    return lease;
+  }
+
+  Executor getEncodingExecutor() {
+    return encodingExecutor;
+  }
+}

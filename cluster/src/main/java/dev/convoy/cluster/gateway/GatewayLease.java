@@ -1,0 +1,123 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.metadata.Epochs;
+import dev.convoy.cluster.metadata.Heartbeat;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.storage.TransactionId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's epoch, the transactions that it has open, and the ids that it hands out. */
+final class GatewayLease {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayLease.class);
+  private static final int ID_COUNTER_BITS = 40;
+
+  private final NodeDescriptor localNode;
+  private final MetadataClient metadata;
+  private final TopologyCache topology;
+  private final Set<Long> activeSequences = new HashSet<>();
+
+  /** 0 until the first registration, whose number then prefixes all ids of this process. */
+  private final AtomicLong nextId = new AtomicLong();
+
+  private CompletableFuture<Long> epoch =
+      CompletableFuture.failedFuture(new IllegalStateException("not registered"));
+  private long nonce = ThreadLocalRandom.current().nextLong();
+  private long nextSequence;
+
+  GatewayLease(NodeDescriptor localNode, MetadataClient metadata, TopologyCache topology) {
+    this.localNode = localNode;
+    this.metadata = metadata;
+    this.topology = topology;
+  }
+
+  /** Returns the current epoch, and registers if there is none. */
+  synchronized CompletableFuture<Long> getEpoch() {
+    if (epoch.isCompletedExceptionally()) {
+      epoch = register();
+    }
+    return epoch;
+  }
+
+  boolean hasRegistered() {
+    return nextId.get() != 0;
+  }
+
+  /** Registers again, unless {@code endedEpoch} has already been replaced. */
+  synchronized void replaceEpoch(long endedEpoch) {
+    if (epoch.state() == Future.State.SUCCESS && epoch.resultNow() == endedEpoch) {
+      LOG.warn("The lease of this node has expired; its open transactions are aborted");
+      nonce++;
+      epoch = register();
+    }
+  }
+
+  /** The sequence follows the clock, so that it orders transactions by age across gateways. */
+  TransactionId beginTransaction() {
+    long currentEpoch = Futures.await(getEpoch());
+    synchronized (this) {
+      long sequence =
+          Math.max(nextSequence, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+      nextSequence = sequence + 1;
+      activeSequences.add(sequence);
+      return new TransactionId(currentEpoch, sequence);
+    }
+  }
+
+  /** Declares that {@code transaction} has committed or never will. Shards then drop its locks. */
+  synchronized void finishTransaction(TransactionId transaction) {
+    activeSequences.remove(transaction.sequence());
+  }
+
+  synchronized int getActiveTransactionCount() {
+    return activeSequences.size();
+  }
+
+  /** Returns the first of {@code count} consecutive ids that no node has used or will use. */
+  long allocateIds(int count) {
+    if (!hasRegistered()) {
+      Futures.await(getEpoch());
+    }
+    return nextId.getAndAdd(count);
+  }
+
+  synchronized Heartbeat createHeartbeat(
+      long currentEpoch, NodeState state, List<Integer> ledGroupIds, long oldestVersion) {
+    return new Heartbeat(
+        currentEpoch,
+        state,
+        ledGroupIds,
+        oldestVersion,
+        nextSequence,
+        Set.copyOf(activeSequences),
+        topology.getTopology().version());
+  }
+
+  private CompletableFuture<Long> register() {
+    return metadata
+        .execute(
+            new MetadataCommand.RegisterGateway(localNode, nonce),
+            MetadataReply.Registered.class,
+            MetadataClient.TIMEOUT)
+        .thenApply(
+            registered -> {
+              topology.offer(registered.topology());
+              nextId.compareAndSet(
+                  0, Epochs.getRegistrationNumber(registered.epoch()) << ID_COUNTER_BITS);
+              return registered.epoch();
+            });
+  }
+}

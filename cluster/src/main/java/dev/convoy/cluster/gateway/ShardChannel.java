@@ -1,0 +1,72 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This node's writes to one shard. Small commands of all transactions share log entries. Every
+ * entry carries the commits that this node has seen, so that a write never conflicts with one of
+ * them.
+ */
+final class ShardChannel {
+  private static final int COMMAND_OVERHEAD_BYTES = 64;
+
+  private final int shardId;
+  private final ShardClient shards;
+  private final ViewReader views;
+  private final Batcher<ShardCommand, Result> batcher =
+      new Batcher<>(this::append, ShardChannel::estimateBytes, ShardClient.MAX_CONTROL_BYTES / 2);
+
+  /** The resolved version of the shard's last reply; commits through it need not be sent again. */
+  private volatile long resolvedVersion;
+
+  /** The result of one command, and the entry that held it. */
+  record Result(CommandResult result, LogPosition position) {}
+
+  ShardChannel(int shardId, ShardClient shards, ViewReader views) {
+    this.shardId = shardId;
+    this.shards = shards;
+    this.views = views;
+  }
+
+  CompletableFuture<Result> send(ShardCommand command) {
+    if (estimateBytes(command) > ShardClient.MAX_CONTROL_BYTES / 2) {
+      return append(List.of(command)).thenApply(List::getFirst);
+    }
+    return batcher.submit(command);
+  }
+
+  /** Discards the writes of {@code transaction}, which will never commit on this shard. */
+  CompletableFuture<?> abort(TransactionId transaction) {
+    return shards.append(shardId, new ShardEntry(Resolution.NONE, List.of(transaction), List.of()));
+  }
+
+  private CompletableFuture<List<Result>> append(List<ShardCommand> commands) {
+    Resolution resolution =
+        views.getLatestView().getResolution(shardId).removeThrough(resolvedVersion);
+    return shards
+        .append(shardId, new ShardEntry(resolution, List.of(), commands))
+        .whenComplete(
+            (reply, failure) -> resolvedVersion = failure == null ? reply.resolvedVersion() : 0)
+        .thenApply(
+            reply ->
+                reply.results().stream()
+                    .map(result -> new Result(result, reply.position()))
+                    .toList());
+  }
+
+  private static int estimateBytes(ShardCommand command) {
+    int deletedRowCount =
+        command instanceof ShardCommand.Prepare prepare ? prepare.deletedRowIds().length : 0;
+    return COMMAND_OVERHEAD_BYTES
+        + ShardClient.countPayloadBytes(command)
+        + Long.BYTES * deletedRowCount;
+  }
+}

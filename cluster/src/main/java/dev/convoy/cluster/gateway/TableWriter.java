@@ -1,0 +1,207 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.PayloadEncoder;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowPartitioner;
+import dev.convoy.types.vector.ShardFunction;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One statement's writes to one table. It buffers them per shard; a full buffer is encoded in the
+ * background and queued for its shard. Thread-safe.
+ */
+final class TableWriter {
+  private static final int MAX_DELETED_ROW_COUNT = 1 << 16;
+  private static final long MAX_BUFFER_BYTES = 32 << 20;
+
+  /** Smaller buffers are encoded faster than another thread wakes. */
+  private static final long MAX_INLINE_BYTES = 32 << 10;
+
+  private final Gateway gateway;
+  private final Participants participants;
+  private final WriteMemory.Account memory;
+  private final AtomicInteger lastWriteNumber;
+  private final TableDescriptor table;
+  private final int statementNumber;
+  private final int shardCount;
+
+  /** By shard id; a replicated table uses only 0. */
+  private final Map<Integer, Buffer> buffers = new ConcurrentHashMap<>();
+
+  private final LongAdder insertedRowCount = new LongAdder();
+  private final LongAdder deletedRowCount = new LongAdder();
+
+  TableWriter(
+      Gateway gateway,
+      Participants participants,
+      WriteMemory.Account memory,
+      AtomicInteger lastWriteNumber,
+      TableDescriptor table,
+      int statementNumber) {
+    this.gateway = gateway;
+    this.participants = participants;
+    this.memory = memory;
+    this.lastWriteNumber = lastWriteNumber;
+    this.table = table;
+    this.statementNumber = statementNumber;
+    shardCount = gateway.getTopology().getShardCount();
+  }
+
+  void insertRows(Batch rows) {
+    routeRows(
+        rows,
+        table.shardKey(),
+        (buffer, indexes, offset, count) -> buffer.addRows(rows, indexes, offset, count));
+    insertedRowCount.add(rows.getRowCount());
+  }
+
+  void deleteRows(Batch keys) {
+    routeRows(
+        keys,
+        1,
+        (buffer, indexes, offset, count) ->
+            buffer.addDeletes(keys.getVector(0), indexes, offset, count));
+    deletedRowCount.add(keys.getRowCount());
+  }
+
+  /** Queues everything that is buffered, and returns the totals. */
+  CommitRequest.TableChange finish() {
+    buffers.values().forEach(Buffer::send);
+    return new CommitRequest.TableChange(
+        table.tableId(), insertedRowCount.sum(), deletedRowCount.sum());
+  }
+
+  private interface RowConsumer {
+    void accept(Buffer buffer, int[] indexes, int offset, int count);
+  }
+
+  private void routeRows(Batch batch, int shardKeyIndex, RowConsumer consumer) {
+    int[] shardIds =
+        isReplicated()
+            ? new int[batch.getRowCount()]
+            : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardCount);
+    RowPartitioner partitioner = new RowPartitioner(shardCount);
+    partitioner.partitionRows(shardIds, batch.getRowCount());
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      int end = partitioner.getOffset(shardId) + partitioner.getRowCount(shardId);
+      for (int offset = partitioner.getOffset(shardId);
+          offset < end;
+          offset += Batch.MAX_ROW_COUNT) {
+        consumer.accept(
+            buffers.computeIfAbsent(shardId, Buffer::new),
+            partitioner.getRows(),
+            offset,
+            Math.min(end - offset, Batch.MAX_ROW_COUNT));
+      }
+    }
+  }
+
+  private boolean isReplicated() {
+    return table.distribution() == TableDistribution.REPLICATED;
+  }
+
+  private CompletableFuture<?> enqueue(int shardId, CompletableFuture<EncodedWrite> write) {
+    CompletableFuture<EncodedWrite> prepared =
+        participants.enqueue(shardId, statementNumber, write);
+    if (!isReplicated()) {
+      return prepared;
+    }
+    // Shard 0 goes first and so decides conflicts; writers could otherwise split the other shards.
+    return Futures.collectAll(
+        IntStream.range(0, shardCount)
+            .mapToObj(
+                other ->
+                    other == 0 ? prepared : participants.enqueue(other, statementNumber, prepared))
+            .toList());
+  }
+
+  /** The unsent writes to one shard. */
+  private final class Buffer {
+    private final int shardId;
+    private BatchBuilder rows = new BatchBuilder(table.getColumnTypes());
+    private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
+    private long byteCount;
+
+    Buffer(int shardId) {
+      this.shardId = shardId;
+    }
+
+    synchronized void addRows(Batch batch, int[] indexes, int offset, int count) {
+      rows.appendSelected(batch, indexes, offset, count);
+      sendIfFull();
+    }
+
+    synchronized void addDeletes(Vector rowIds, int[] indexes, int offset, int count) {
+      deletedRowIds.appendSelected(rowIds, indexes, offset, count);
+      sendIfFull();
+    }
+
+    private void sendIfFull() {
+      long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * deletedRowIds.getRowCount();
+      memory.addBufferedBytes(newByteCount - byteCount);
+      byteCount = newByteCount;
+      // Skewed keys fill few buffers, which may then be larger.
+      long maxBytes =
+          Math.min(MAX_BUFFER_BYTES, memory.getShareBytes() / Math.max(1, buffers.size()));
+      if (byteCount >= maxBytes
+          || rows.getRowCount() + Batch.MAX_ROW_COUNT > PayloadEncoder.MAX_ROW_COUNT
+          || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
+        send();
+      }
+    }
+
+    /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
+    synchronized void send() {
+      if (rows.getRowCount() == 0 && deletedRowIds.getRowCount() == 0) {
+        return;
+      }
+      Batch batch = rows.toBatch();
+      long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
+      long firstRowId = gateway.allocateIds(batch.getRowCount());
+      int writeNumber = lastWriteNumber.incrementAndGet();
+      AtomicLong heldBytes = new AtomicLong(byteCount);
+      memory.addBufferedBytes(-byteCount);
+      memory.addInFlightBytes(byteCount);
+      Supplier<EncodedWrite> encoder =
+          () -> {
+            participants.checkFailure();
+            byte[] payload =
+                batch.getRowCount() == 0
+                    ? new byte[0]
+                    : PayloadEncoder.encodeRows(table, batch, firstRowId);
+            // Each shard's request is a copy of the payload, and another is in its connection.
+            long encodedBytes =
+                (payload.length + (long) Long.BYTES * rowIds.length)
+                    * (isReplicated() ? 2L * shardCount : 3);
+            memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
+            return new EncodedWrite(table, statementNumber, writeNumber, rowIds, payload);
+          };
+      CompletableFuture<EncodedWrite> write =
+          CompletableFuture.supplyAsync(
+              encoder,
+              byteCount <= MAX_INLINE_BYTES ? Runnable::run : gateway.getEncodingExecutor());
+      var _ =
+          CompletableFuture.allOf(write, enqueue(shardId, write))
+              .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
+      rows = new BatchBuilder(table.getColumnTypes());
+      deletedRowIds.clear();
+      byteCount = 0;
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Reads the metadata for this node's statements, and tracks which versions they still use. */
+final class ViewReader {
+  private final MetadataClient metadata;
+  private final TopologyCache topology;
+  private final Batcher<Boolean, ClusterView> reads = new Batcher<>(this::readFor, _ -> 0, 1);
+  private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
+
+  /** No read that starts from now on returns a lower version. */
+  private final AtomicLong knownVersion = new AtomicLong();
+
+  private volatile ClusterView view = ClusterView.EMPTY;
+
+  /** Keeps the horizon at or below a version. */
+  final class Pin implements AutoCloseable {
+    private final long version;
+
+    private Pin(long version) {
+      this.version = version;
+      pins.add(this);
+    }
+
+    @Override
+    public void close() {
+      pins.remove(this);
+    }
+  }
+
+  /** A view whose row versions are retained until {@code pin} is closed. */
+  record PinnedView(ClusterView view, Pin pin) {}
+
+  ViewReader(MetadataClient metadata, TopologyCache topology) {
+    this.metadata = metadata;
+    this.topology = topology;
+  }
+
+  /** Returns a view that has every commit published before this call. */
+  CompletableFuture<ClusterView> read() {
+    return reads.submit(true);
+  }
+
+  /** As {@link #read}, but blocks and pins the result. */
+  PinnedView readPinned() {
+    try (Pin _ = new Pin(knownVersion.get())) {
+      return pin(Futures.await(read()));
+    }
+  }
+
+  /** Pins {@code pinnedView} once more; another pin must cover it during the call. */
+  synchronized PinnedView pin(ClusterView pinnedView) {
+    return new PinnedView(pinnedView, new Pin(pinnedView.version()));
+  }
+
+  ClusterView getLatestView() {
+    return view;
+  }
+
+  void observeVersion(long version) {
+    knownVersion.accumulateAndGet(version, Math::max);
+  }
+
+  /** Excludes {@link #pin}, so that the scan cannot miss both a pin and its replacement. */
+  synchronized long getOldestVersion() {
+    long oldestVersion = knownVersion.get();
+    for (Pin pin : pins) {
+      oldestVersion = Math.min(oldestVersion, pin.version);
+    }
+    return oldestVersion;
+  }
+
+  int getPinCount() {
+    return pins.size();
+  }
+
+  private CompletableFuture<List<ClusterView>> readFor(List<Boolean> readers) {
+    ClusterView base = view;
+    return metadata
+        .read(
+            new ViewUpdate.Request(base.index(), base.version(), topology.getTopology().version()))
+        .thenApply(
+            update -> {
+              if (update.index() < base.index()) {
+                throw new SqlException(
+                    SqlState.DATA_CORRUPTED,
+                    "the metadata group has lost committed entries; restart this node to continue without them");
+              }
+              topology.offer(update.topology());
+              view = base.applyUpdate(update);
+              observeVersion(update.version());
+              return Collections.nCopies(readers.size(), view);
+            });
+  }
+}

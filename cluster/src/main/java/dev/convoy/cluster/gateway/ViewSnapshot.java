@@ -1,0 +1,122 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A pinned view, plus what the reader's own transaction has done. */
+final class ViewSnapshot implements Snapshot {
+  private final Gateway gateway;
+  private final ViewReader.PinnedView pinned;
+  private final ClusterView view;
+  private final SchemaCatalog catalog;
+  private final long catalogVersion;
+  private final @Nullable OwnWrites ownWrites;
+
+  /**
+   * The writes of the statements before {@code statementNumber}.
+   *
+   * @param privateVersion negative and unique, so that no cache confuses this state with another
+   */
+  record OwnWrites(
+      TransactionId transaction,
+      int statementNumber,
+      long privateVersion,
+      Map<Integer, LogPosition> positions,
+      Set<Long> tableIds,
+      List<SchemaChange> schemaChanges) {}
+
+  /** Takes ownership of the pin, unless it throws because the schema changes no longer apply. */
+  ViewSnapshot(Gateway gateway, ViewReader.PinnedView pinned, @Nullable OwnWrites ownWrites) {
+    this.gateway = gateway;
+    this.pinned = pinned;
+    this.view = pinned.view();
+    this.ownWrites = ownWrites;
+    if (ownWrites == null || ownWrites.schemaChanges().isEmpty()) {
+      catalog = view.catalog();
+      catalogVersion = view.catalogVersion();
+    } else {
+      catalog =
+          new SchemaCatalog(
+              view.catalog().schema().applyChanges(ownWrites.schemaChanges()),
+              view.catalog().statistics());
+      catalogVersion = ownWrites.privateVersion();
+    }
+  }
+
+  @Override
+  public long getVersion() {
+    return view.version();
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public long getCatalogVersion() {
+    return catalogVersion;
+  }
+
+  @Override
+  public int getShardCount() {
+    return gateway.getTopology().getShardCount();
+  }
+
+  /** Uses the newest topology, because replicas may have moved since the snapshot was taken. */
+  @Override
+  public List<Integer> getReplicaNodeIds(int shardId) {
+    return gateway.getTopology().getGroup(shardId).nodeIds();
+  }
+
+  @Override
+  public byte[] getReadToken(int shardId) {
+    LogPosition position = view.getPosition(shardId);
+    LogPosition ownPosition = ownWrites == null ? null : ownWrites.positions().get(shardId);
+    return RecordCodec.encode(
+        ownWrites == null || ownPosition == null
+            ? new ReadToken(position, view.getResolution(shardId), null, 0)
+            : new ReadToken(
+                position.max(ownPosition),
+                view.getResolution(shardId),
+                ownWrites.transaction(),
+                ownWrites.statementNumber()));
+  }
+
+  @Override
+  public long getTableVersion(long tableId) {
+    return ownWrites != null && ownWrites.tableIds().contains(tableId)
+        ? ownWrites.privateVersion()
+        : view.tableVersions().getOrDefault(tableId, 0L);
+  }
+
+  @Override
+  public Optional<String> findProperty(String key) {
+    return Optional.ofNullable(catalog.schema().properties().get(key));
+  }
+
+  @Override
+  public Map<String, String> getProperties(String prefix) {
+    Map<String, String> properties = new TreeMap<>(catalog.schema().properties());
+    properties.keySet().removeIf(key -> !key.startsWith(prefix));
+    return properties;
+  }
+
+  @Override
+  public void close() {
+    pinned.pin().close();
+  }
+}

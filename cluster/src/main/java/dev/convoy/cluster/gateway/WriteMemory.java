@@ -1,0 +1,74 @@
+package dev.convoy.cluster.gateway;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides a node's memory for unsent rows among its large writes. Each may buffer its share, and
+ * have as much again being encoded or prepared.
+ */
+final class WriteMemory {
+  /** What a transaction may use without counting as a large write. */
+  static final long SMALL_WRITE_BYTES = 256 << 10;
+
+  private final long totalBytes;
+  private final AtomicInteger largeWriteCount = new AtomicInteger();
+
+  WriteMemory(long totalBytes) {
+    this.totalBytes = totalBytes;
+  }
+
+  /** The memory of one transaction. */
+  final class Account {
+    private final AtomicLong bufferedBytes = new AtomicLong();
+    private long inFlightBytes;
+    private boolean isLarge;
+    private CompletableFuture<Void> capacity = CompletableFuture.allOf();
+
+    long getShareBytes() {
+      return Math.max(SMALL_WRITE_BYTES, totalBytes / 2 / Math.max(1, largeWriteCount.get()));
+    }
+
+    void addBufferedBytes(long byteCount) {
+      if (bufferedBytes.addAndGet(byteCount) > SMALL_WRITE_BYTES) {
+        setLarge(true);
+      }
+    }
+
+    void addInFlightBytes(long byteCount) {
+      CompletableFuture<Void> unblocked;
+      synchronized (this) {
+        inFlightBytes += byteCount;
+        if (inFlightBytes > getShareBytes()) {
+          capacity = capacity.isDone() ? new CompletableFuture<>() : capacity;
+          return;
+        }
+        unblocked = capacity;
+      }
+      unblocked.complete(null);
+    }
+
+    /** Returns a future that is done while the bytes in flight are within the share. */
+    synchronized CompletableFuture<Void> getCapacity() {
+      return capacity;
+    }
+
+    /** Call when the buffers are empty. */
+    void releaseShare() {
+      bufferedBytes.set(0);
+      setLarge(false);
+    }
+
+    private synchronized void setLarge(boolean isLargeNow) {
+      if (isLarge != isLargeNow) {
+        isLarge = isLargeNow;
+        largeWriteCount.addAndGet(isLargeNow ? 1 : -1);
+      }
+    }
+  }
+
+  Account openAccount() {
+    return new Account();
+  }
+}

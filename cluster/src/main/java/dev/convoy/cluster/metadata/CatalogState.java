@@ -1,0 +1,129 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * The schema, and the state of each table. An index is that of the metadata entry being applied.
+ */
+final class CatalogState {
+  private final Map<Long, TableState> tables = new TreeMap<>();
+  private Schema schema = Schema.EMPTY;
+  private long schemaIndex;
+  private long catalogIndex;
+  private long lastTableId;
+
+  record Image(
+      Schema schema,
+      long schemaIndex,
+      long catalogIndex,
+      long lastTableId,
+      Map<Long, TableState> tables) {}
+
+  Image capture() {
+    return new Image(schema, schemaIndex, catalogIndex, lastTableId, new TreeMap<>(tables));
+  }
+
+  void restore(Image image) {
+    schema = image.schema();
+    schemaIndex = image.schemaIndex();
+    catalogIndex = image.catalogIndex();
+    lastTableId = image.lastTableId();
+    tables.clear();
+    tables.putAll(image.tables());
+  }
+
+  long allocateTableId() {
+    return ++lastTableId;
+  }
+
+  /** Returns the ids of the tables that {@code request} drops. Changes nothing if it throws. */
+  List<Long> commit(CommitRequest request, long version, long index) {
+    Schema newSchema = schema.applyChanges(request.schemaChanges());
+    List<Long> createdIds = new ArrayList<>();
+    List<Long> droppedIds = new ArrayList<>();
+    for (SchemaChange change : request.schemaChanges()) {
+      if (change instanceof SchemaChange.CreateTable(TableDescriptor table)) {
+        createdIds.add(table.tableId());
+      } else if (change instanceof SchemaChange.DropTable(TableDescriptor table, long maxVersion)) {
+        if (tables.getOrDefault(table.tableId(), TableState.EMPTY).version() > maxVersion) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to a concurrent write to \"" + table.name() + "\"");
+        }
+        droppedIds.add(table.tableId());
+      }
+    }
+    for (CommitRequest.TableChange change : request.tableChanges()) {
+      if (!tables.containsKey(change.tableId()) && !createdIds.contains(change.tableId())) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
+      }
+    }
+    if (!request.schemaChanges().isEmpty()) {
+      schema = newSchema;
+      schemaIndex = index;
+      catalogIndex = index;
+    }
+    createdIds.forEach(tableId -> tables.put(tableId, TableState.EMPTY));
+    request
+        .tableChanges()
+        .forEach(
+            change ->
+                updateTable(change.tableId(), table -> table.withChange(change, version, index)));
+    droppedIds.forEach(tables::remove);
+    return droppedIds;
+  }
+
+  void setStatistics(MetadataCommand.SetStatistics command, long index) {
+    updateTable(
+        command.tableId(),
+        table -> table.withStatistics(command.statistics(), command.version(), index));
+  }
+
+  /** Returns the version of each table whose statistics are stale, by table id. */
+  Map<Long, Long> listStaleTables() {
+    Map<Long, Long> versions = new HashMap<>();
+    tables.forEach(
+        (tableId, table) -> {
+          if (table.hasStaleStatistics()) {
+            versions.put(tableId, table.version());
+          }
+        });
+    return versions;
+  }
+
+  ViewUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion) {
+    Map<Long, Long> versions = new HashMap<>();
+    Map<Long, TableStatistics> statistics = new HashMap<>();
+    tables.forEach(
+        (tableId, table) -> {
+          if (table.version() > knownVersion) {
+            versions.put(tableId, table.version());
+          }
+          if (table.statisticsIndex() > knownIndex) {
+            statistics.put(tableId, table.statistics());
+          }
+        });
+    return new ViewUpdate.CatalogUpdate(
+        catalogIndex, schemaIndex > knownIndex ? schema : null, versions, statistics);
+  }
+
+  private void updateTable(long tableId, UnaryOperator<TableState> update) {
+    TableState table = tables.computeIfPresent(tableId, (_, old) -> update.apply(old));
+    if (table != null) {
+      catalogIndex = Math.max(catalogIndex, table.statisticsIndex());
+    }
+  }
+}

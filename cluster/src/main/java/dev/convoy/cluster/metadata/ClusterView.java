@@ -1,0 +1,81 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.storage.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's immutable copy of the metadata at one version. */
+public record ClusterView(
+    long index,
+    long version,
+    long catalogVersion,
+    SchemaCatalog catalog,
+    Map<Long, Long> tableVersions,
+    Map<Integer, ShardView> shards) {
+  public static final ClusterView EMPTY =
+      new ClusterView(0, 0, 0, new SchemaCatalog(Schema.EMPTY, Map.of()), Map.of(), Map.of());
+
+  /** {@code outcomes} are the shard's commits above {@code resolvedVersion}, ascending. */
+  public record ShardView(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
+    static final ShardView EMPTY = new ShardView(LogPosition.START, 0, List.of());
+  }
+
+  /** Returns the position that a replica must have applied to read this version. */
+  public LogPosition getPosition(int shardId) {
+    return shards.getOrDefault(shardId, ShardView.EMPTY).position();
+  }
+
+  public Resolution getResolution(int shardId) {
+    ShardView shard = shards.getOrDefault(shardId, ShardView.EMPTY);
+    return new Resolution(shard.resolvedVersion(), version, shard.outcomes());
+  }
+
+  /** Applies the reply to a request for this view's index and version. */
+  public ClusterView applyUpdate(ViewUpdate update) {
+    if (update.index() == index) {
+      return this;
+    }
+    Map<Integer, ShardView> newShards = new HashMap<>(shards);
+    for (ViewUpdate.ShardUpdate shard : update.shards()) {
+      List<Outcome> outcomes =
+          new ArrayList<>(
+              getResolution(shard.shardId()).removeThrough(shard.resolvedVersion()).outcomes());
+      outcomes.addAll(shard.newOutcomes());
+      newShards.put(
+          shard.shardId(), new ShardView(shard.position(), shard.resolvedVersion(), outcomes));
+    }
+    ViewUpdate.CatalogUpdate changes = update.catalog();
+    Schema schema = changes.schema();
+    SchemaCatalog newCatalog =
+        new SchemaCatalog(
+            schema == null ? catalog.schema() : schema,
+            merge(catalog.statistics(), changes.statistics(), schema));
+    return new ClusterView(
+        update.index(),
+        update.version(),
+        changes.catalogVersion(),
+        newCatalog,
+        merge(tableVersions, changes.tableVersions(), schema),
+        newShards);
+  }
+
+  private static <V> Map<Long, V> merge(
+      Map<Long, V> byTableId, Map<Long, V> changes, @Nullable Schema newSchema) {
+    if (changes.isEmpty() && newSchema == null) {
+      return byTableId;
+    }
+    Map<Long, V> merged = new HashMap<>(byTableId);
+    merged.putAll(changes);
+    if (newSchema != null) {
+      merged.keySet().retainAll(newSchema.listTableIds());
+    }
+    return merged;
+  }
+}

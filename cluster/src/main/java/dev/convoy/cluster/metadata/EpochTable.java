@@ -1,0 +1,101 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The epochs of all gateways, each with the results of its last commit batch. */
+final class EpochTable {
+  /**
+   * A node's ended epoch is kept until it ends another, so that a retried batch gets its results.
+   */
+  private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
+
+  private long lastRegistrationNumber;
+
+  record Epoch(
+      long epoch, long nonce, boolean isLive, long batchNumber, List<MetadataReply> results) {}
+
+  record Image(long lastRegistrationNumber, List<Epoch> epochs) {}
+
+  Image capture() {
+    return new Image(lastRegistrationNumber, List.copyOf(epochs.values()));
+  }
+
+  void restore(Image image) {
+    lastRegistrationNumber = image.lastRegistrationNumber();
+    epochs.clear();
+    image.epochs().forEach(epoch -> epochs.put(epoch.epoch(), epoch));
+  }
+
+  long register(int nodeId, long nonce) {
+    List<Epoch> previous = listEpochsOf(nodeId);
+    if (!previous.isEmpty()) {
+      Epoch last = previous.getLast();
+      if (last.nonce() == nonce && last.isLive()) {
+        return last.epoch();
+      }
+      previous.subList(0, previous.size() - 1).forEach(old -> epochs.remove(old.epoch()));
+      expire(last.epoch());
+    }
+    long epoch = Epochs.createEpoch(++lastRegistrationNumber, nodeId);
+    epochs.put(epoch, new Epoch(epoch, nonce, true, 0, List.of()));
+    return epoch;
+  }
+
+  void expire(long epoch) {
+    epochs.computeIfPresent(
+        epoch, (_, old) -> new Epoch(epoch, old.nonce(), false, old.batchNumber(), old.results()));
+  }
+
+  void expireNode(int nodeId) {
+    listEpochsOf(nodeId).forEach(epoch -> expire(epoch.epoch()));
+  }
+
+  /**
+   * Returns whether {@code epoch} can never commit again. It stays true once any replica says so.
+   */
+  boolean hasEnded(long epoch) {
+    Epoch state = epochs.get(epoch);
+    return state == null
+        ? Epochs.getRegistrationNumber(epoch) <= lastRegistrationNumber
+        : !state.isLive();
+  }
+
+  List<Long> listLiveEpochs() {
+    return epochs.values().stream().filter(Epoch::isLive).map(Epoch::epoch).toList();
+  }
+
+  /**
+   * Passes each transaction of a new batch to {@code committer}; repeats the results for a retry.
+   */
+  MetadataReply commitOnce(
+      MetadataCommand.CommitBatch batch, Function<CommitRequest, MetadataReply> committer) {
+    Epoch state = epochs.get(batch.epoch());
+    if (state == null || batch.batchNumber() < state.batchNumber()) {
+      return new MetadataReply.Rejected(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN, "the outcome of the commit is no longer known");
+    }
+    if (batch.batchNumber() == state.batchNumber()) {
+      return new MetadataReply.BatchResults(state.results());
+    }
+    List<MetadataReply> results = new ArrayList<>(batch.requests().size());
+    for (CommitRequest request : batch.requests()) {
+      boolean isLive = state.isLive() && request.transaction().epoch() == batch.epoch();
+      results.add(isLive ? committer.apply(request) : new MetadataReply.EpochEnded());
+    }
+    epochs.put(
+        batch.epoch(),
+        new Epoch(batch.epoch(), state.nonce(), state.isLive(), batch.batchNumber(), results));
+    return new MetadataReply.BatchResults(results);
+  }
+
+  private List<Epoch> listEpochsOf(int nodeId) {
+    return epochs.values().stream()
+        .filter(epoch -> Epochs.getNodeId(epoch.epoch()) == nodeId)
+        .toList();
+  }
+}

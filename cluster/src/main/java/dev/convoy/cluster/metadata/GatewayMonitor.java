@@ -1,0 +1,143 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.storage.TransactionId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * The heartbeats that a metadata leader has received. Time decides only when to give up on a node,
+ * never whether a write is visible.
+ */
+final class GatewayMonitor {
+  /** How long a silent gateway keeps its snapshots and open transactions. */
+  private static final Duration LEASE = Duration.ofSeconds(10);
+
+  /** How long after a missed heartbeat a node counts as down, and its locks may be broken. */
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
+
+  private final MetadataState state;
+  private final LongSupplier nanoClock;
+  private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
+  private volatile long startNanos;
+
+  private record Report(Heartbeat heartbeat, long nanos) {}
+
+  GatewayMonitor(MetadataState state, LongSupplier nanoClock) {
+    this.state = state;
+    this.nanoClock = nanoClock;
+    startNanos = nanoClock.getAsLong();
+  }
+
+  /** Restarts all timeouts, because this process could not receive for a while. */
+  void extendLeases() {
+    startNanos = nanoClock.getAsLong();
+  }
+
+  Heartbeat.Reply recordHeartbeat(Heartbeat heartbeat) {
+    reports.put(Epochs.getNodeId(heartbeat.epoch()), new Report(heartbeat, nanoClock.getAsLong()));
+    return new Heartbeat.Reply(
+        state.hasEnded(heartbeat.epoch()),
+        state.getVersion(),
+        state.findNewerTopology(heartbeat.knownTopologyVersion()));
+  }
+
+  /** Counts a registration as a sign of life, so that the new epoch gets a whole lease. */
+  void recordRegistration(int nodeId) {
+    reports.put(
+        nodeId,
+        new Report(
+            new Heartbeat(0, NodeState.RECOVERING, List.of(), 0, 0, Set.of(), 0),
+            nanoClock.getAsLong()));
+  }
+
+  boolean hasFinished(TransactionId transaction) {
+    Report report = reports.get(Epochs.getNodeId(transaction.epoch()));
+    return state.hasEnded(transaction.epoch())
+        || (report != null && report.heartbeat().hasFinished(transaction));
+  }
+
+  List<Long> listExpiredEpochs() {
+    return state.listLiveEpochs().stream()
+        .filter(epoch -> isSilent(Epochs.getNodeId(epoch), LEASE))
+        .toList();
+  }
+
+  /** Returns the live epochs of {@code transactions} whose gateways are down. */
+  List<Long> listSilentEpochs(Set<TransactionId> transactions) {
+    return transactions.stream()
+        .map(TransactionId::epoch)
+        .distinct()
+        .filter(epoch -> !state.hasEnded(epoch) && isDown(Epochs.getNodeId(epoch)))
+        .toList();
+  }
+
+  /** Returns the oldest version that a live gateway may read; 0 until all have reported. */
+  long computeHorizon() {
+    long horizon = state.getVersion();
+    for (long epoch : state.listLiveEpochs()) {
+      Report report = reports.get(Epochs.getNodeId(epoch));
+      horizon =
+          Math.min(
+              horizon,
+              report != null && report.heartbeat().epoch() == epoch
+                  ? report.heartbeat().oldestVersion()
+                  : 0);
+    }
+    return horizon;
+  }
+
+  NodeState getNodeState(int nodeId) {
+    Report report = reports.get(nodeId);
+    return report == null || isDown(nodeId) ? NodeState.DOWN : report.heartbeat().state();
+  }
+
+  boolean isSilent(int nodeId, Duration duration) {
+    Report report = reports.get(nodeId);
+    long heardNanos =
+        report == null || report.nanos() - startNanos < 0 ? startNanos : report.nanos();
+    return nanoClock.getAsLong() - heardNanos > duration.toNanos();
+  }
+
+  ClusterStatus createStatus(int localNodeId) {
+    Topology topology = state.getTopology();
+    Map<Integer, Integer> leaderIds = new HashMap<>();
+    reports.forEach(
+        (nodeId, report) -> {
+          if (!isDown(nodeId)) {
+            report.heartbeat().ledGroupIds().forEach(groupId -> leaderIds.put(groupId, nodeId));
+          }
+        });
+    return new ClusterStatus(
+        topology.nodes().stream()
+            .map(
+                node ->
+                    new ClusterStatus.NodeStatus(
+                        node,
+                        getNodeState(node.nodeId()),
+                        topology.leavingNodeIds().contains(node.nodeId())))
+            .toList(),
+        topology.metadataGroup().nodeIds(),
+        localNodeId,
+        IntStream.range(0, topology.getShardCount())
+            .mapToObj(
+                shardId ->
+                    new ClusterStatus.ShardStatus(
+                        shardId,
+                        topology.getGroup(shardId).nodeIds(),
+                        leaderIds.getOrDefault(shardId, 0)))
+            .toList());
+  }
+
+  private boolean isDown(int nodeId) {
+    return isSilent(nodeId, Heartbeat.getInterval(state.getTopology()).plus(GRACE_PERIOD));
+  }
+}

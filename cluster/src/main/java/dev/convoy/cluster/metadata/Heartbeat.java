@@ -1,0 +1,39 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.storage.TransactionId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's periodic report, which renews its lease. It is not logged.
+ *
+ * @param oldestVersion no snapshot of this gateway, open or future, is older
+ * @param nextSequence every transaction of the epoch below it has finished, unless it is in {@code
+ *     activeSequences}
+ */
+public record Heartbeat(
+    long epoch,
+    NodeState state,
+    List<Integer> ledGroupIds,
+    long oldestVersion,
+    long nextSequence,
+    Set<Long> activeSequences,
+    long knownTopologyVersion) {
+  /** Every field is true of some past moment, so a deposed leader may send it. */
+  public record Reply(boolean hasEpochEnded, long version, @Nullable Topology topology) {}
+
+  /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */
+  public static Duration getInterval(Topology topology) {
+    return Duration.ofMillis(Math.clamp(5L * topology.nodes().size(), 250, 1000));
+  }
+
+  boolean hasFinished(TransactionId transaction) {
+    return transaction.epoch() == epoch
+        && transaction.sequence() < nextSequence
+        && !activeSequences.contains(transaction.sequence());
+  }
+}

@@ -1,0 +1,44 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.plan.catalog.TableStatistics;
+import java.util.List;
+
+/** An entry of the metadata log. Applying one a second time does no harm. */
+public sealed interface MetadataCommand {
+  /** Founds the cluster, unless that has happened. */
+  record Initialize(Topology topology) implements MetadataCommand {}
+
+  /**
+   * Starts a new epoch for {@code node} and ends its previous one. A retry repeats {@code nonce}.
+   */
+  record RegisterGateway(NodeDescriptor node, long nonce) implements MetadataCommand {}
+
+  record ExpireEpochs(List<Long> epochs) implements MetadataCommand {}
+
+  /** A gateway sends one batch at a time, so the next number acknowledges the previous results. */
+  record CommitBatch(long epoch, long batchNumber, List<CommitRequest> requests)
+      implements MetadataCommand {}
+
+  /** Raises the horizon, and drops the outcomes that shards have logged. */
+  record RecordProgress(long horizon, List<ShardProgress> shards) implements MetadataCommand {}
+
+  /** The shard's entry at {@code position} has resolved {@code version} and set {@code horizon}. */
+  record ShardProgress(int shardId, LogPosition position, long version, long horizon) {}
+
+  record AllocateTableId() implements MetadataCommand {}
+
+  /** {@code statistics} describe the table at {@code version}. */
+  record SetStatistics(long tableId, long version, TableStatistics statistics)
+      implements MetadataCommand {}
+
+  /** Takes effect only if the topology still has {@code expectedVersion}. */
+  record ReplaceTopology(long expectedVersion, Topology topology) implements MetadataCommand {}
+
+  /** The group has committed the configuration that {@code targetNodeIds} asked for. */
+  record CompleteMove(int groupId, List<Integer> targetNodeIds) implements MetadataCommand {}
+
+  record RemoveNode(int nodeId, boolean isAbandoned) implements MetadataCommand {}
+}

@@ -1,0 +1,160 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.RepairPlanner;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.types.io.RecordCodec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the metadata leader during one term: resolution, horizon, leases and repairs. */
+final class MetadataLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
+  private static final int TICKS_PER_SLOW_ROUND = 5;
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  private final RunningReplica<MetadataState> replica;
+  private final MetadataState state;
+  private final long term;
+  private final ShardClient shards;
+  private final Duration replacementDelay;
+  private final GatewayMonitor monitor;
+  private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
+  private final Queue<MetadataCommand.ShardProgress> progress = new ConcurrentLinkedQueue<>();
+  private long tickCount;
+  private long lastTickNanos = System.nanoTime();
+
+  MetadataLeader(
+      RunningReplica<MetadataState> replica,
+      long term,
+      ShardClient shards,
+      Duration replacementDelay) {
+    this.replica = replica;
+    this.state = replica.getState();
+    this.term = term;
+    this.shards = shards;
+    this.replacementDelay = replacementDelay;
+    monitor = new GatewayMonitor(state, System::nanoTime);
+  }
+
+  boolean isFor(RunningReplica<MetadataState> currentReplica, long currentTerm) {
+    return replica.equals(currentReplica) && term == currentTerm;
+  }
+
+  GatewayMonitor getMonitor() {
+    return monitor;
+  }
+
+  CompletableFuture<MetadataReply> execute(MetadataCommand command) {
+    if (command instanceof MetadataCommand.RegisterGateway registration) {
+      monitor.recordRegistration(registration.node().nodeId());
+    }
+    return replica.propose(RecordCodec.encode(command), MetadataReply.class);
+  }
+
+  CompletableFuture<ViewUpdate> read(ViewUpdate.Request request) {
+    return replica.confirmLeadership().thenApply(_ -> state.createUpdate(request));
+  }
+
+  CompletableFuture<MetadataProtocol.Finished> findFinished(MetadataProtocol.Pending pending) {
+    return expire(monitor.listSilentEpochs(pending.contended()))
+        .thenApply(
+            _ ->
+                new MetadataProtocol.Finished(
+                    pending.transactions().stream().filter(monitor::hasFinished).toList()));
+  }
+
+  /** Call from one thread, every {@link MetadataService#TICK}. */
+  void tick() {
+    long now = System.nanoTime();
+    if (now - lastTickNanos > PAUSE_NANOS) {
+      monitor.extendLeases();
+    }
+    lastTickNanos = now;
+    boolean isSlowRound = tickCount++ % TICKS_PER_SLOW_ROUND == 0;
+    // Recording goes first: a shard is idle again only once the log holds its progress.
+    var _ =
+        recordProgress(isSlowRound ? monitor.computeHorizon() : 0)
+            .thenRun(() -> resolveShards(isSlowRound));
+    if (isSlowRound) {
+      var _ = expire(monitor.listExpiredEpochs());
+      planRepairs();
+    }
+  }
+
+  private CompletableFuture<?> recordProgress(long horizon) {
+    List<MetadataCommand.ShardProgress> reports = new ArrayList<>();
+    for (MetadataCommand.ShardProgress report; (report = progress.poll()) != null; ) {
+      reports.add(report);
+    }
+    if (reports.isEmpty() && horizon <= state.getHorizon()) {
+      return CompletableFuture.allOf();
+    }
+    return execute(new MetadataCommand.RecordProgress(horizon, reports))
+        .whenComplete((_, _) -> reports.forEach(report -> busyShardIds.remove(report.shardId())));
+  }
+
+  private void resolveShards(boolean isSlowRound) {
+    for (CommitLog.DueEntry due :
+        state.listDueEntries(shardId -> !busyShardIds.contains(shardId))) {
+      if ((due.isUrgent() || isSlowRound) && busyShardIds.add(due.shardId())) {
+        var _ =
+            shards
+                .append(due.shardId(), due.entry())
+                .whenComplete(
+                    (reply, failure) -> {
+                      if (failure == null) {
+                        progress.add(
+                            new MetadataCommand.ShardProgress(
+                                due.shardId(),
+                                reply.position(),
+                                due.entry().resolution().version(),
+                                due.entry().horizon()));
+                      } else {
+                        busyShardIds.remove(due.shardId());
+                      }
+                    });
+      }
+    }
+  }
+
+  private CompletableFuture<?> expire(List<Long> epochs) {
+    if (epochs.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    LOG.warn(
+        "Aborting the open transactions of the silent nodes {}",
+        epochs.stream().map(Epochs::getNodeId).toList());
+    return execute(new MetadataCommand.ExpireEpochs(epochs));
+  }
+
+  private void planRepairs() {
+    Topology topology = state.getTopology();
+    Set<Integer> liveNodeIds = new HashSet<>();
+    Set<Integer> lostNodeIds = new HashSet<>();
+    for (NodeDescriptor node : topology.nodes()) {
+      if (monitor.getNodeState(node.nodeId()) == NodeState.UP) {
+        liveNodeIds.add(node.nodeId());
+      } else if (monitor.isSilent(node.nodeId(), replacementDelay)) {
+        lostNodeIds.add(node.nodeId());
+      }
+    }
+    Topology planned = RepairPlanner.planRepairs(topology, liveNodeIds, lostNodeIds);
+    if (planned.version() != topology.version()) {
+      var _ = execute(new MetadataCommand.ReplaceTopology(topology.version(), planned));
+    }
+  }
+}

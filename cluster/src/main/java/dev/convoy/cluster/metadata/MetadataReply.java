@@ -1,0 +1,29 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+
+/** The outcome of a {@link MetadataCommand}, or of one transaction of a batch. */
+public sealed interface MetadataReply {
+  record Done() implements MetadataReply {}
+
+  record Rejected(SqlState state, String message) implements MetadataReply {
+    public SqlException toException() {
+      return new SqlException(state, message);
+    }
+  }
+
+  record Registered(long epoch, Topology topology) implements MetadataReply {}
+
+  /** One Committed, Rejected or EpochEnded per transaction. */
+  record BatchResults(List<MetadataReply> results) implements MetadataReply {}
+
+  record Committed(long version) implements MetadataReply {}
+
+  /** The transaction has aborted, because its gateway's lease expired. */
+  record EpochEnded() implements MetadataReply {}
+
+  record AllocatedId(long id) implements MetadataReply {}
+}

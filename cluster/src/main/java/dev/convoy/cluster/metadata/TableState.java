@@ -1,0 +1,57 @@
+package dev.convoy.cluster.metadata;
+
+import dev.convoy.plan.catalog.TableStatistics;
+
+/**
+ * What the commit log knows of one table's rows.
+ *
+ * @param version the last commit that changed them
+ * @param changedRowCount the rows inserted or deleted since the statistics were collected
+ * @param statisticsIndex the metadata entry that last changed {@code statistics}, or 0
+ */
+record TableState(
+    long version,
+    long rowCount,
+    long changedRowCount,
+    TableStatistics statistics,
+    long statisticsIndex) {
+  static final TableState EMPTY = new TableState(0, 0, 0, TableStatistics.UNKNOWN, 0);
+
+  /** The relative change at which estimates are worth invalidating cached plans for. */
+  private static final double STALE_FRACTION = 0.1;
+
+  /** Also refreshes the estimated row count, so that it is right before the table is analyzed. */
+  TableState withChange(CommitRequest.TableChange change, long commitVersion, long index) {
+    long newRowCount = rowCount + change.insertedRowCount() - change.deletedRowCount();
+    long newChangedRowCount =
+        changedRowCount + change.insertedRowCount() + change.deletedRowCount();
+    if (statisticsIndex > 0
+        && Math.abs(newRowCount - statistics.rowCount())
+            <= 2 * STALE_FRACTION * statistics.rowCount()) {
+      return new TableState(
+          commitVersion, newRowCount, newChangedRowCount, statistics, statisticsIndex);
+    }
+    return new TableState(
+        commitVersion,
+        newRowCount,
+        newChangedRowCount,
+        new TableStatistics((double) newRowCount, statistics.columns()),
+        index);
+  }
+
+  /** Rows that {@code newStatistics} has not seen still count as changed. */
+  TableState withStatistics(TableStatistics newStatistics, long analyzedVersion, long index) {
+    long unseenRowCount =
+        analyzedVersion >= version ? 0 : Math.abs(rowCount - (long) newStatistics.rowCount());
+    return new TableState(
+        version,
+        rowCount,
+        unseenRowCount,
+        new TableStatistics((double) rowCount, newStatistics.columns()),
+        index);
+  }
+
+  boolean hasStaleStatistics() {
+    return changedRowCount > STALE_FRACTION * rowCount;
+  }
+}

@@ -1,0 +1,273 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.metadata.Epochs;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataService;
+import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.storage.ReplicaStore;
+import dev.convoy.storage.TableReader;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+
+/** One running node: its gateway, its replicas and its background work. */
+public final class ClusterNode implements Cluster {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration RECONCILE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(500);
+
+  /** The share of the heap for rows that transactions have not yet prepared is 1 over this. */
+  private static final int WRITE_MEMORY_DIVISOR = 4;
+
+  private final BackgroundThreads threads = new BackgroundThreads();
+  private final NodeDirectory directory;
+  private final TopologyCache topology;
+  private final LeaderClient leaders;
+  private final MetadataClient metadata;
+  private final ShardClient shards;
+  private final RaftHost host;
+  private final MetadataService metadataService;
+  private final ShardService shardService;
+  private final LocalReplicas replicas;
+  private final Gateway gateway;
+  private final PeerDirectory peers;
+  private final StatisticsCollector statistics;
+
+  private ClusterNode(ClusterConfig config, Transport transport, NodeResources resources)
+      throws IOException {
+    int nodeId = config.localNode().nodeId();
+    Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
+    directory = new NodeDirectory(config.dataDirectory(), nodeId);
+    topology =
+        new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
+    leaders =
+        new LeaderClient(
+            transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
+    metadata = new MetadataClient(leaders);
+    shards = new ShardClient(leaders);
+    Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
+    Executor compactionExecutor =
+        threads.createFixedPool("compaction", Math.max(1, resources.getCoreCount() / 4));
+    host =
+        new RaftHost(
+            transport,
+            topology,
+            directory.getReplicaDirectory(),
+            config.electionTimeout(),
+            threads.createCachedPool("raft"));
+    metadataService =
+        new MetadataService(
+            transport, shards, config.replacementDelay(), () -> createInitialTopology(config));
+    shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor);
+    replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
+    gateway =
+        new Gateway(
+            config.localNode(),
+            metadata,
+            shards,
+            topology,
+            encodingExecutor,
+            Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
+    peers = new PeerDirectory(transport, topology);
+    statistics = new StatisticsCollector(gateway, topology, metadata, shards);
+  }
+
+  /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
+  public static ClusterNode start(
+      ClusterConfig config, Transport transport, NodeResources resources) {
+    int nodeId = config.localNode().nodeId();
+    if (nodeId < 1 || nodeId > Epochs.MAX_NODE_ID) {
+      throw new IllegalArgumentException(
+          "node id " + nodeId + " is not between 1 and " + Epochs.MAX_NODE_ID);
+    }
+    if (config.initialNodes().stream().anyMatch(node -> node.nodeId() == nodeId)) {
+      // Refuses impossible settings now, not when this node first leads.
+      var _ = createInitialTopology(config);
+    }
+    try {
+      ClusterNode node = new ClusterNode(config, transport, resources);
+      node.startBackgroundWork(nodeId);
+      return node;
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot use data directory " + config.dataDirectory() + ": " + e.getMessage(),
+          e);
+    }
+  }
+
+  private static Topology createInitialTopology(ClusterConfig config) {
+    return InitialPlacement.createTopology(
+        config.initialNodes(), config.shardCount(), config.replicaCount());
+  }
+
+  private void startBackgroundWork(int nodeId) {
+    HeartbeatSender heartbeats = new HeartbeatSender(gateway, topology, peers);
+    GroupReconciler groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
+    threads.repeat(
+        "heartbeat",
+        TICK,
+        () -> {
+          leaders.tick();
+          heartbeats.tick(this::getState, () -> List.copyOf(replicas.getLeaders().keySet()));
+        });
+    threads.repeat(
+        "replica",
+        TICK,
+        () -> {
+          host.tick();
+          shardService.checkDiskSpace();
+        });
+    threads.repeat(
+        "placement",
+        TICK,
+        () -> {
+          if (gateway.hasRegistered()) {
+            replicas.reconcile(topology.getTopology());
+          } else {
+            replicas.openMetadataReplica(topology.getTopology());
+          }
+          directory.saveTopology(topology.getTopology());
+        });
+    threads.repeat(
+        "membership",
+        RECONCILE_INTERVAL,
+        () -> {
+          if (gateway.hasRegistered()) {
+            groups.reconcile(replicas.getLeaders());
+          }
+        });
+    threads.repeat("metadata", MetadataService.TICK, metadataService::tick);
+    threads.repeat(
+        "orphan",
+        OrphanSweeper.INTERVAL,
+        new OrphanSweeper(shardService, metadata, shards, gateway)::sweep);
+    threads.repeat("compaction-planning", COMPACTION_INTERVAL, shardService::proposeCompactions);
+    threads.repeat(
+        "statistics",
+        STATISTICS_INTERVAL,
+        () ->
+            metadataService
+                .findLeadingReplica()
+                .ifPresent(
+                    leader -> statistics.analyzeStaleTables(leader.getState().listStaleTables())));
+  }
+
+  /**
+   * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}. Blocks,
+   * and throws 57P03 if the replica is recovering or lags for 2 s; another replica may then serve.
+   */
+  public TableReader openShard(int shardId, byte[] token) {
+    return shardService.openShard(shardId, RecordCodec.decode(token, ReadToken.class));
+  }
+
+  @Override
+  public NodeState getState() {
+    return gateway.isInContact() && replicas.isCurrent(topology.getTopology())
+        ? NodeState.UP
+        : NodeState.RECOVERING;
+  }
+
+  @Override
+  public Snapshot acquireSnapshot() {
+    return gateway.acquireSnapshot();
+  }
+
+  @Override
+  public Transaction beginTransaction(IsolationLevel isolationLevel) {
+    return gateway.beginTransaction(isolationLevel);
+  }
+
+  @Override
+  public void analyzeTables(List<TableDescriptor> tables) {
+    tables.forEach(table -> statistics.analyzeTable(table.tableId()));
+  }
+
+  @Override
+  public long allocateUniqueId() {
+    return gateway.allocateIds(1);
+  }
+
+  @Override
+  public ClusterStatus getStatus() {
+    return Futures.await(metadata.getStatus());
+  }
+
+  @Override
+  public void removeNode(int nodeId) {
+    Futures.await(metadata.execute(new MetadataCommand.RemoveNode(nodeId, false)));
+  }
+
+  @Override
+  public void abandonNode(int nodeId) {
+    peers.announceAbandonment(nodeId);
+    Futures.await(metadata.execute(new MetadataCommand.RemoveNode(nodeId, true)));
+  }
+
+  @Override
+  public Map<String, Long> getMetrics() {
+    Map<String, Long> metrics = new TreeMap<>();
+    gateway.addMetrics(metrics);
+    List<ReplicaStore> stores =
+        shardService.getRunningReplicas().values().stream()
+            .map(replica -> replica.getState().getStore())
+            .toList();
+    metrics.put("convoy_replicas", (long) replicas.getReplicaCount());
+    metrics.put("convoy_led_groups", (long) replicas.getLeaders().size());
+    metrics.put("convoy_leader_retries_total", leaders.getRetryCount());
+    metrics.put(
+        "convoy_stored_bytes", stores.stream().mapToLong(ReplicaStore::getStoredBytes).sum());
+    metrics.put(
+        "convoy_pending_transactions",
+        stores.stream().mapToLong(store -> store.getPendingTransactions().size()).sum());
+    metrics.put("convoy_disk_full", shardService.isDiskFull() ? 1L : 0L);
+    metrics.put(
+        "convoy_unresolved_outcomes",
+        metadataService
+            .findLeadingReplica()
+            .map(leader -> leader.getState().countUnresolvedOutcomes())
+            .orElse(0L));
+    return metrics;
+  }
+
+  @Override
+  public void close() {
+    leaders.close();
+    threads.stopLoops();
+    host.close();
+    threads.close();
+    try {
+      directory.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.metadata.MetadataService;
+import dev.convoy.cluster.metadata.MetadataState;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.Replica;
+import dev.convoy.cluster.raft.ReplicaStatus;
+import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.cluster.shard.ShardState;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens the replicas that the topology assigns to this node, and deletes those that have moved. */
+final class LocalReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
+
+  private final int localNodeId;
+  private final RaftHost host;
+  private final MetadataService metadataService;
+  private final ShardService shardService;
+  private final Executor compactionExecutor;
+  private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+
+  /** The last topology that left nothing to open or delete. */
+  private long reconciledVersion;
+
+  LocalReplicas(
+      int localNodeId,
+      RaftHost host,
+      MetadataService metadataService,
+      ShardService shardService,
+      Executor compactionExecutor) {
+    this.localNodeId = localNodeId;
+    this.host = host;
+    this.metadataService = metadataService;
+    this.shardService = shardService;
+    this.compactionExecutor = compactionExecutor;
+  }
+
+  /** Needs no contact with the cluster, unlike the shards, whose assignment may have changed. */
+  void openMetadataReplica(Topology topology) {
+    int groupId = Topology.METADATA_GROUP_ID;
+    if (host.hasFiles(groupId) || topology.metadataGroup().listHostIds().contains(localNodeId)) {
+      openReplica(groupId);
+    }
+  }
+
+  void reconcile(Topology topology) {
+    if (topology.version() == reconciledVersion) {
+      return;
+    }
+    List<Integer> hostedIds = topology.listHostedGroupIds(localNodeId);
+    hostedIds.forEach(this::openReplica);
+    boolean isReconciled = true;
+    for (int groupId : topology.listGroupIds()) {
+      if (hostedIds.contains(groupId)
+          || (!replicas.containsKey(groupId) && !host.hasFiles(groupId))) {
+        continue;
+      }
+      if (hasLeftGroup(groupId, topology)) {
+        deleteReplica(groupId);
+      } else {
+        openReplica(groupId);
+        isReconciled = false;
+      }
+    }
+    reconciledVersion = isReconciled ? topology.version() : 0;
+  }
+
+  /** Returns whether every group that counts this node as a member has a current replica here. */
+  boolean isCurrent(Topology topology) {
+    return topology.listGroupIds().stream()
+        .filter(
+            groupId ->
+                topology.getGroup(groupId).nodeIds().contains(localNodeId)
+                    && topology.getGroup(groupId).targetNodeIds().contains(localNodeId))
+        .allMatch(groupId -> findRunning(groupId).filter(RunningReplica::isCurrent).isPresent());
+  }
+
+  /** Returns the replicas that lead their groups, by group id. */
+  Map<Integer, RunningReplica<?>> getLeaders() {
+    Map<Integer, RunningReplica<?>> leaders = new TreeMap<>();
+    replicas
+        .keySet()
+        .forEach(
+            groupId ->
+                findRunning(groupId)
+                    .filter(RunningReplica::isLeader)
+                    .ifPresent(leader -> leaders.put(groupId, leader)));
+    return leaders;
+  }
+
+  int getReplicaCount() {
+    return replicas.size();
+  }
+
+  private Optional<RunningReplica<?>> findRunning(int groupId) {
+    return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::findRunning);
+  }
+
+  /** The topology can be ahead of the group, so only the group's leader can confirm a removal. */
+  private boolean hasLeftGroup(int groupId, Topology topology) {
+    return host.pollReplicas(groupId, topology.getGroup(groupId).listHostIds()).values().stream()
+        .anyMatch(
+            status ->
+                status.phase() == ReplicaStatus.Phase.STABLE_LEADER
+                    && !status.memberIds().contains(localNodeId));
+  }
+
+  private void openReplica(int groupId) {
+    if (replicas.containsKey(groupId)) {
+      return;
+    }
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      Replica<MetadataState> replica = host.openReplica(groupId, MetadataState.FACTORY);
+      metadataService.setReplica(replica);
+      replicas.put(groupId, replica);
+    } else {
+      Replica<ShardState> replica =
+          host.openReplica(groupId, ShardState.createFactory(groupId, compactionExecutor));
+      shardService.addReplica(groupId, replica);
+      replicas.put(groupId, replica);
+    }
+  }
+
+  private void deleteReplica(int groupId) {
+    LOG.info(
+        "Deleting the replica of {}, which has moved to another node",
+        RaftHost.getGroupName(groupId));
+    replicas.remove(groupId);
+    if (groupId == Topology.METADATA_GROUP_ID) {
+      metadataService.setReplica(null);
+    } else {
+      shardService.removeReplica(groupId);
+    }
+    try {
+      host.deleteReplica(groupId);
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot delete the replica of " + RaftHost.getGroupName(groupId) + ": " + e.getMessage(),
+          e);
+    }
+  }
+}

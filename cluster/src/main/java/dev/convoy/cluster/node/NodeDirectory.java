@@ -1,0 +1,89 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Optional;
+
+/** A node's data directory. It belongs to one node id and to one process at a time. */
+final class NodeDirectory implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Path directory;
+  private final FileChannel lockChannel;
+  private long savedTopologyVersion;
+
+  private record Identity(int formatVersion, int nodeId) {}
+
+  NodeDirectory(Path directory, int nodeId) throws IOException {
+    this.directory = directory;
+    DurableFiles.createDirectory(directory);
+    lockChannel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new IOException("another process is using it");
+      }
+      checkIdentity(new Identity(FORMAT_VERSION, nodeId));
+    } catch (IOException | OverlappingFileLockException e) {
+      lockChannel.close();
+      throw new IOException(Objects.requireNonNullElse(e.getMessage(), "it is already open"), e);
+    }
+  }
+
+  private void checkIdentity(Identity expected) throws IOException {
+    Path file = directory.resolve("identity");
+    Optional<Identity> found =
+        DurableFiles.readFile(file).map(bytes -> RecordCodec.decode(bytes, Identity.class));
+    if (found.isEmpty()) {
+      DurableFiles.writeFile(file, RecordCodec.encode(expected));
+    } else if (found.get().formatVersion() != expected.formatVersion()) {
+      throw new IOException(
+          "it has format version "
+              + found.get().formatVersion()
+              + ", and this release reads version "
+              + expected.formatVersion());
+    } else if (found.get().nodeId() != expected.nodeId()) {
+      throw new IOException(
+          "it belongs to node " + found.get().nodeId() + ", not to node " + expected.nodeId());
+    }
+  }
+
+  Path getReplicaDirectory() {
+    return directory.resolve("replicas");
+  }
+
+  /** Returns the last topology seen, which names nodes that the initial peer list does not. */
+  Optional<Topology> readTopology() throws IOException {
+    return DurableFiles.readFile(directory.resolve("topology"))
+        .map(bytes -> RecordCodec.decode(bytes, Topology.class));
+  }
+
+  void saveTopology(Topology topology) {
+    if (topology.version() > savedTopologyVersion) {
+      savedTopologyVersion = topology.version();
+      try {
+        DurableFiles.writeFile(directory.resolve("topology"), RecordCodec.encode(topology));
+      } catch (IOException e) {
+        throw new SqlException(
+            SqlState.IO_ERROR,
+            "cannot save the topology in " + directory + ": " + e.getMessage(),
+            e);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.storage.TransactionId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Aborts the transactions that stay pending on the shards that this node leads although they have
+ * finished: their gateway died, their abort was lost, or a prepare arrived late.
+ */
+final class OrphanSweeper {
+  /** The period of {@link #sweep}. */
+  static final Duration INTERVAL = Duration.ofMillis(250);
+
+  /** A transaction that blocks nobody is checked only in every this many rounds. */
+  private static final int ROUNDS_PER_FULL_SWEEP = 8;
+
+  private final ShardService shardService;
+  private final MetadataClient metadata;
+  private final ShardClient shards;
+  private final Gateway gateway;
+  private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Set<TransactionId>> previouslyPending = new HashMap<>();
+  private long roundCount;
+
+  OrphanSweeper(
+      ShardService shardService, MetadataClient metadata, ShardClient shards, Gateway gateway) {
+    this.shardService = shardService;
+    this.metadata = metadata;
+    this.shards = shards;
+    this.gateway = gateway;
+  }
+
+  void sweep() {
+    boolean isFullSweep = roundCount++ % ROUNDS_PER_FULL_SWEEP == 0;
+    shardService
+        .getRunningReplicas()
+        .forEach(
+            (shardId, replica) -> {
+              Set<TransactionId> contended =
+                  new HashSet<>(replica.getState().drainContendedTransactions());
+              if (!replica.isLeader() || (contended.isEmpty() && !isFullSweep)) {
+                return;
+              }
+              Set<TransactionId> pending =
+                  Set.copyOf(replica.getState().getStore().getPendingTransactions());
+              contended.retainAll(pending);
+              Set<TransactionId> suspects = new HashSet<>(contended);
+              if (isFullSweep) {
+                previouslyPending.getOrDefault(shardId, Set.of()).stream()
+                    .filter(pending::contains)
+                    .forEach(suspects::add);
+                previouslyPending.put(shardId, pending);
+              }
+              if (!suspects.isEmpty() && busyShardIds.add(shardId)) {
+                var _ =
+                    metadata
+                        .findFinished(suspects, contended)
+                        .thenCompose(finished -> abortUnlessCommitted(shardId, finished))
+                        .whenComplete((_, _) -> busyShardIds.remove(shardId));
+              }
+            });
+  }
+
+  /** The view is read after the transactions have finished, so it has those that committed. */
+  private CompletableFuture<?> abortUnlessCommitted(int shardId, List<TransactionId> finished) {
+    if (finished.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    return gateway
+        .readView()
+        .thenCompose(
+            view ->
+                shards.append(
+                    shardId, new ShardEntry(view.getResolution(shardId), finished, List.of())));
+  }
+}

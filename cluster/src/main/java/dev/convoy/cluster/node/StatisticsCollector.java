@@ -1,0 +1,94 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.storage.TableSummary;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Collects table statistics from the shards: on request, and on the metadata leader when stale. */
+final class StatisticsCollector {
+  /** A table that keeps changing is analyzed this often; otherwise once it is left alone. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final Gateway gateway;
+  private final TopologyCache topology;
+  private final MetadataClient metadata;
+  private final ShardClient shards;
+  private final Map<Long, StaleTable> staleTables = new HashMap<>();
+
+  private record StaleTable(long version, long sinceNanos) {}
+
+  StatisticsCollector(
+      Gateway gateway, TopologyCache topology, MetadataClient metadata, ShardClient shards) {
+    this.gateway = gateway;
+    this.topology = topology;
+    this.metadata = metadata;
+    this.shards = shards;
+  }
+
+  /** Does nothing for a table that is not committed. */
+  void analyzeTable(long tableId) {
+    ClusterView view = Futures.await(gateway.readView());
+    TableDescriptor table = view.catalog().schema().findTable(tableId).orElse(null);
+    if (table == null) {
+      return;
+    }
+    int shardCount =
+        table.distribution() == TableDistribution.REPLICATED
+            ? 1
+            : topology.getTopology().getShardCount();
+    List<CompletableFuture<TableSummary>> summaries =
+        IntStream.range(0, shardCount)
+            .mapToObj(shardId -> summarizeTable(view, shardId, table))
+            .toList();
+    TableStatistics statistics =
+        TableSummary.merge(table, Futures.await(Futures.collectAll(summaries)));
+    Futures.await(
+        metadata.execute(new MetadataCommand.SetStatistics(tableId, view.version(), statistics)));
+  }
+
+  /** Call from one thread. {@code versions} has the version of each stale table, by table id. */
+  void analyzeStaleTables(Map<Long, Long> versions) {
+    staleTables.keySet().retainAll(versions.keySet());
+    long now = System.nanoTime();
+    versions.forEach(
+        (tableId, version) -> {
+          StaleTable previous = staleTables.get(tableId);
+          if (previous != null
+              && (previous.version() == version
+                  || now - previous.sinceNanos() > MAX_DEFERRAL_NANOS)) {
+            staleTables.remove(tableId);
+            analyzeTable(tableId);
+          } else {
+            staleTables.put(
+                tableId, new StaleTable(version, previous == null ? now : previous.sinceNanos()));
+          }
+        });
+  }
+
+  /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
+  private CompletableFuture<TableSummary> summarizeTable(
+      ClusterView view, int shardId, TableDescriptor table) {
+    Resolution resolution = view.getResolution(shardId);
+    CompletableFuture<?> resolved =
+        resolution.outcomes().isEmpty()
+            ? CompletableFuture.allOf()
+            : shards.append(shardId, new ShardEntry(resolution, List.of(), List.of()));
+    return resolved.thenCompose(_ -> shards.summarizeTable(shardId, table));
+  }
+}

@@ -1,0 +1,2 @@
+/** Assembles one node, and runs its background work: repair, compaction, statistics, orphans. */
+package dev.convoy.cluster.node;

@@ -1,0 +1,175 @@
+package dev.convoy.cluster.placement;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Plans replica moves: off lost and leaving nodes first, then from the fullest to the emptiest
+ * node. A move replaces one member, and a node receives at most {@link #MAX_INCOMING_COUNT} at a
+ * time.
+ */
+public final class RepairPlanner {
+  private static final int MAX_INCOMING_COUNT = 2;
+
+  private final Set<Integer> liveNodeIds;
+  private final Set<Integer> lostNodeIds;
+  private Topology topology;
+
+  private RepairPlanner(Topology topology, Set<Integer> liveNodeIds, Set<Integer> lostNodeIds) {
+    this.topology = topology;
+    this.liveNodeIds = liveNodeIds;
+    this.lostNodeIds = lostNodeIds;
+  }
+
+  /**
+   * Returns {@code topology} with new moves started and drained nodes removed.
+   *
+   * @param liveNodeIds the nodes that may receive replicas
+   * @param lostNodeIds the nodes that have been unreachable for the replacement delay
+   */
+  public static Topology planRepairs(
+      Topology topology, Set<Integer> liveNodeIds, Set<Integer> lostNodeIds) {
+    RepairPlanner planner = new RepairPlanner(topology, liveNodeIds, lostNodeIds);
+    topology.listGroupIds().forEach(planner::repairGroup);
+    planner.removeDrainedNodes();
+    planner.balanceShards();
+    return planner.topology;
+  }
+
+  /** Throws unless every replica on {@code nodeId} has another node to move to. */
+  public static void requireReplacements(Topology topology, int nodeId) {
+    for (int groupId : topology.listHostedGroupIds(nodeId)) {
+      NodeRole role = getRequiredRole(groupId);
+      long remainingCount =
+          topology.nodes().stream()
+              .filter(
+                  node ->
+                      node.hasRole(role)
+                          && node.nodeId() != nodeId
+                          && !topology.leavingNodeIds().contains(node.nodeId()))
+              .count();
+      int requiredCount = topology.getGroup(groupId).nodeIds().size();
+      if (remainingCount < requiredCount) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "removing node "
+                + nodeId
+                + " would leave "
+                + remainingCount
+                + " "
+                + role.name().toLowerCase(Locale.ROOT)
+                + " nodes for "
+                + requiredCount
+                + " replicas; add a node first");
+      }
+    }
+  }
+
+  private static NodeRole getRequiredRole(int groupId) {
+    return groupId == Topology.METADATA_GROUP_ID ? NodeRole.METADATA : NodeRole.DATA;
+  }
+
+  private boolean isUnusable(int nodeId) {
+    return lostNodeIds.contains(nodeId) || topology.leavingNodeIds().contains(nodeId);
+  }
+
+  private void repairGroup(int groupId) {
+    ReplicaSet group = topology.getGroup(groupId);
+    if (group.targetNodeIds().stream()
+        .anyMatch(id -> !group.nodeIds().contains(id) && isUnusable(id))) {
+      topology = topology.withGroup(groupId, ReplicaSet.createStable(group.nodeIds()));
+    } else if (!group.isMoving()) {
+      group.nodeIds().stream()
+          .filter(this::isUnusable)
+          .min(Comparator.comparing(liveNodeIds::contains))
+          .ifPresent(
+              source ->
+                  findReceiver(groupId)
+                      .ifPresent(receiver -> startMove(groupId, source, receiver)));
+    }
+  }
+
+  private void removeDrainedNodes() {
+    for (int nodeId : topology.leavingNodeIds()) {
+      if (topology.listHostedGroupIds(nodeId).isEmpty()) {
+        topology = topology.withoutNode(nodeId);
+      }
+    }
+  }
+
+  /** Moves only shards whose members are all live, so that balancing never endangers a quorum. */
+  private void balanceShards() {
+    Map<Integer, Integer> replicaCounts = countReplicas();
+    IntSummaryStatistics range =
+        listReceivers(NodeRole.DATA)
+            .mapToInt(id -> replicaCounts.getOrDefault(id, 0))
+            .summaryStatistics();
+    if (range.getCount() == 0 || range.getMax() - range.getMin() < 2) {
+      return;
+    }
+    for (int shardId = 0; shardId < topology.getShardCount(); shardId++) {
+      ReplicaSet group = topology.getGroup(shardId);
+      if (group.isMoving() || !liveNodeIds.containsAll(group.nodeIds())) {
+        continue;
+      }
+      Map<Integer, Integer> counts = countReplicas();
+      int source =
+          Collections.max(group.nodeIds(), Comparator.comparing(id -> counts.getOrDefault(id, 0)));
+      Optional<Integer> receiver = findReceiver(shardId);
+      if (receiver.isPresent()
+          && counts.getOrDefault(source, 0) - counts.getOrDefault(receiver.get(), 0) >= 2) {
+        startMove(shardId, source, receiver.get());
+      }
+    }
+  }
+
+  private Stream<Integer> listReceivers(NodeRole role) {
+    return topology.nodes().stream()
+        .filter(node -> node.hasRole(role))
+        .map(NodeDescriptor::nodeId)
+        .filter(id -> liveNodeIds.contains(id) && !isUnusable(id));
+  }
+
+  /** Returns the emptiest eligible node, unless it is busy receiving: then the move waits. */
+  private Optional<Integer> findReceiver(int groupId) {
+    Map<Integer, Integer> replicaCounts = countReplicas();
+    List<Integer> memberIds = topology.getGroup(groupId).nodeIds();
+    return listReceivers(getRequiredRole(groupId))
+        .filter(id -> !memberIds.contains(id))
+        .min(Comparator.comparing(id -> replicaCounts.getOrDefault(id, 0)))
+        .filter(id -> countIncoming(id) < MAX_INCOMING_COUNT);
+  }
+
+  private Map<Integer, Integer> countReplicas() {
+    Map<Integer, Integer> counts = new HashMap<>();
+    topology
+        .shards()
+        .forEach(group -> group.targetNodeIds().forEach(id -> counts.merge(id, 1, Integer::sum)));
+    return counts;
+  }
+
+  private long countIncoming(int nodeId) {
+    return topology.shards().stream()
+        .filter(
+            group -> group.targetNodeIds().contains(nodeId) && !group.nodeIds().contains(nodeId))
+        .count();
+  }
+
+  private void startMove(int groupId, int source, int receiver) {
+    List<Integer> nodeIds = topology.getGroup(groupId).nodeIds();
+    List<Integer> targetNodeIds = nodeIds.stream().map(id -> id == source ? receiver : id).toList();
+    topology = topology.withGroup(groupId, new ReplicaSet(nodeIds, targetNodeIds));
+  }
+}

@@ -1,0 +1,25 @@
+package dev.convoy.cluster.placement;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of one Raft group.
+ *
+ * @param nodeIds the current members; the first is the preferred leader
+ * @param targetNodeIds the members after the move in progress, else equal to {@code nodeIds}
+ */
+public record ReplicaSet(List<Integer> nodeIds, List<Integer> targetNodeIds) {
+  public static ReplicaSet createStable(List<Integer> nodeIds) {
+    return new ReplicaSet(nodeIds, nodeIds);
+  }
+
+  public boolean isMoving() {
+    return !nodeIds.equals(targetNodeIds);
+  }
+
+  /** Returns the nodes that hold a replica or are receiving one. */
+  public List<Integer> listHostIds() {
+    return Stream.concat(nodeIds.stream(), targetNodeIds.stream()).distinct().toList();
+  }
+}

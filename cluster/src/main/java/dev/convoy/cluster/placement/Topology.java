@@ -1,0 +1,105 @@
+package dev.convoy.cluster.placement;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a cluster and the members of its groups. A shard's group id is its shard id.
+ *
+ * @param version increases with every change
+ * @param leavingNodeIds nodes whose replicas move away, after which they are removed
+ * @param retiredNodeIds nodes that were removed or abandoned; their ids cannot be used again
+ */
+public record Topology(
+    long version,
+    List<NodeDescriptor> nodes,
+    List<Integer> leavingNodeIds,
+    List<Integer> retiredNodeIds,
+    ReplicaSet metadataGroup,
+    List<ReplicaSet> shards) {
+  public static final int METADATA_GROUP_ID = -1;
+
+  public int getShardCount() {
+    return shards.size();
+  }
+
+  public List<Integer> listGroupIds() {
+    return IntStream.range(METADATA_GROUP_ID, shards.size()).boxed().toList();
+  }
+
+  public ReplicaSet getGroup(int groupId) {
+    return groupId == METADATA_GROUP_ID ? metadataGroup : shards.get(groupId);
+  }
+
+  public Optional<NodeDescriptor> findNode(int nodeId) {
+    return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst();
+  }
+
+  public void requireNode(int nodeId) {
+    if (findNode(nodeId).isEmpty()) {
+      throw new SqlException(SqlState.UNDEFINED_OBJECT, "the cluster has no node " + nodeId);
+    }
+  }
+
+  /** Returns the groups of which {@code nodeId} holds or is receiving a replica. */
+  public List<Integer> listHostedGroupIds(int nodeId) {
+    return listGroupIds().stream()
+        .filter(groupId -> getGroup(groupId).listHostIds().contains(nodeId))
+        .toList();
+  }
+
+  /** Adds {@code node}, or changes its address. */
+  public Topology withNode(NodeDescriptor node) {
+    if (nodes.contains(node)) {
+      return this;
+    }
+    List<NodeDescriptor> newNodes =
+        Stream.concat(
+                nodes.stream().filter(other -> other.nodeId() != node.nodeId()), Stream.of(node))
+            .sorted(Comparator.comparingInt(NodeDescriptor::nodeId))
+            .toList();
+    return new Topology(
+        version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards);
+  }
+
+  public Topology withLeavingNode(int nodeId, boolean isAbandoned) {
+    return new Topology(
+        version + 1,
+        nodes,
+        add(leavingNodeIds, nodeId),
+        isAbandoned ? add(retiredNodeIds, nodeId) : retiredNodeIds,
+        metadataGroup,
+        shards);
+  }
+
+  public Topology withoutNode(int nodeId) {
+    return new Topology(
+        version + 1,
+        nodes.stream().filter(node -> node.nodeId() != nodeId).toList(),
+        leavingNodeIds.stream().filter(id -> id != nodeId).toList(),
+        add(retiredNodeIds, nodeId),
+        metadataGroup,
+        shards);
+  }
+
+  public Topology withGroup(int groupId, ReplicaSet group) {
+    if (groupId == METADATA_GROUP_ID) {
+      return new Topology(version + 1, nodes, leavingNodeIds, retiredNodeIds, group, shards);
+    }
+    List<ReplicaSet> newShards = new ArrayList<>(shards);
+    newShards.set(groupId, group);
+    return new Topology(
+        version + 1, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, List.copyOf(newShards));
+  }
+
+  private static List<Integer> add(List<Integer> nodeIds, int nodeId) {
+    return Stream.concat(nodeIds.stream(), Stream.of(nodeId)).distinct().toList();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.convoy.cluster.raft;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Helpers for futures that fail with a SqlException. */
+public final class Futures {
+  private Futures() {}
+
+  /** Waits for {@code future}. An interrupt raises 57014 and keeps the thread's interrupt flag. */
+  public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw SqlException.from(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request", e);
+    }
+  }
+
+  /** Returns the values of {@code futures} once all are done; fails if any has failed. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Returns a future that completes after {@code delayMillis}, on the JDK's timer thread. */
+  public static CompletableFuture<Void> delay(long delayMillis) {
+    return CompletableFuture.runAsync(
+        () -> {},
+        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run));
+  }
+
+  /** Returns the failure that makes a {@link LeaderClient} try another replica. */
+  public static SqlException createUnavailable(String message) {
+    return new SqlException(SqlState.CANNOT_CONNECT_NOW, message);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The JRaft settings of one replica. They also carry our transport to the RPC client. */
+final class GroupOptions extends NodeOptions {
+  private static final int FILE_CHUNK_BYTES = 1 << 20;
+
+  static {
+    // JRaft reads these once, and by default sizes each of its pools by the core count.
+    Map.of(
+            "jraft.byte_buf.size", FILE_CHUNK_BYTES,
+            "jraft.available_processors", 2,
+            "jraft.append.entries.threads.send", 1,
+            "jraft.closure.threadpool.size.max", 1024,
+            "jraft.internal.closure.threadpool.size.max", 1024,
+            "jraft.rpc.closure.threadpool.size.max", 1024)
+        .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
+  }
+
+  private final RaftHost host;
+  private final int groupId;
+
+  GroupOptions(RaftHost host, int groupId) {
+    this.host = host;
+    this.groupId = groupId;
+    int electionTimeoutMillis = Math.toIntExact(host.getElectionTimeout().toMillis());
+    setElectionTimeoutMs(electionTimeoutMillis);
+    setCatchupMargin(32);
+    setFilterBeforeCopyRemote(true);
+    setSnapshotIntervalSecs(0);
+    setDisableCli(true);
+    setSharedElectionTimer(true);
+    setSharedVoteTimer(true);
+    setSharedStepDownTimer(true);
+    setSharedSnapshotTimer(true);
+    setSharedTimerPool(true);
+    setRpcInstallSnapshotTimeout(Math.toIntExact(TimeUnit.HOURS.toMillis(1)));
+    // Our service factory ignores these, but JRaft requires them.
+    setLogUri("log");
+    setRaftMetaUri("vote");
+    setSnapshotUri("snapshot");
+
+    RaftOptions raft = getRaftOptions();
+    raft.setSyncMeta(true);
+    raft.setMaxElectionDelayMs(electionTimeoutMillis);
+    raft.setElectionHeartbeatFactor(4);
+    raft.setMaxByteCountPerRpc(FILE_CHUNK_BYTES);
+    raft.setMaxAppendBufferSize(4 << 20);
+    raft.setMaxLogsInMemoryBytes(48 << 20);
+    raft.setMaxReplicatorInflightMsgs(4);
+    raft.setDisruptorBufferSize(1024);
+    // Entry checksums stay off: LogFile checks a CRC-32C on every read, at a fraction of the cost.
+  }
+
+  RaftHost getHost() {
+    return host;
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  /** Returns the group's name in JRaft and in log messages. */
+  String getGroupName() {
+    return RaftHost.getGroupName(groupId);
+  }
+}

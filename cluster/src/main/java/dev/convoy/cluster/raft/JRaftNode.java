@@ -1,0 +1,111 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Utils;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JRaft node with access to its log and commit index. The only class that uses its private
+ * fields.
+ */
+final class JRaftNode extends NodeImpl implements LogView {
+  private static final VarHandle LOG_MANAGER = findField("logManager", LogManager.class);
+  private static final VarHandle BALLOT_BOX = findField("ballotBox", BallotBox.class);
+  private static final VarHandle FSM_CALLER = findField("fsmCaller", FSMCaller.class);
+  private static final VarHandle LEADER_TIMESTAMP = findField("lastLeaderTimestamp", long.class);
+
+  JRaftNode(GroupOptions options) {
+    super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
+  }
+
+  /** Loads the snapshot and starts the timers. Returns false if the snapshot cannot be loaded. */
+  boolean start(GroupOptions options) {
+    // RaftHost routes our requests. JRaft's global registry would allow one cluster per process.
+    NodeManager.getInstance().addAddress(getServerId().getEndpoint());
+    boolean isStarted = init(options);
+    NodeManager.getInstance().remove(this);
+    return isStarted;
+  }
+
+  /**
+   * Applies the log through {@code position}, if it has that entry, without waiting for the
+   * leader's next message. The entry must have been committed by the leader of its own term: every
+   * later leader then has it, and the log up to it is final.
+   */
+  void commitThrough(LogPosition position) {
+    readLock.lock();
+    try {
+      boolean isFollowing =
+          getNodeState() == State.STATE_FOLLOWER || getNodeState() == State.STATE_CANDIDATE;
+      if (isFollowing && getTerm(position.index()) == position.term()) {
+        ((BallotBox) BALLOT_BOX.get(this)).setLastCommittedIndex(position.index());
+      }
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  /**
+   * Lets the next timer check start an election. This is safe because no read relies on a lease.
+   */
+  void expireLeader() {
+    LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+  }
+
+  long getAppliedIndex() {
+    return ((FSMCaller) FSM_CALLER.get(this)).getLastAppliedIndex();
+  }
+
+  ConfigurationEntry getConfigurationAt(long index) {
+    return getLogManager().getConfiguration(index);
+  }
+
+  @Override
+  public LogPosition getLastPosition() {
+    LogId id = getLogManager().getLastLogId(false);
+    return new LogPosition(id.getTerm(), id.getIndex());
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return getLogManager().getFirstLogIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    return getLogManager().getTerm(index);
+  }
+
+  @Override
+  public @Nullable LogEntry findEntry(long index) {
+    return getLogManager().getEntry(index);
+  }
+
+  @Override
+  public ConfigurationEntry getLastConfiguration() {
+    return getConfigurationAt(Long.MAX_VALUE);
+  }
+
+  private LogManager getLogManager() {
+    return (LogManager) LOG_MANAGER.get(this);
+  }
+
+  private static VarHandle findField(String name, Class<?> type) {
+    try {
+      return MethodHandles.privateLookupIn(NodeImpl.class, MethodHandles.lookup())
+          .findVarHandle(NodeImpl.class, name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this JRaft version has no field NodeImpl." + name, e);
+    }
+  }
+}

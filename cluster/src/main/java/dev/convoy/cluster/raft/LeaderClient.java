@@ -1,0 +1,139 @@
+package dev.convoy.cluster.raft;
+
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+
+/**
+ * Sends requests to the leader of a group. It tries the members in turn while they answer 57P03 or
+ * are unreachable, so every request must be idempotent.
+ */
+public final class LeaderClient {
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_MILLIS = 50;
+
+  private final Transport transport;
+  private final IntFunction<List<Integer>> candidateIds;
+  private final Map<Integer, Integer> leaderIds = new ConcurrentHashMap<>();
+  private final Map<Integer, AtomicInteger> pendingCounts = new ConcurrentHashMap<>();
+  private final LongAdder retryCount = new LongAdder();
+  private volatile boolean isClosed;
+
+  /** {@code candidateIds} maps a group id to the nodes that may lead it, the likeliest first. */
+  public LeaderClient(Transport transport, IntFunction<List<Integer>> candidateIds) {
+    this.transport = transport;
+    this.candidateIds = candidateIds;
+  }
+
+  /** Fails with 57P03, naming the group, if no leader has answered within {@code timeout}. */
+  public <Q, R> CompletableFuture<R> call(
+      int groupId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+    Call<Q, R> call = new Call<>(groupId, endpoint, request, timeout);
+    List<Integer> nodeIds = candidateIds.apply(groupId);
+    call.sendTo(leaderIds.getOrDefault(groupId, nodeIds.getFirst()));
+    return call.result;
+  }
+
+  /** Probes the nodes that owe a reply, so that a paused one fails within a second. Call often. */
+  public void tick() {
+    pendingCounts.forEach(
+        (nodeId, count) -> {
+          if (count.get() > 0) {
+            transport.probe(nodeId);
+          }
+        });
+  }
+
+  public long getRetryCount() {
+    return retryCount.sum();
+  }
+
+  /** Makes calls fail instead of retrying. */
+  public void close() {
+    isClosed = true;
+  }
+
+  private final class Call<Q, R> {
+    private final int groupId;
+    private final Endpoint<Q, R> endpoint;
+    private final Q request;
+    private final Duration timeout;
+    private final long deadlineNanos;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private int attemptCount;
+
+    Call(int groupId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+      this.groupId = groupId;
+      this.endpoint = endpoint;
+      this.request = request;
+      this.timeout = timeout;
+      deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    void sendTo(int nodeId) {
+      AtomicInteger pendingCount = pendingCounts.computeIfAbsent(nodeId, _ -> new AtomicInteger());
+      pendingCount.incrementAndGet();
+      CompletableFuture<R> attempt =
+          transport.isReachable(nodeId)
+              ? transport.call(
+                  nodeId,
+                  endpoint,
+                  request,
+                  Duration.ofNanos(
+                      Math.clamp(deadlineNanos - System.nanoTime(), 1, ATTEMPT_TIMEOUT_NANOS)))
+              : CompletableFuture.failedFuture(
+                  Futures.createUnavailable("node " + nodeId + " is unreachable"));
+      var _ =
+          attempt.whenComplete(
+              (reply, failure) -> {
+                pendingCount.decrementAndGet();
+                if (failure == null) {
+                  leaderIds.put(groupId, nodeId);
+                  result.complete(reply);
+                } else {
+                  retryAfter(nodeId, SqlException.from(failure));
+                }
+              });
+    }
+
+    private void retryAfter(int failedNodeId, SqlException failure) {
+      if (failure.getState() != SqlState.CANNOT_CONNECT_NOW
+          && failure.getState() != SqlState.CONNECTION_FAILURE) {
+        result.completeExceptionally(failure);
+      } else if (isClosed) {
+        result.completeExceptionally(
+            new SqlException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down"));
+      } else if (System.nanoTime() - deadlineNanos >= 0) {
+        String group = groupId < 0 ? "the metadata group" : "shard " + groupId;
+        result.completeExceptionally(
+            Futures.createUnavailable(
+                group
+                    + " had no available leader for "
+                    + timeout.toSeconds()
+                    + " s: "
+                    + failure.getMessage()));
+      } else {
+        retryCount.increment();
+        List<Integer> nodeIds = candidateIds.apply(groupId);
+        int nextId = nodeIds.get((nodeIds.indexOf(failedNodeId) + 1) % nodeIds.size());
+        if (++attemptCount % nodeIds.size() == 0) {
+          var _ =
+              Futures.delay(Math.min(2L * attemptCount, MAX_BACKOFF_MILLIS))
+                  .thenRun(() -> sendTo(nextId));
+        } else {
+          sendTo(nextId);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package dev.convoy.cluster.raft;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a Raft log: consecutive records, named by the index of the first.
+ *
+ * <pre>
+ * record = bodyLength:int bodyChecksum:int batchIndex:long headerChecksum:int body
+ * </pre>
+ *
+ * <p>{@code batchIndex} is the index of the first record of the same fsync. It tells a torn write
+ * from corruption: a record with a greater batch index proves that an invalid one had been synced.
+ * The file is a RandomAccessFile because an interrupt would close a FileChannel for all threads.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
+final class LogFile {
+  private static final String SUFFIX = ".log";
+  private static final int CHECKED_HEADER_BYTES = 16;
+  private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
+
+  /** What follows the last valid record of a file. */
+  enum Tail {
+    EMPTY,
+    TORN,
+    CORRUPT
+  }
+
+  private final Path path;
+  private final long firstIndex;
+  private final RandomAccessFile file;
+
+  /** The offset of each record, and then the end of the last. */
+  private int[] offsets = new int[64];
+
+  private int recordCount;
+
+  LogFile(Path directory, long firstIndex) throws IOException {
+    this.path = directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
+    this.firstIndex = firstIndex;
+    this.file = new RandomAccessFile(path.toFile(), "rw");
+  }
+
+  /** Returns the first indexes of the log files in {@code directory}, ascending. */
+  static List<Long> listFirstIndexes(Path directory) throws IOException {
+    return DurableFiles.listDirectory(directory).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(name -> name.endsWith(SUFFIX))
+        .map(name -> Long.parseLong(name.substring(0, name.length() - SUFFIX.length())))
+        .toList();
+  }
+
+  /** Indexes the valid leading records and passes their bodies to {@code bodyConsumer}. */
+  Tail load(Consumer<byte[]> bodyConsumer) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
+    for (byte[] body; (body = readBody(content, getByteCount())) != null; ) {
+      addRecord(body.length);
+      bodyConsumer.accept(body);
+    }
+    for (int offset = getByteCount(); offset < content.limit(); offset++) {
+      if (isHeaderValid(content, offset) && content.getLong(offset + 8) > getNextIndex()) {
+        return Tail.CORRUPT;
+      }
+    }
+    return getByteCount() == content.limit() ? Tail.EMPTY : Tail.TORN;
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  synchronized long getNextIndex() {
+    return firstIndex + recordCount;
+  }
+
+  synchronized int getByteCount() {
+    return offsets[recordCount];
+  }
+
+  /** Appends and syncs {@code bodies}. Readers do not wait for the fsync. */
+  void append(List<byte[]> bodies) throws IOException {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(bodies.stream().mapToInt(body -> HEADER_BYTES + body.length).sum());
+    long batchIndex = getNextIndex();
+    for (byte[] body : bodies) {
+      int start = buffer.position();
+      buffer
+          .putInt(body.length)
+          .putInt(DurableFiles.computeChecksum(body, 0, body.length))
+          .putLong(batchIndex);
+      buffer
+          .putInt(DurableFiles.computeChecksum(buffer.array(), start, CHECKED_HEADER_BYTES))
+          .put(body);
+    }
+    synchronized (this) {
+      file.seek(getByteCount());
+      file.write(buffer.array());
+      bodies.forEach(body -> addRecord(body.length));
+    }
+    file.getFD().sync();
+  }
+
+  /** Returns the body at {@code index}, or null if it is absent or fails its checksum. */
+  synchronized byte @Nullable [] read(long index) throws IOException {
+    if (index >= getNextIndex()) {
+      return null;
+    }
+    int recordIndex = (int) (index - firstIndex);
+    byte[] bytes = new byte[offsets[recordIndex + 1] - offsets[recordIndex]];
+    file.seek(offsets[recordIndex]);
+    file.readFully(bytes);
+    return readBody(ByteBuffer.wrap(bytes), 0);
+  }
+
+  /** Durably removes everything from {@code nextIndex} on. */
+  synchronized void truncate(long nextIndex) throws IOException {
+    recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
+    file.setLength(getByteCount());
+    file.getFD().sync();
+  }
+
+  synchronized void close() throws IOException {
+    file.close();
+  }
+
+  void delete() throws IOException {
+    close();
+    Files.deleteIfExists(path);
+  }
+
+  private synchronized void addRecord(int bodyLength) {
+    if (recordCount + 1 == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    offsets[recordCount + 1] = offsets[recordCount] + HEADER_BYTES + bodyLength;
+    recordCount++;
+  }
+
+  private static boolean isHeaderValid(ByteBuffer content, int offset) {
+    return offset + HEADER_BYTES <= content.limit()
+        && content.getInt(offset) > 0
+        && content.getInt(offset + CHECKED_HEADER_BYTES)
+            == DurableFiles.computeChecksum(content.array(), offset, CHECKED_HEADER_BYTES);
+  }
+
+  private static byte @Nullable [] readBody(ByteBuffer content, int offset) {
+    if (!isHeaderValid(content, offset)) {
+      return null;
+    }
+    int start = offset + HEADER_BYTES;
+    int length = content.getInt(offset);
+    if (length > content.limit() - start
+        || content.getInt(offset + 4)
+            != DurableFiles.computeChecksum(content.array(), start, length)) {
+      return null;
+    }
+    return Arrays.copyOfRange(content.array(), start, start + length);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.convoy.cluster.raft;
+
+/** The id of a log entry. Of two logs, the one whose last position is greater is more current. */
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  /** The position before the first entry. */
+  public static final LogPosition START = new LogPosition(0, 0);
+
+  @Override
+  public int compareTo(LogPosition other) {
+    return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+  }
+
+  public boolean isBefore(LogPosition other) {
+    return compareTo(other) < 0;
+  }
+
+  public LogPosition max(LogPosition other) {
+    return isBefore(other) ? other : this;
+  }
+}

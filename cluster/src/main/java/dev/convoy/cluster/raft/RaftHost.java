@@ -1,0 +1,188 @@
+package dev.convoy.cluster.raft;
+
+import dev.convoy.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** The replicas on one node. It routes their requests, and owns the directory that holds them. */
+public final class RaftHost implements AutoCloseable {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final String SHARD_PREFIX = "shard-";
+  private static final String METADATA_NAME = "metadata";
+
+  /** JRaft keeps the log since the second-last snapshot, so the logs take twice this. */
+  private static final long NODE_LOG_BYTES = 192 << 20;
+
+  private static final long MIN_GROUP_LOG_BYTES = 8 << 20;
+  private static final long MAX_GROUP_LOG_BYTES = 64 << 20;
+
+  private final Transport transport;
+  private final Membership membership;
+  private final Path directory;
+  private final Duration electionTimeout;
+  private final Executor executor;
+  private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+
+  /** Creates a host without open replicas. Tasks on {@code executor} may block. */
+  public RaftHost(
+      Transport transport,
+      Membership membership,
+      Path directory,
+      Duration electionTimeout,
+      Executor executor)
+      throws IOException {
+    this.transport = transport;
+    this.membership = membership;
+    this.directory = directory;
+    this.electionTimeout = electionTimeout;
+    this.executor = executor;
+    DurableFiles.createDirectory(directory);
+    DurableFiles.deleteDirectory(getTrashDirectory());
+    transport.registerHandler(RaftProtocol.CONTROL_CALL, this::handleCall);
+    transport.registerHandler(RaftProtocol.BULK_CALL, this::handleCall);
+    transport.registerHandler(
+        RaftProtocol.POLL, (_, poll) -> runAsync(() -> getStatus(poll.groupId())));
+    transport.registerHandler(
+        RaftProtocol.FETCH,
+        (senderId, fetch) ->
+            runAsync(() -> getReplica(fetch.groupId()).fetchAfter(senderId, fetch.previous())));
+  }
+
+  /** Returns the name of a group: a shard id, or a negative id for the metadata group. */
+  public static String getGroupName(int groupId) {
+    return groupId < 0 ? METADATA_NAME : SHARD_PREFIX + groupId;
+  }
+
+  /** Returns whether this node has files of {@code groupId}, open or not. */
+  public boolean hasFiles(int groupId) {
+    return Files.exists(getGroupDirectory(groupId));
+  }
+
+  /** Opens or creates the replica of {@code groupId}, which then recovers in the background. */
+  public <S extends ReplicatedState> Replica<S> openReplica(
+      int groupId, ReplicatedState.Factory<S> factory) {
+    Replica<S> replica = new Replica<>(this, groupId, getGroupDirectory(groupId), factory);
+    if (replicas.putIfAbsent(groupId, replica) != null) {
+      throw new IllegalStateException(getGroupName(groupId) + " is already open");
+    }
+    replica.start();
+    return replica;
+  }
+
+  /** Stops the replica of {@code groupId} and deletes its files. It must not be a member. */
+  public void deleteReplica(int groupId) throws IOException {
+    Replica<?> replica = replicas.get(groupId);
+    if (replica != null) {
+      replica.requestClose();
+      replica.awaitClosed();
+      replicas.remove(groupId);
+    }
+    DurableFiles.deleteDirectory(getTrashDirectory());
+    Files.move(getGroupDirectory(groupId), getTrashDirectory(), StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.deleteDirectory(getTrashDirectory());
+  }
+
+  /** Polls {@code nodeIds} in parallel, and returns the replies of those that answered. Blocks. */
+  public Map<Integer, ReplicaStatus> pollReplicas(int groupId, Collection<Integer> nodeIds) {
+    Map<Integer, ReplicaStatus> replies = new ConcurrentHashMap<>();
+    List<CompletableFuture<Boolean>> polls =
+        nodeIds.stream()
+            .filter(transport::isReachable)
+            .map(
+                nodeId ->
+                    transport
+                        .call(
+                            nodeId, RaftProtocol.POLL, new RaftProtocol.Poll(groupId), POLL_TIMEOUT)
+                        .thenAccept(reply -> replies.put(nodeId, reply))
+                        .handle((_, failure) -> failure == null))
+            .toList();
+    Futures.await(Futures.collectAll(polls));
+    return replies;
+  }
+
+  /** Does the periodic work of all replicas. Call about ten times a second. */
+  public void tick() {
+    long maxLogBytes =
+        Math.clamp(
+            NODE_LOG_BYTES / Math.max(1, replicas.size()),
+            MIN_GROUP_LOG_BYTES,
+            MAX_GROUP_LOG_BYTES);
+    replicas.values().forEach(replica -> replica.tick(maxLogBytes));
+  }
+
+  @Override
+  public void close() {
+    replicas.values().forEach(Replica::requestClose);
+    replicas.values().forEach(Replica::awaitClosed);
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  Membership getMembership() {
+    return membership;
+  }
+
+  int getLocalNodeId() {
+    return transport.getLocalNodeId();
+  }
+
+  Duration getElectionTimeout() {
+    return electionTimeout;
+  }
+
+  Executor getExecutor() {
+    return executor;
+  }
+
+  private <T> CompletableFuture<T> runAsync(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, executor);
+  }
+
+  private CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
+    if (membership.isRetired(senderId)) {
+      throw Futures.createUnavailable("node " + senderId + " was removed from the cluster");
+    }
+    if (call.kind() == RaftProtocol.Kind.GET_FILE) {
+      return CompletableFuture.completedFuture(call)
+          .thenComposeAsync(RequestDispatcher::readFile, executor);
+    }
+    return getReplica(call.groupId()).getRunning().handleCall(call);
+  }
+
+  private ReplicaStatus getStatus(int groupId) {
+    if (!replicas.containsKey(groupId) && !hasFiles(groupId)) {
+      return new ReplicaStatus(
+          ReplicaStatus.Phase.ABSENT, 0, LogPosition.START, membership.listMemberIds(groupId));
+    }
+    return getReplica(groupId).getStatus();
+  }
+
+  private Replica<?> getReplica(int groupId) {
+    Replica<?> replica = replicas.get(groupId);
+    if (replica == null) {
+      throw Futures.createUnavailable(
+          "node " + getLocalNodeId() + " has no open replica of " + getGroupName(groupId));
+    }
+    return replica;
+  }
+
+  private Path getGroupDirectory(int groupId) {
+    return directory.resolve(getGroupName(groupId));
+  }
+
+  private Path getTrashDirectory() {
+    return directory.resolve("deleted");
+  }
+}

@@ -1,0 +1,276 @@
+package dev.convoy.cluster.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
+import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
+import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A Raft log in append-only files. One thread at a time writes; any thread reads. Each byte is
+ * written once, and truncation frees disk space at once.
+ */
+final class RaftLog implements LogStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+  private static final int MAX_FILE_BYTES = 4 << 20;
+
+  private final Path directory;
+
+  /** By first index. There is always one, whose name preserves the next index of an empty log. */
+  private final ConcurrentNavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
+
+  private final ConcurrentNavigableMap<Long, ConfigurationEntry> configurations =
+      new ConcurrentSkipListMap<>();
+  private final AtomicLong appendedBytes = new AtomicLong();
+  private volatile long firstIndex;
+  private volatile long lastIndex;
+
+  /** JRaft reads the last entry for every heartbeat, to get its term. */
+  private volatile @Nullable LogEntry lastEntry;
+
+  /**
+   * Opens the log and drops a torn tail.
+   *
+   * @param isLossAllowed whether to drop everything from a corrupt record on, which peers then
+   *     restore, instead of failing
+   */
+  RaftLog(Path directory, boolean isLossAllowed) throws IOException {
+    this.directory = directory;
+    DurableFiles.createDirectory(directory);
+    try {
+      List<Long> firstIndexes = LogFile.listFirstIndexes(directory);
+      for (long index : firstIndexes) {
+        files.put(index, new LogFile(directory, index));
+      }
+      if (files.isEmpty()) {
+        addFile(1);
+      }
+      loadFiles(isLossAllowed);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void loadFiles(boolean isLossAllowed) throws IOException {
+    firstIndex = files.firstKey();
+    for (LogFile file : files.values()) {
+      LogFile.Tail tail = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
+      appendedBytes.addAndGet(file.getByteCount());
+      lastIndex = file.getNextIndex() - 1;
+      Long nextFileIndex = files.higherKey(file.getFirstIndex());
+      if (tail == LogFile.Tail.CORRUPT
+          || (nextFileIndex != null && nextFileIndex != lastIndex + 1)) {
+        if (!isLossAllowed) {
+          throw new IOException(
+              "entry "
+                  + (lastIndex + 1)
+                  + " in "
+                  + directory
+                  + " is corrupt, and no other replica exists");
+        }
+        LOG.warn(
+            "Entry {} in {} is corrupt; fetching the log from peers", lastIndex + 1, directory);
+        break;
+      }
+    }
+    // This also syncs what a killed process had written but not yet synced.
+    removeAfter(lastIndex);
+  }
+
+  /** Returns the bytes found when the log was opened plus those appended since. */
+  long getAppendedBytes() {
+    return appendedBytes.get();
+  }
+
+  Optional<ConfigurationEntry> findLastConfiguration() {
+    return Optional.ofNullable(configurations.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  void append(List<LogEntry> entries) throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    if (entries.getFirst().getId().getIndex() != lastIndex + 1) {
+      throw new IOException(
+          "entry " + entries.getFirst().getId() + " does not follow index " + lastIndex);
+    }
+    LogFile file = files.lastEntry().getValue();
+    if (file.getByteCount() >= MAX_FILE_BYTES) {
+      file = addFile(lastIndex + 1);
+    }
+    int previousByteCount = file.getByteCount();
+    file.append(entries.stream().map(V2Encoder.INSTANCE::encode).toList());
+    appendedBytes.addAndGet(file.getByteCount() - previousByteCount);
+    entries.forEach(this::registerEntry);
+    lastIndex = file.getNextIndex() - 1;
+  }
+
+  void removeAfter(long lastKeptIndex) throws IOException {
+    lastEntry = null;
+    lastIndex = Math.min(lastIndex, lastKeptIndex);
+    configurations.tailMap(lastKeptIndex, false).clear();
+    // Files go from the end, so that a crash leaves a prefix of the log.
+    while (files.size() > 1 && files.lastKey() > lastKeptIndex + 1) {
+      deleteFile(files.lastKey());
+    }
+    files.lastEntry().getValue().truncate(lastKeptIndex + 1);
+  }
+
+  /** Removes all entries, so that the next one has {@code nextIndex}. */
+  void clear(long nextIndex) throws IOException {
+    lastEntry = null;
+    configurations.clear();
+    while (!files.isEmpty()) {
+      deleteFile(files.lastKey());
+    }
+    addFile(nextIndex);
+    firstIndex = nextIndex;
+    lastIndex = nextIndex - 1;
+  }
+
+  private void removeBefore(long firstKeptIndex) throws IOException {
+    if (firstKeptIndex > lastIndex) {
+      clear(firstKeptIndex);
+      return;
+    }
+    firstIndex = Math.max(firstIndex, firstKeptIndex);
+    configurations.headMap(firstKeptIndex).clear();
+    while (files.firstEntry().getValue().getNextIndex() <= firstKeptIndex) {
+      deleteFile(files.firstKey());
+    }
+  }
+
+  void close() throws IOException {
+    for (LogFile file : files.values()) {
+      file.close();
+    }
+  }
+
+  private LogFile addFile(long index) throws IOException {
+    LogFile file = new LogFile(directory, index);
+    files.put(index, file);
+    DurableFiles.syncDirectory(directory);
+    return file;
+  }
+
+  private void deleteFile(long index) throws IOException {
+    requireNonNull(files.remove(index)).delete();
+    DurableFiles.syncDirectory(directory);
+  }
+
+  private void registerEntry(LogEntry entry) {
+    lastEntry = entry;
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      Configuration previous =
+          entry.getOldPeers() == null
+              ? new Configuration()
+              : new Configuration(entry.getOldPeers());
+      configurations.put(
+          entry.getId().getIndex(),
+          new ConfigurationEntry(
+              entry.getId().copy(), new Configuration(entry.getPeers()), previous));
+    }
+  }
+
+  @Override
+  public boolean init(LogStorageOptions options) {
+    configurations.values().forEach(options.getConfigurationManager()::add);
+    return true;
+  }
+
+  /** Does nothing: the log outlives the JRaft node, because the recovery gate reads it. */
+  @Override
+  public void shutdown() {}
+
+  @Override
+  public long getFirstLogIndex() {
+    return firstIndex;
+  }
+
+  @Override
+  public long getLastLogIndex() {
+    return lastIndex;
+  }
+
+  @Override
+  public @Nullable LogEntry getEntry(long index) {
+    LogEntry cached = lastEntry;
+    if (cached != null && cached.getId().getIndex() == index) {
+      return cached;
+    }
+    Map.Entry<Long, LogFile> file = files.floorEntry(index);
+    if (file == null || index < firstIndex || index > lastIndex) {
+      return null;
+    }
+    try {
+      byte[] body = file.getValue().read(index);
+      return body == null ? null : V2Decoder.INSTANCE.decode(body);
+    } catch (IOException e) {
+      LOG.warn("Cannot read entry {} in {}: {}", index, directory, e.toString());
+      return null;
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // The interface still requires it.
+  public long getTerm(long index) {
+    LogEntry entry = getEntry(index);
+    return entry == null ? 0 : entry.getId().getTerm();
+  }
+
+  @Override
+  public boolean appendEntry(LogEntry entry) {
+    return appendEntries(List.of(entry)) == 1;
+  }
+
+  @Override
+  public int appendEntries(List<LogEntry> entries) {
+    return tryWrite(() -> append(entries)) ? entries.size() : 0;
+  }
+
+  @Override
+  public boolean truncatePrefix(long firstKeptIndex) {
+    return tryWrite(() -> removeBefore(firstKeptIndex));
+  }
+
+  @Override
+  public boolean truncateSuffix(long lastKeptIndex) {
+    return tryWrite(() -> removeAfter(lastKeptIndex));
+  }
+
+  @Override
+  public boolean reset(long nextIndex) {
+    return tryWrite(() -> clear(nextIndex));
+  }
+
+  private interface Write {
+    void run() throws IOException;
+  }
+
+  private boolean tryWrite(Write write) {
+    try {
+      write.run();
+      return true;
+    } catch (IOException e) {
+      LOG.error("Cannot write the log in {}: {}", directory, e.toString());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+
+/** The messages between the replicas of a group. */
+final class RaftProtocol {
+  static final Endpoint<Call, Reply> CONTROL_CALL =
+      new Endpoint<>("raft.call", TrafficClass.CONTROL, Call.class, Reply.class);
+  static final Endpoint<Call, Reply> BULK_CALL =
+      new Endpoint<>("raft.bulkCall", TrafficClass.BULK, Call.class, Reply.class);
+  static final Endpoint<Poll, ReplicaStatus> POLL =
+      new Endpoint<>("raft.poll", TrafficClass.CONTROL, Poll.class, ReplicaStatus.class);
+  static final Endpoint<Fetch, FetchReply> FETCH =
+      new Endpoint<>("raft.fetch", TrafficClass.BULK, Fetch.class, FetchReply.class);
+
+  private RaftProtocol() {}
+
+  /** The JRaft requests that we carry. Its administrative requests are not among them. */
+  enum Kind {
+    APPEND_ENTRIES(
+        RpcRequests.AppendEntriesRequest.getDefaultInstance(),
+        RpcRequests.AppendEntriesResponse.getDefaultInstance()),
+    REQUEST_VOTE(
+        RpcRequests.RequestVoteRequest.getDefaultInstance(),
+        RpcRequests.RequestVoteResponse.getDefaultInstance()),
+    READ_INDEX(
+        RpcRequests.ReadIndexRequest.getDefaultInstance(),
+        RpcRequests.ReadIndexResponse.getDefaultInstance()),
+    TIMEOUT_NOW(
+        RpcRequests.TimeoutNowRequest.getDefaultInstance(),
+        RpcRequests.TimeoutNowResponse.getDefaultInstance()),
+    INSTALL_SNAPSHOT(
+        RpcRequests.InstallSnapshotRequest.getDefaultInstance(),
+        RpcRequests.InstallSnapshotResponse.getDefaultInstance()),
+    GET_FILE(
+        RpcRequests.GetFileRequest.getDefaultInstance(),
+        RpcRequests.GetFileResponse.getDefaultInstance());
+
+    @SuppressWarnings("ImmutableEnumChecker") // Protobuf messages are immutable.
+    private final Message request;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Message response;
+
+    Kind(Message request, Message response) {
+      this.request = request;
+      this.response = response;
+    }
+
+    static Kind classify(Message message) {
+      for (Kind kind : values()) {
+        if (kind.request.getClass() == message.getClass()) {
+          return kind;
+        }
+      }
+      throw new IllegalArgumentException("unexpected Raft request " + message.getClass());
+    }
+  }
+
+  record Call(int groupId, Kind kind, byte[] body) {
+    Message parseRequest() {
+      return parse(kind.request, body);
+    }
+  }
+
+  record Reply(boolean isError, byte[] body) {
+    static Reply encode(Message response) {
+      return new Reply(response instanceof RpcRequests.ErrorResponse, response.toByteArray());
+    }
+
+    Message parseResponse(Kind kind) {
+      return parse(isError ? RpcRequests.ErrorResponse.getDefaultInstance() : kind.response, body);
+    }
+  }
+
+  record Poll(int groupId) {}
+
+  /** Asks for the entries that follow {@code previous}. */
+  record Fetch(int groupId, LogPosition previous) {}
+
+  sealed interface FetchReply {}
+
+  record Entries(List<byte[]> encodedEntries) implements FetchReply {}
+
+  /** The source does not have the previous entry; the logs can match at {@code retryIndex}. */
+  record Mismatch(long retryIndex) implements FetchReply {}
+
+  /** The source has replaced the requested entries by the snapshot at {@code uri}. */
+  record SnapshotOffer(String uri) implements FetchReply {}
+
+  private static Message parse(Message prototype, byte[] body) {
+    try {
+      return prototype.getParserForType().parseFrom(body);
+    } catch (InvalidProtocolBufferException e) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION, "malformed " + prototype.getClass().getSimpleName(), e);
+    }
+  }
+}

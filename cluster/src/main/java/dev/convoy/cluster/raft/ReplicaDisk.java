@@ -1,0 +1,166 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable state of one replica: vote, log and snapshot. The recovery gate changes it first, and
+ * then hands it to JRaft; as a {@link LogView} it is valid until then.
+ */
+final class ReplicaDisk implements LogView, JRaftServiceFactory {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisk.class);
+
+  private final Path snapshotPath;
+  private final GroupOptions options;
+  private final boolean hasPeers;
+  private final VoteFile votes;
+  private final RaftLog log;
+  private volatile SnapshotDirectory snapshots;
+
+  /** Its id is the position of the snapshot. */
+  private volatile ConfigurationEntry snapshotConfiguration = new ConfigurationEntry();
+
+  /**
+   * Opens the files. With {@code hasPeers}, unreadable parts are dropped: an older disk remains.
+   */
+  ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers) throws IOException {
+    this.snapshotPath = directory.resolve("snapshot");
+    this.options = options;
+    this.hasPeers = hasPeers;
+    snapshots = new SnapshotDirectory(snapshotPath, options);
+    votes = new VoteFile(directory.resolve("vote"));
+    log = new RaftLog(directory.resolve("log"), hasPeers);
+    try {
+      alignLogWithSnapshot();
+    } catch (IOException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  VoteFile getVotes() {
+    return votes;
+  }
+
+  RaftLog getLog() {
+    return log;
+  }
+
+  SnapshotDirectory getSnapshots() {
+    return snapshots;
+  }
+
+  long getSnapshotIndex() {
+    return snapshotConfiguration.getId().getIndex();
+  }
+
+  void copySnapshot(String uri) throws IOException {
+    snapshots.copySnapshot(uri);
+    alignLogWithSnapshot();
+  }
+
+  /** Discards the snapshot and the log, which is useless without it. */
+  void discardData(List<String> corruptFiles) throws IOException {
+    snapshots.discardSnapshot(corruptFiles);
+    snapshots = new SnapshotDirectory(snapshotPath, options);
+    snapshotConfiguration = new ConfigurationEntry();
+    log.clear(1);
+  }
+
+  /** Clears a log that does not continue the snapshot. */
+  private void alignLogWithSnapshot() throws IOException {
+    Optional<ConfigurationEntry> manifest = snapshots.readManifest();
+    if (manifest.isEmpty()) {
+      requirePeers("the manifest in " + snapshotPath + " is corrupt");
+      DurableFiles.deleteDirectory(snapshotPath);
+      snapshots = new SnapshotDirectory(snapshotPath, options);
+    }
+    ConfigurationEntry configuration = manifest.orElseGet(ConfigurationEntry::new);
+    long index = configuration.getId().getIndex();
+    if (log.getFirstLogIndex() > index + 1) {
+      requirePeers("the entries between " + snapshotPath + " and the log are missing");
+    }
+    LogEntry entry = log.getEntry(index);
+    if (log.getFirstLogIndex() != index + 1
+        && (entry == null || !entry.getId().equals(configuration.getId()))) {
+      log.clear(index + 1);
+    }
+    snapshotConfiguration = configuration;
+  }
+
+  private void requirePeers(String damage) throws IOException {
+    if (!hasPeers) {
+      throw new IOException(damage + ", and no other replica exists");
+    }
+    LOG.warn("Fetching the replica from peers: {}", damage);
+  }
+
+  @Override
+  public LogPosition getLastPosition() {
+    long index = Math.max(log.getLastLogIndex(), getSnapshotIndex());
+    long term = getTerm(index);
+    if (term == 0 && index > 0) {
+      throw new SqlException(
+          SqlState.IO_ERROR, "cannot read entry " + index + " of " + options.getGroupName());
+    }
+    return new LogPosition(term, index);
+  }
+
+  @Override
+  public long getFirstIndex() {
+    return log.getFirstLogIndex();
+  }
+
+  @Override
+  public long getTerm(long index) {
+    ConfigurationEntry snapshot = snapshotConfiguration;
+    return index == snapshot.getId().getIndex() ? snapshot.getId().getTerm() : log.getTerm(index);
+  }
+
+  @Override
+  public @Nullable LogEntry findEntry(long index) {
+    return log.getEntry(index);
+  }
+
+  @Override
+  public ConfigurationEntry getLastConfiguration() {
+    return log.findLastConfiguration().orElse(snapshotConfiguration);
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+    return log;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions nodeOptions) {
+    return snapshots;
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions raftOptions) {
+    return votes;
+  }
+
+  @Override
+  public LogEntryCodecFactory createLogEntryCodecFactory() {
+    return LogEntryV2CodecFactory.getInstance();
+  }
+}

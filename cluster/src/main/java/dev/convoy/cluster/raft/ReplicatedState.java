@@ -1,0 +1,40 @@
+package dev.convoy.cluster.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The deterministic state machine of one replica. It starts empty. */
+public interface ReplicatedState extends AutoCloseable {
+  /** The state after one entry. It is written out while later entries are applied. */
+  interface Capture extends AutoCloseable {
+    /** Writes and syncs files. Returns their checksums by name; equal files are not sent again. */
+    Map<String, String> writeTo(Path directory) throws IOException;
+
+    @Override
+    void close();
+  }
+
+  /** Creates the states of one group. */
+  interface Factory<S extends ReplicatedState> {
+    /**
+     * Creates an empty state that may use {@code workDirectory}, and runs {@code
+     * corruptionListener} when it reads a corrupt file.
+     */
+    S createState(Path workDirectory, Runnable corruptionListener);
+
+    /** Returns whether a file that {@link Capture#writeTo} wrote still has its checksum. */
+    boolean isFileIntact(Path directory, String name, String checksum);
+  }
+
+  /** Applies a committed entry and returns the reply. An exception restarts the replica. */
+  Object apply(byte[] command, LogPosition position);
+
+  Capture capture();
+
+  /** Replaces the state with the one that a {@link Capture} wrote, on any replica. */
+  void restore(Path directory) throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,85 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.rpc.Connection;
+import com.alipay.sofa.jraft.rpc.RpcContext;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Passes one inbound request to JRaft, and collects its response. May block. */
+final class RequestDispatcher implements RpcContext {
+  private final CompletableFuture<RaftProtocol.Reply> reply = new CompletableFuture<>();
+  private final RpcRequestClosure closure = new RpcRequestClosure(this);
+
+  private RequestDispatcher() {}
+
+  /** Serves a snapshot file, which needs no running node. */
+  static CompletableFuture<RaftProtocol.Reply> readFile(RaftProtocol.Call call) {
+    RequestDispatcher dispatcher = new RequestDispatcher();
+    dispatcher.sendResponse(
+        FileService.getInstance()
+            .handleGetFile((RpcRequests.GetFileRequest) call.parseRequest(), dispatcher.closure));
+    return dispatcher.reply;
+  }
+
+  static CompletableFuture<RaftProtocol.Reply> dispatch(JRaftNode node, RaftProtocol.Call call) {
+    RequestDispatcher dispatcher = new RequestDispatcher();
+    Message response = dispatcher.handle(node, call.parseRequest());
+    if (response != null) {
+      dispatcher.sendResponse(response);
+    }
+    return dispatcher.reply;
+  }
+
+  /** Returns the response, or null if JRaft sends it through the closure. */
+  private @Nullable Message handle(JRaftNode node, Message message) {
+    return switch (message) {
+      case RpcRequests.AppendEntriesRequest request ->
+          node.handleAppendEntriesRequest(request, closure);
+      case RpcRequests.RequestVoteRequest request ->
+          request.getPreVote()
+              ? node.handlePreVoteRequest(request)
+              : node.handleRequestVoteRequest(request);
+      case RpcRequests.TimeoutNowRequest request -> node.handleTimeoutNowRequest(request, closure);
+      case RpcRequests.InstallSnapshotRequest request ->
+          node.handleInstallSnapshot(request, closure);
+      case RpcRequests.ReadIndexRequest request -> {
+        node.handleReadIndexRequest(
+            request,
+            new RpcResponseClosureAdapter<>() {
+              @Override
+              public void run(Status status) {
+                if (getResponse() == null) {
+                  closure.run(status);
+                } else {
+                  closure.sendResponse(getResponse());
+                }
+              }
+            });
+        yield null;
+      }
+      default ->
+          throw new IllegalArgumentException("unexpected Raft request " + message.getClass());
+    };
+  }
+
+  @Override
+  public void sendResponse(Object response) {
+    reply.complete(RaftProtocol.Reply.encode((Message) response));
+  }
+
+  @Override
+  public Connection getConnection() {
+    throw new UnsupportedOperationException("only JRaft's own request processors use connections");
+  }
+
+  @Override
+  public String getRemoteAddress() {
+    return "peer";
+  }
+}

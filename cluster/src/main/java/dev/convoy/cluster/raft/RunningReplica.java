@@ -1,0 +1,270 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.Task;
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.convoy.types.SqlException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica that has passed the recovery gate, until it is stopped or fails. Futures fail with
+ * 57P03.
+ */
+public final class RunningReplica<S extends ReplicatedState> {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+  private static final long APPLY_TIMEOUT_MILLIS = 2000;
+  private static final long MAX_PROPOSED_BYTES = 16 << 20;
+  private static final long SNAPSHOT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long SNAPSHOT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final RaftHost host;
+  private final GroupOptions options;
+  private final ReplicaDisk disk;
+  private final S state;
+  private final JRaftNode node;
+  private final StateApplier applier;
+  private final Executor appendExecutor;
+  private final AtomicLong proposedBytes = new AtomicLong();
+  private final AtomicBoolean isConfirming = new AtomicBoolean();
+  private volatile boolean isCurrent;
+  private volatile boolean isSaving;
+  private volatile long savedLogBytes;
+  private volatile long saveNanos = System.nanoTime();
+
+  RunningReplica(GroupOptions options, ReplicaDisk disk, S state, Runnable failureListener) {
+    this.host = options.getHost();
+    this.options = options;
+    this.disk = disk;
+    this.state = state;
+    node = new JRaftNode(options);
+    applier = new StateApplier(node, state, host.getExecutor(), failureListener);
+    appendExecutor = MoreExecutors.newSequentialExecutor(host.getExecutor());
+  }
+
+  void start() throws IOException {
+    options.setFsm(applier);
+    options.setServiceFactory(disk);
+    List<Integer> memberIds = host.getMembership().listMemberIds(options.getGroupId());
+    options.setInitialConf(PeerIds.toConfiguration(memberIds));
+    if (!node.start(options)) {
+      throw new IOException("cannot load the snapshot");
+    }
+    // The preferred leader campaigns at once. Members that have a leader refuse the pre-vote.
+    if (memberIds.indexOf(host.getLocalNodeId()) == 0) {
+      node.expireLeader();
+    }
+  }
+
+  void stop() throws InterruptedException {
+    node.shutdown();
+    node.join();
+    state.close();
+  }
+
+  public S getState() {
+    return state;
+  }
+
+  /**
+   * Returns whether the replica has at some time applied everything that a leader had committed.
+   */
+  public boolean isCurrent() {
+    return isCurrent;
+  }
+
+  /** Returns the term in which this replica believes that it leads, else 0. */
+  public long getLeaderTerm() {
+    return node.isLeader(false) ? applier.getLeaderTerm() : 0;
+  }
+
+  public boolean isLeader() {
+    return getLeaderTerm() != 0;
+  }
+
+  /** Returns whether this replica leads, and no membership change is in progress. */
+  public boolean isStableLeader() {
+    ConfigurationEntry configuration = node.getLastConfiguration();
+    return isLeader()
+        && configuration.isStable()
+        && configuration.getId().getIndex() <= node.getAppliedIndex();
+  }
+
+  public List<Integer> listMemberIds() {
+    return PeerIds.listMembers(node.getLastConfiguration());
+  }
+
+  public LogPosition getLastPosition() {
+    return node.getLastPosition();
+  }
+
+  /**
+   * Appends {@code command} and returns the state's reply. After a failure it may still be applied.
+   */
+  public <R> CompletableFuture<R> propose(byte[] command, Class<R> replyType) {
+    if (!node.isLeader(false)) {
+      return fail("does not lead");
+    }
+    if (proposedBytes.get() > MAX_PROPOSED_BYTES) {
+      return fail("is overloaded with writes to");
+    }
+    int byteCount = command.length;
+    CompletableFuture<Object> reply = new CompletableFuture<>();
+    proposedBytes.addAndGet(byteCount);
+    try {
+      node.apply(new Task(ByteBuffer.wrap(command), new StateApplier.Proposal(reply)));
+    } catch (IllegalStateException e) {
+      reply.completeExceptionally(createUnavailable("is stopping its replica of"));
+    }
+    return reply
+        .whenComplete((_, _) -> proposedBytes.addAndGet(-byteCount))
+        .thenApply(replyType::cast);
+  }
+
+  /** Completes once a quorum has confirmed the leader, and the state has every committed entry. */
+  public CompletableFuture<Void> confirmLeadership() {
+    // JRaft asks only the new members of a joint configuration, which is not a quorum.
+    if (!node.isLeader(false) || !node.getLastConfiguration().isStable()) {
+      return fail("does not lead");
+    }
+    return readIndex();
+  }
+
+  /** Completes once {@code position}, which a leader has acknowledged, is applied here. */
+  public CompletableFuture<Void> awaitApplied(LogPosition position) {
+    if (applier.hasApplied(position)) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> waiter = applier.addWaiter(position);
+    appendExecutor.execute(() -> node.commitThrough(position));
+    return waiter
+        .orTimeout(APPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(_ -> fail("lags behind in"));
+  }
+
+  /** Changes the voters by joint consensus. New members must be running. */
+  public CompletableFuture<Void> changeMembers(List<Integer> nodeIds) {
+    CompletableFuture<Void> change = new CompletableFuture<>();
+    node.changePeers(PeerIds.toConfiguration(nodeIds), status -> complete(change, status));
+    return change;
+  }
+
+  public void transferLeadership(int nodeId) {
+    node.transferLeadershipTo(PeerIds.toPeerId(nodeId));
+  }
+
+  JRaftNode getNode() {
+    return node;
+  }
+
+  CompletableFuture<RaftProtocol.Reply> handleCall(RaftProtocol.Call call) {
+    // Appends must stay in order; the other requests may block for long.
+    Executor executor =
+        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES ? appendExecutor : host.getExecutor();
+    return CompletableFuture.completedFuture(call).thenComposeAsync(this::dispatch, executor);
+  }
+
+  private CompletableFuture<RaftProtocol.Reply> dispatch(RaftProtocol.Call call) {
+    CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
+    applier.commitAwaitedEntries();
+    return reply;
+  }
+
+  /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
+  void tick(long maxLogBytes) {
+    int leaderId = PeerIds.toNodeId(node.getLeaderId());
+    if (leaderId == 0) {
+      excludeRetiredMajority();
+    } else if (!host.getTransport().isReachable(leaderId)) {
+      node.expireLeader();
+    } else if (!isCurrent && isConfirming.compareAndSet(false, true)) {
+      var _ =
+          readIndex()
+              .thenRun(() -> isCurrent = true)
+              .whenComplete((_, _) -> isConfirming.set(false));
+    }
+    long logBytes = disk.getLog().getAppendedBytes();
+    long elapsedNanos = System.nanoTime() - saveNanos;
+    boolean isLogLong =
+        logBytes - savedLogBytes > maxLogBytes && elapsedNanos > SNAPSHOT_RETRY_NANOS;
+    // Even a short log is replaced in time: the old snapshot pins segments that were compacted.
+    // A save with no new entry drops the log that JRaft keeps for lagging followers.
+    boolean isLogOld =
+        elapsedNanos > SNAPSHOT_INTERVAL_NANOS && node.getFirstIndex() <= node.getAppliedIndex();
+    if (!isSaving && isCurrent && (isLogLong || isLogOld)) {
+      isSaving = true;
+      host.getExecutor().execute(() -> node.snapshot(status -> finishSave(status, logBytes)));
+    }
+  }
+
+  private void finishSave(Status status, long logBytes) {
+    if (status.isOk()) {
+      savedLogBytes = logBytes;
+    }
+    saveNanos = System.nanoTime();
+    isSaving = false;
+  }
+
+  /**
+   * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
+   */
+  private void excludeRetiredMajority() {
+    List<Integer> memberIds =
+        node.getCurrentConf().listPeers().stream().map(PeerIds::toNodeId).toList();
+    List<Integer> survivorIds =
+        memberIds.stream().filter(id -> !host.getMembership().isRetired(id)).toList();
+    if (survivorIds.contains(host.getLocalNodeId()) && survivorIds.size() <= memberIds.size() / 2) {
+      LOG.warn(
+          "Reducing {} from the nodes {} to {}; writes that only abandoned nodes held are lost",
+          node.getGroupId(),
+          memberIds,
+          survivorIds);
+      node.resetPeers(PeerIds.toConfiguration(survivorIds));
+    }
+  }
+
+  private CompletableFuture<Void> readIndex() {
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    try {
+      // Without JRaft's timeout, whose timer thread wakes every millisecond.
+      node.readIndex(
+          new byte[0],
+          new ReadIndexClosure(-1) {
+            @Override
+            public void run(Status status, long index, byte[] context) {
+              complete(read, status);
+            }
+          });
+    } catch (IllegalStateException e) {
+      return fail("is stopping its replica of");
+    }
+    return read;
+  }
+
+  private void complete(CompletableFuture<Void> future, Status status) {
+    if (status.isOk()) {
+      future.complete(null);
+    } else {
+      future.completeExceptionally(Futures.createUnavailable(node.getGroupId() + ": " + status));
+    }
+  }
+
+  private <T> CompletableFuture<T> fail(String predicate) {
+    return CompletableFuture.failedFuture(createUnavailable(predicate));
+  }
+
+  private SqlException createUnavailable(String predicate) {
+    return Futures.createUnavailable(
+        "node " + host.getLocalNodeId() + " " + predicate + " " + node.getGroupId());
+  }
+}

@@ -1,0 +1,167 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives a {@link ReplicatedState} from JRaft's apply thread, and wakes those who wait for it. */
+final class StateApplier extends StateMachineAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(StateApplier.class);
+
+  private final JRaftNode node;
+  private final ReplicatedState state;
+  private final Executor executor;
+  private final Runnable failureListener;
+  private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+  private volatile long appliedIndex;
+  private volatile long leaderTerm;
+
+  private record Waiter(LogPosition position, CompletableFuture<Void> applied) {}
+
+  /** The closure of a proposed entry. JRaft runs it only if the entry's outcome is unknown. */
+  record Proposal(CompletableFuture<Object> reply) implements Closure {
+    @Override
+    public void run(Status status) {
+      reply.completeExceptionally(Futures.createUnavailable(String.valueOf(status.getErrorMsg())));
+    }
+  }
+
+  StateApplier(JRaftNode node, ReplicatedState state, Executor executor, Runnable failureListener) {
+    this.node = node;
+    this.state = state;
+    this.executor = executor;
+    this.failureListener = failureListener;
+  }
+
+  /** Returns the term in which this replica leads and has applied all earlier entries, else 0. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  boolean hasApplied(LogPosition position) {
+    return appliedIndex >= position.index();
+  }
+
+  /** Returns a future that completes once {@code position} is applied. The caller may fail it. */
+  CompletableFuture<Void> addWaiter(LogPosition position) {
+    Waiter waiter = new Waiter(position, new CompletableFuture<>());
+    waiters.add(waiter);
+    var _ = waiter.applied().whenComplete((_, _) -> waiters.remove(waiter));
+    wakeWaiters();
+    return waiter.applied();
+  }
+
+  /** Lets the node apply the awaited entries that it has received. */
+  void commitAwaitedEntries() {
+    waiters.forEach(waiter -> node.commitThrough(waiter.position()));
+  }
+
+  private void wakeWaiters() {
+    for (Waiter waiter : waiters) {
+      if (hasApplied(waiter.position())) {
+        waiter.applied().complete(null);
+      }
+    }
+  }
+
+  @Override
+  public void onApply(Iterator entries) {
+    for (; entries.hasNext(); entries.next()) {
+      Object reply;
+      try {
+        reply =
+            state.apply(
+                getBytes(entries.getData()),
+                new LogPosition(entries.getTerm(), entries.getIndex()));
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOG.error("Cannot apply entry {} of {}", entries.getIndex(), node.getGroupId(), e);
+        entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", e));
+        return;
+      }
+      appliedIndex = entries.getIndex();
+      if (entries.done() instanceof Proposal proposal) {
+        proposal.reply().complete(reply);
+      }
+      wakeWaiters();
+    }
+  }
+
+  /** Leaves the position of {@code data} alone: the replicators read the same buffer. */
+  @SuppressWarnings(
+      "ByteBufferBackingArray") // The length shows that the buffer is the whole array.
+  private static byte[] getBytes(ByteBuffer data) {
+    if (data.hasArray() && data.array().length == data.remaining()) {
+      return data.array();
+    }
+    byte[] bytes = new byte[data.remaining()];
+    data.get(data.position(), bytes);
+    return bytes;
+  }
+
+  @Override
+  public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    long index = node.getAppliedIndex();
+    LogId id = new LogId(index, node.getTerm(index));
+    ConfigurationEntry configuration = node.getConfigurationAt(index);
+    ReplicatedState.Capture capture = state.capture();
+    executor.execute(
+        () -> {
+          Status status = Status.OK();
+          try (capture) {
+            SnapshotDirectory.addFiles(
+                writer, capture.writeTo(Path.of(writer.getPath())), configuration, id);
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot save a snapshot of {}: {}", node.getGroupId(), e.toString());
+            // Not EIO, which would stop the replica: the log is intact, and the save is retried.
+            status = new Status(RaftError.EAGAIN, "%s", e);
+          }
+          done.run(status);
+        });
+  }
+
+  @Override
+  public boolean onSnapshotLoad(SnapshotReader reader) {
+    try {
+      state.restore(Path.of(reader.getPath()));
+    } catch (IOException | RuntimeException e) {
+      LOG.error("Cannot load {}: {}", reader.getPath(), e.toString());
+      return false;
+    }
+    appliedIndex = reader.load().getLastIncludedIndex();
+    wakeWaiters();
+    return true;
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    LOG.info("Leading {} in term {}", node.getGroupId(), term);
+    leaderTerm = term;
+  }
+
+  @Override
+  public void onLeaderStop(Status status) {
+    leaderTerm = 0;
+  }
+
+  @Override
+  public void onError(RaftException failure) {
+    LOG.error("Restarting the replica of {}: {}", node.getGroupId(), failure.getStatus());
+    failureListener.run();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.convoy.cluster.raft;
+
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A replica's term and vote. A corrupt file reads as term 0: the recovery gate restores it. */
+final class VoteFile implements RaftMetaStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(VoteFile.class);
+
+  private final Path file;
+  private volatile long term;
+  private volatile int votedNodeId;
+
+  VoteFile(Path file) throws IOException {
+    this.file = file;
+    Optional<ByteBuffer> content = DurableFiles.readFile(file).map(ByteBuffer::wrap);
+    if (content.isPresent()) {
+      term = content.get().getLong();
+      votedNodeId = content.get().getInt();
+    }
+  }
+
+  /** Raises the term to {@code termFloor}, and uses up that term's vote on {@code localNodeId}. */
+  void forbidVotesThrough(long termFloor, int localNodeId) throws IOException {
+    if (termFloor > term || (termFloor > 0 && termFloor == term && votedNodeId == 0)) {
+      save(termFloor, localNodeId);
+    }
+  }
+
+  private void save(long newTerm, int newVotedNodeId) throws IOException {
+    // Peers in their recovery gate must learn of the term even if the write fails.
+    term = newTerm;
+    votedNodeId = newVotedNodeId;
+    DurableFiles.writeFile(
+        file,
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+            .putLong(newTerm)
+            .putInt(newVotedNodeId)
+            .array());
+  }
+
+  @Override
+  public boolean setTermAndVotedFor(long newTerm, PeerId peerId) {
+    try {
+      save(newTerm, PeerIds.toNodeId(peerId));
+      return true;
+    } catch (IOException e) {
+      LOG.error("Cannot write {}: {}", file, e.toString());
+      return false;
+    }
+  }
+
+  @Override
+  public boolean setTerm(long newTerm) {
+    return setTermAndVotedFor(newTerm, getVotedFor());
+  }
+
+  @Override
+  public boolean setVotedFor(PeerId peerId) {
+    return setTermAndVotedFor(term, peerId);
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
+  }
+
+  @Override
+  public PeerId getVotedFor() {
+    return votedNodeId == 0 ? PeerId.emptyPeer() : PeerIds.toPeerId(votedNodeId);
+  }
+
+  @Override
+  public boolean init(RaftMetaStorageOptions options) {
+    return true;
+  }
+
+  @Override
+  public void shutdown() {}
+}

@@ -1,0 +1,129 @@
+package dev.convoy.cluster.shard;
+
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.Replica;
+import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.storage.ReplicaStore;
+import dev.convoy.storage.TableReader;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** Serves reads and writes from this node's shard replicas. */
+public final class ShardService {
+  /** Inserts stop this far before the disk is full, so that deletes and compaction still work. */
+  private static final long MAX_RESERVE_BYTES = 256 << 20;
+
+  private final int localNodeId;
+  private final Path directory;
+  private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
+  private volatile boolean isDiskFull;
+
+  public ShardService(Transport transport, Path directory, Executor summaryExecutor) {
+    this.localNodeId = transport.getLocalNodeId();
+    this.directory = directory;
+    transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
+    transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> append(request));
+    transport.registerHandler(
+        ShardProtocol.SUMMARIZE,
+        (_, request) -> {
+          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          return CompletableFuture.supplyAsync(
+              () -> store.summarizeTable(request.table()), summaryExecutor);
+        });
+  }
+
+  public void addReplica(int shardId, Replica<ShardState> replica) {
+    replicas.put(shardId, replica);
+  }
+
+  public void removeReplica(int shardId) {
+    replicas.remove(shardId);
+  }
+
+  /** Returns the replicas that have passed the recovery gate, by shard id. */
+  public Map<Integer, RunningReplica<ShardState>> getRunningReplicas() {
+    Map<Integer, RunningReplica<ShardState>> running = new HashMap<>();
+    replicas.forEach(
+        (shardId, replica) ->
+            replica.findRunning().ifPresent(value -> running.put(shardId, value)));
+    return running;
+  }
+
+  /** Returns a reader once the local replica has applied what {@code token} requires. */
+  public TableReader openShard(int shardId, ReadToken token) {
+    RunningReplica<ShardState> replica = getRunning(shardId);
+    Futures.await(replica.awaitApplied(token.position()));
+    return replica.getState().createReader(token);
+  }
+
+  /** Logs the compactions that the shards led by this node need. Call about once a second. */
+  public void proposeCompactions() {
+    for (RunningReplica<ShardState> replica : getRunningReplicas().values()) {
+      if (replica.isLeader()) {
+        replica
+            .getState()
+            .getStore()
+            .planCompaction()
+            .ifPresent(
+                compaction -> {
+                  var _ =
+                      replica.propose(
+                          RecordCodec.encode(
+                              new ShardEntry(Resolution.NONE, List.of(), List.of(compaction))),
+                          ShardReply.class);
+                });
+      }
+    }
+  }
+
+  public boolean isDiskFull() {
+    return isDiskFull;
+  }
+
+  /** Measures the free space. Call several times a second. */
+  public void checkDiskSpace() {
+    isDiskFull =
+        directory.toFile().getUsableSpace()
+            < Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
+  }
+
+  private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
+    RunningReplica<ShardState> leader = getLeader(request.shardId());
+    if (isDiskFull && request.hasInserts()) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "cannot write to shard "
+              + request.shardId()
+              + ": the disk of node "
+              + localNodeId
+              + " is full");
+    }
+    return leader.propose(request.entry(), ShardReply.class);
+  }
+
+  private RunningReplica<ShardState> getLeader(int shardId) {
+    RunningReplica<ShardState> replica = getRunning(shardId);
+    if (!replica.isLeader()) {
+      throw Futures.createUnavailable("node " + localNodeId + " does not lead shard " + shardId);
+    }
+    return replica;
+  }
+
+  private RunningReplica<ShardState> getRunning(int shardId) {
+    Replica<ShardState> replica = replicas.get(shardId);
+    if (replica == null) {
+      throw Futures.createUnavailable(
+          "node " + localNodeId + " has no open replica of shard " + shardId);
+    }
+    return replica.getRunning();
+  }
+}

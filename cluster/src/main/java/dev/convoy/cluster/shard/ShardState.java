@@ -1,0 +1,156 @@
+package dev.convoy.cluster.shard;
+
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.storage.Checkpoint;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.ReadSnapshot;
+import dev.convoy.storage.ReplicaStore;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TableReader;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+
+/** Applies {@link ShardEntry} records to a {@link ReplicaStore}. */
+public final class ShardState implements ReplicatedState {
+  private final int shardId;
+  private final ReplicaStore store;
+
+  /** The pending transactions that have blocked a prepare. A hint, not replicated state. */
+  private final Set<TransactionId> contendedTransactions = ConcurrentHashMap.newKeySet();
+
+  private ShardState(int shardId, ReplicaStore store) {
+    this.shardId = shardId;
+    this.store = store;
+  }
+
+  public static Factory<ShardState> createFactory(int shardId, Executor compactionExecutor) {
+    return new Factory<>() {
+      @Override
+      public ShardState createState(Path workDirectory, Runnable corruptionListener) {
+        return new ShardState(
+            shardId,
+            new ReplicaStore(workDirectory, compactionExecutor, _ -> corruptionListener.run()));
+      }
+
+      @Override
+      public boolean isFileIntact(Path directory, String name, String checksum) {
+        return Checkpoint.isIntact(directory, new Checkpoint.File(name, checksum));
+      }
+    };
+  }
+
+  public ReplicaStore getStore() {
+    return store;
+  }
+
+  /** Returns and forgets the transactions that have blocked a prepare since the last call. */
+  public Set<TransactionId> drainContendedTransactions() {
+    Set<TransactionId> transactions = Set.copyOf(contendedTransactions);
+    contendedTransactions.removeAll(transactions);
+    return transactions;
+  }
+
+  /** Returns a reader. The token's position must have been applied. */
+  TableReader createReader(ReadToken token) {
+    Resolution resolution = token.resolution();
+    if (store.getResolvedVersion() < resolution.baseVersion()) {
+      throw createLossFailure(shardId);
+    }
+    return store.createReader(
+        new ReadSnapshot(
+            resolution.version(),
+            resolution.outcomes(),
+            token.transaction(),
+            token.statementNumber()));
+  }
+
+  static SqlException createLossFailure(int shardId) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "shard " + shardId + " lacks committed writes: a majority of its replicas lost their data");
+  }
+
+  @Override
+  public ShardReply apply(byte[] command, LogPosition position) {
+    ShardEntry entry = RecordCodec.decode(command, ShardEntry.class);
+    if (!resolve(entry)) {
+      return new ShardReply.Incomplete();
+    }
+    List<CommandResult> results = new ArrayList<>(entry.commands().size());
+    for (ShardCommand shardCommand : entry.commands()) {
+      CommandResult result = store.apply(shardCommand);
+      if (result instanceof CommandResult.Blocked(TransactionId holder)) {
+        contendedTransactions.add(holder);
+      }
+      results.add(result);
+    }
+    return new ShardReply.Applied(position, store.getResolvedVersion(), results);
+  }
+
+  /**
+   * Returns false, and changes nothing, if the entry names a commit that this shard cannot have.
+   */
+  private boolean resolve(ShardEntry entry) {
+    // A resolved transaction is pending again after a delayed duplicate of its prepare. It must
+    // not commit twice.
+    Resolution resolution = entry.resolution().removeThrough(store.getResolvedVersion());
+    boolean isComplete = resolution.baseVersion() == store.getResolvedVersion();
+    List<Outcome> outcomes = new ArrayList<>();
+    if (!resolution.outcomes().isEmpty() || !entry.finishedTransactions().isEmpty()) {
+      Set<TransactionId> pending = new HashSet<>(store.getPendingTransactions());
+      resolution.outcomes().stream()
+          .filter(outcome -> pending.remove(outcome.transaction()))
+          .forEach(outcomes::add);
+      isComplete &= outcomes.size() == resolution.outcomes().size();
+      entry.finishedTransactions().stream()
+          .filter(pending::remove)
+          .forEach(transaction -> outcomes.add(new Outcome(transaction, Outcome.ABORTED)));
+    }
+    if (isComplete || entry.isLossAccepted()) {
+      store.apply(new ShardCommand.Resolve(outcomes, resolution.version(), entry.horizon()));
+      return true;
+    }
+    return false;
+  }
+
+  @Override
+  public Capture capture() {
+    Checkpoint checkpoint = store.createCheckpoint();
+    return new Capture() {
+      @Override
+      public Map<String, String> writeTo(Path directory) throws IOException {
+        return checkpoint.writeTo(directory).stream()
+            .collect(Collectors.toMap(Checkpoint.File::name, Checkpoint.File::checksum));
+      }
+
+      @Override
+      public void close() {
+        checkpoint.close();
+      }
+    };
+  }
+
+  @Override
+  public void restore(Path directory) throws IOException {
+    store.restoreCheckpoint(directory);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

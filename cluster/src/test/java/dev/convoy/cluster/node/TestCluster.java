@@ -1,0 +1,212 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.storage.ScanRequest;
+import dev.convoy.transport.Transport;
+import dev.convoy.transport.TransportConfiguration;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/** Nodes in one process, with real sockets and disks. Node ids start at 1. */
+final class TestCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
+  private static final List<NodeRole> ALL_ROLES = List.of(NodeRole.DATA, NodeRole.METADATA);
+
+  private final Path directory;
+  private final int shardCount;
+  private final int replicaCount;
+  private final Duration replacementDelay;
+  private final Map<Integer, NodeDescriptor> descriptors = new TreeMap<>();
+  private final List<NodeDescriptor> initialNodes;
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+
+  private record Member(Transport transport, ClusterNode node) {}
+
+  TestCluster(Path directory, int nodeCount, int shardCount, int replicaCount) {
+    this(directory, nodeCount, shardCount, replicaCount, ClusterConfig.DEFAULT_REPLACEMENT_DELAY);
+  }
+
+  TestCluster(
+      Path directory, int nodeCount, int shardCount, int replicaCount, Duration replacementDelay) {
+    this.directory = directory;
+    this.shardCount = shardCount;
+    this.replicaCount = replicaCount;
+    this.replacementDelay = replacementDelay;
+    initialNodes = IntStream.rangeClosed(1, nodeCount).mapToObj(this::describeNode).toList();
+    start(IntStream.rangeClosed(1, nodeCount).toArray());
+    waitUntilUp();
+  }
+
+  ClusterNode getNode(int nodeId) {
+    return members.get(nodeId).node();
+  }
+
+  Path getDirectory(int nodeId) {
+    return directory.resolve("node" + nodeId);
+  }
+
+  /** Starts stopped nodes, or new nodes that join. */
+  void start(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      NodeDescriptor node = describeNode(nodeId);
+      Transport transport =
+          Transport.start(
+              new TransportConfiguration(
+                  nodeId,
+                  directory.toString(),
+                  new InetSocketAddress(node.host(), node.port()),
+                  null));
+      ClusterConfig config =
+          new ClusterConfig(
+              node,
+              getDirectory(nodeId),
+              initialNodes,
+              shardCount,
+              replicaCount,
+              ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
+              replacementDelay);
+      members.put(
+          nodeId,
+          new Member(
+              transport,
+              ClusterNode.start(config, transport, new NodeResources(2, 64 << 20, directory, 0))));
+    }
+  }
+
+  /** Closes the sockets first, so that the nodes vanish as in a crash. */
+  void stop(int... nodeIds) {
+    List<Member> stopping = IntStream.of(nodeIds).mapToObj(members::remove).toList();
+    stopping.forEach(member -> member.transport().close());
+    stopping.forEach(member -> member.node().close());
+  }
+
+  void backUpDisk(int nodeId) throws IOException {
+    FileUtils.copyDirectory(
+        getDirectory(nodeId).toFile(), directory.resolve("backup" + nodeId).toFile());
+  }
+
+  void restoreDisk(int nodeId) throws IOException {
+    eraseDisk(nodeId);
+    Files.move(directory.resolve("backup" + nodeId), getDirectory(nodeId));
+  }
+
+  void eraseDisk(int nodeId) throws IOException {
+    FileUtils.deleteDirectory(getDirectory(nodeId).toFile());
+  }
+
+  void waitUntilUp() {
+    waitUntil(
+        "all nodes are up",
+        () ->
+            members.values().stream().allMatch(member -> member.node().getState() == NodeState.UP));
+  }
+
+  long sumMetric(String name) {
+    return members.values().stream()
+        .mapToLong(member -> member.node().getMetrics().get(name))
+        .sum();
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout until " + description).isNegative();
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+  }
+
+  /** Reads the columns at {@code ordinals} from one replica. */
+  List<List<Object>> scanReplica(
+      Snapshot snapshot, TableDescriptor table, List<Integer> ordinals, int shardId, int nodeId) {
+    List<List<Object>> rows = new ArrayList<>();
+    try (BatchSource source =
+        getNode(nodeId)
+            .openShard(shardId, snapshot.getReadToken(shardId))
+            .scan(ScanRequest.createUnfiltered(table, ordinals))) {
+      for (Batch batch; (batch = source.readBatch()) != null; ) {
+        IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
+      }
+    }
+    return rows;
+  }
+
+  /** Reads each shard from all of its running replicas, and requires that they agree. */
+  List<List<Object>> scanTable(Snapshot snapshot, TableDescriptor table, List<Integer> ordinals) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (int shardId : IntStream.range(0, shardCount).toArray()) {
+      List<List<List<Object>>> copies =
+          snapshot.getReplicaNodeIds(shardId).stream()
+              .filter(members::containsKey)
+              .map(nodeId -> scanReplica(snapshot, table, ordinals, shardId, nodeId))
+              .toList();
+      assertThat(copies.stream().map(Set::copyOf).distinct().count())
+          .as("distinct copies of shard " + shardId)
+          .isOne();
+      rows.addAll(copies.getFirst());
+    }
+    return rows;
+  }
+
+  @Override
+  public void close() {
+    stop(members.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private NodeDescriptor describeNode(int nodeId) {
+    return descriptors.computeIfAbsent(
+        nodeId,
+        _ ->
+            new NodeDescriptor(
+                nodeId,
+                InetAddress.getLoopbackAddress().getHostAddress(),
+                findFreePort(),
+                ALL_ROLES));
+  }
+
+  /**
+   * Stays below the ephemeral ports, which an outbound connection could take while a node is down.
+   */
+  private int findFreePort() {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(11_500, 12_000);
+      if (descriptors.values().stream().noneMatch(node -> node.port() == port) && isFree(port)) {
+        return port;
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
