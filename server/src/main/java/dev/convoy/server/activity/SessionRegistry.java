@@ -1,16 +1,16 @@
 package dev.convoy.server.activity;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.transport.Endpoint;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of a node, and access to those of other nodes. The upper bits of a process id are
@@ -18,11 +18,18 @@ import java.security.SecureRandom;
  */
 public final class SessionRegistry {
   private static final int SEQUENCE_BITS = 16;
+
   /** The largest node id that fits in a process id. */
   public static final int MAX_NODE_ID = Integer.MAX_VALUE >> SEQUENCE_BITS;
 
-  /** Authorized by {@code secretKey}, or by being from {@code userName}; a superuser sends neither. */
-  record Signal(int processId, boolean isTermination, @Nullable Integer secretKey, @Nullable String userName) {}
+  /**
+   * Authorized by {@code secretKey}, or by being from {@code userName}; a superuser sends neither.
+   */
+  record Signal(
+      int processId,
+      boolean isTermination,
+      @Nullable Integer secretKey,
+      @Nullable String userName) {}
 
   record SignalReply(boolean isDelivered) {}
 
@@ -30,8 +37,10 @@ public final class SessionRegistry {
 
   record ListReply(List<SessionStatus> sessions) {}
 
-  private static final Endpoint<Signal, SignalReply> SIGNAL = new Endpoint<>("session.signal", TrafficClass.INTERACTIVE, Signal.class, SignalReply.class);
-  private static final Endpoint<ListRequest, ListReply> LIST = new Endpoint<>("session.list", TrafficClass.INTERACTIVE, ListRequest.class, ListReply.class);
+  private static final Endpoint<Signal, SignalReply> SIGNAL =
+      new Endpoint<>("session.signal", TrafficClass.INTERACTIVE, Signal.class, SignalReply.class);
+  private static final Endpoint<ListRequest, ListReply> LIST =
+      new Endpoint<>("session.list", TrafficClass.INTERACTIVE, ListRequest.class, ListReply.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final Transport transport;
@@ -43,18 +52,24 @@ public final class SessionRegistry {
   public SessionRegistry(Transport transport, QueryLog queryLog) {
     this.transport = transport;
     this.queryLog = queryLog;
-    transport.registerHandler(SIGNAL, (_, signal) -> CompletableFuture.completedFuture(new SignalReply(deliverSignal(signal))));
-    transport.registerHandler(LIST, (_, _) -> CompletableFuture.completedFuture(new ListReply(listLocalSessions())));
+    transport.registerHandler(
+        SIGNAL,
+        (_, signal) -> CompletableFuture.completedFuture(new SignalReply(deliverSignal(signal))));
+    transport.registerHandler(
+        LIST, (_, _) -> CompletableFuture.completedFuture(new ListReply(listLocalSessions())));
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
-  public synchronized SessionActivity register(String userName, String clientAddress, Runnable disconnector) {
+  public synchronized SessionActivity register(
+      String userName, String clientAddress, Runnable disconnector) {
     int processId;
     do {
       sequence = (sequence + 1) % (1 << SEQUENCE_BITS);
       processId = (transport.getLocalNodeId() << SEQUENCE_BITS) | sequence;
     } while (sessions.containsKey(processId));
-    SessionActivity session = new SessionActivity(processId, random.nextInt(), userName, clientAddress, queryLog, disconnector);
+    SessionActivity session =
+        new SessionActivity(
+            processId, random.nextInt(), userName, clientAddress, queryLog, disconnector);
     sessions.put(processId, session);
     return session;
   }
@@ -81,11 +96,17 @@ public final class SessionRegistry {
     return sendSignal(new Signal(processId, isTermination, null, ownerName));
   }
 
-  /** Returns the sessions of those {@code nodeIds} that answer in time. */
-  public List<SessionStatus> listSessions(List<Integer> nodeIds) {
-    List<CompletableFuture<ListReply>> replies = nodeIds.stream()
-        .map(nodeId -> transport.call(nodeId, LIST, new ListRequest(), TIMEOUT).exceptionally(_ -> new ListReply(List.of())))
-        .toList();
+  /** Returns the sessions of the nodes that answer in time. */
+  public List<SessionStatus> listSessions(ClusterStatus cluster) {
+    List<CompletableFuture<ListReply>> replies =
+        cluster.nodes().stream()
+            .map(status -> status.node().nodeId())
+            .map(
+                nodeId ->
+                    transport
+                        .call(nodeId, LIST, new ListRequest(), TIMEOUT)
+                        .exceptionally(_ -> new ListReply(List.of())))
+            .toList();
     return replies.stream().flatMap(reply -> reply.join().sessions().stream()).toList();
   }
 
@@ -94,12 +115,16 @@ public final class SessionRegistry {
   }
 
   private List<SessionStatus> listLocalSessions() {
-    return sessions.values().stream().map(session -> session.getStatus(transport.getLocalNodeId())).toList();
+    return sessions.values().stream()
+        .map(session -> session.getStatus(transport.getLocalNodeId()))
+        .toList();
   }
 
   private boolean sendSignal(Signal signal) {
-    return transport.call(signal.processId() >> SEQUENCE_BITS, SIGNAL, signal, TIMEOUT)
-        .handle((reply, failure) -> failure == null && reply.isDelivered()).join();
+    return transport
+        .call(signal.processId() >> SEQUENCE_BITS, SIGNAL, signal, TIMEOUT)
+        .handle((reply, failure) -> failure == null && reply.isDelivered())
+        .join();
   }
 
   private boolean deliverSignal(Signal signal) {

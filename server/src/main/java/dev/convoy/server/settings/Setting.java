@@ -3,6 +3,7 @@ package dev.convoy.server.settings;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.TimeZones;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -160,10 +161,10 @@ public enum Setting {
   }
 
   private static String normalizeTimeZone(String value) {
+    var _ = TimeZones.resolveZone(value);
     return ZoneId.getAvailableZoneIds().stream()
         .filter(value::equalsIgnoreCase)
         .findFirst()
-        .orElseThrow(
-            () -> new IllegalArgumentException("expected a name such as UTC or Europe/Berlin"));
+        .orElse(value);
   }
 }

@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.stream.Collectors;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import java.util.List;
+import java.util.Map;
 import dev.convoy.plan.catalog.TableDescriptor;
-import java.util.function.UnaryOperator;
+import java.util.TreeMap;
 
-/** Formats names, literals and schema objects as SQL. */
+/** Formats schema objects as SQL. */
 public final class SchemaFormatter {
   private SchemaFormatter() {}
 
@@ -26,18 +27,27 @@ public final class SchemaFormatter {
           + (column.defaultSql() == null ? "" : " DEFAULT " + column.defaultSql()));
     }
     if (!table.primaryKey().isEmpty()) {
-      elements.add("PRIMARY KEY (" + joinColumnNames(table, table.primaryKey(), SchemaFormatter::quoteName) + ")");
+      elements.add("PRIMARY KEY (" + joinColumnNames(table, table.primaryKey()) + ")");
     }
-    String options = table.shardKey() < 0
-        ? "distribution = 'replicated'"
-        : "shard_key = " + quoteLiteral(joinColumnNames(table, List.of(table.shardKey()), SchemaFormatter::quoteName));
-    if (!table.sortKey().isEmpty()) {
-      options += ", sort_key = " + quoteLiteral(joinColumnNames(table, table.sortKey(), SchemaFormatter::quoteName));
-    }
+    String options = getOptions(table).entrySet().stream().map(option -> option.getKey() + " = " + quoteLiteral(option.getValue())).collect(Collectors.joining(", "));
     return "CREATE TABLE %s (%s) WITH (%s)".formatted(quoteName(table.name()), String.join(", ", elements), options);
   }
 
-  static String joinColumnNames(TableDescriptor table, List<Integer> ordinals, UnaryOperator<String> quoter) {
-    return ordinals.stream().map(ordinal -> quoter.apply(table.columns().get(ordinal).name())).collect(Collectors.joining(", "));
+  /** Returns the entries of the table's WITH clause. */
+  static Map<String, String> getOptions(TableDescriptor table) {
+    Map<String, String> options = new TreeMap<>();
+    if (table.shardKey() < 0) {
+      options.put("distribution", "replicated");
+    } else {
+      options.put("shard_key", table.columns().get(table.shardKey()).name());
+    }
+    if (!table.sortKey().isEmpty()) {
+      options.put("sort_key", table.sortKey().stream().map(ordinal -> table.columns().get(ordinal).name()).collect(Collectors.joining(", ")));
+    }
+    return options;
+  }
+
+  static String joinColumnNames(TableDescriptor table, List<Integer> ordinals) {
+    return ordinals.stream().map(ordinal -> quoteName(table.columns().get(ordinal).name())).collect(Collectors.joining(", "));
   }
 }

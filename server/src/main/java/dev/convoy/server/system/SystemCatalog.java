@@ -1,28 +1,46 @@
 package dev.convoy.server.system;
 
-import dev.convoy.types.vector.Batch;
 import dev.convoy.plan.catalog.Catalog;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.vector.Batch;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A snapshot's catalog, extended by the system tables. Their ids are negative. */
 public final class SystemCatalog implements Catalog {
-  private static final List<VirtualTable<?>> TABLES = ConvoyTables.createTables();
+  private static final List<VirtualTable<?>> TABLES =
+      Stream.concat(ConvoyTables.createTables().stream(), PostgresTables.createTables().stream())
+          .toList();
+  private static final Map<List<String>, ViewDescriptor> VIEWS =
+      SystemScripts.readViews().stream()
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  view -> List.of(view.schema(), view.name()), view -> view));
   private static final Map<List<String>, TableDescriptor> DESCRIPTORS =
-      IntStream.range(0, TABLES.size()).mapToObj(index -> TABLES.get(index).createDescriptor(-1L - index))
-          .collect(Collectors.toUnmodifiableMap(table -> List.of(table.schema(), table.name()), table -> table));
+      IntStream.range(0, TABLES.size())
+          .mapToObj(index -> TABLES.get(index).createDescriptor(-1L - index))
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  table -> List.of(table.schema(), table.name()), table -> table));
   private static final TableStatistics STATISTICS = new TableStatistics(100, List.of());
 
   private final Catalog userCatalog;
 
   public SystemCatalog(Catalog userCatalog) {
     this.userCatalog = userCatalog;
+  }
+
+  static List<TableDescriptor> getSystemTables() {
+    return DESCRIPTORS.values().stream()
+        .sorted(Comparator.comparingLong(TableDescriptor::tableId))
+        .toList();
   }
 
   /** Returns all rows of the system table {@code table}. */
@@ -32,12 +50,16 @@ public final class SystemCatalog implements Catalog {
 
   @Override
   public Optional<TableDescriptor> findTable(String schema, String name) {
-    return userCatalog.findTable(schema, name).or(() -> Optional.ofNullable(DESCRIPTORS.get(List.of(schema, name))));
+    return userCatalog
+        .findTable(schema, name)
+        .or(() -> Optional.ofNullable(DESCRIPTORS.get(List.of(schema, name))));
   }
 
   @Override
   public Optional<ViewDescriptor> findView(String schema, String name) {
-    return userCatalog.findView(schema, name);
+    return userCatalog
+        .findView(schema, name)
+        .or(() -> Optional.ofNullable(VIEWS.get(List.of(schema, name))));
   }
 
   @Override

@@ -1,25 +1,37 @@
 package dev.convoy.server.system;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
+import dev.convoy.optimizer.binder.SqlFunction;
+import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.optimizer.binder.SqlFunction;
-import dev.convoy.optimizer.binder.SqlFunctionProvider;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that depend on the session or the catalog, each defined by a SQL expression. */
-public record SystemFunctions(SessionActivity session, Settings settings) implements SqlFunctionProvider {
+public record SystemFunctions(SessionActivity session, Settings settings)
+    implements SqlFunctionProvider {
+  private static final Map<SystemScripts.FunctionKey, SqlFunction> FUNCTIONS =
+      SystemScripts.readFunctions();
+
   @Override
   public Optional<SqlFunction> findFunction(String name, int argumentCount) {
-    return Optional.ofNullable(argumentCount == 0 ? getSessionValue(name) : null).map(sql -> new SqlFunction(List.of(), sql));
+    return Optional.ofNullable(argumentCount == 0 ? getSessionValue(name) : null)
+        .map(sql -> new SqlFunction(List.of(), sql))
+        .or(
+            () ->
+                Optional.ofNullable(
+                    FUNCTIONS.get(new SystemScripts.FunctionKey(name, argumentCount))));
   }
 
   private @Nullable String getSessionValue(String name) {
     return switch (name) {
-      case "version" -> formatText("PostgreSQL " + settings.getValue(Setting.SERVER_VERSION) + " (Convoy)");
-      case "current_user", "session_user", "current_role", "user" -> formatText(session.getUserName());
+      case "version" ->
+          formatText("PostgreSQL " + settings.getValue(Setting.SERVER_VERSION) + " (Convoy)");
+      case "current_user", "session_user", "current_role", "user" ->
+          formatText(session.getUserName());
       case "current_database", "current_catalog" -> formatText(SystemContext.DATABASE_NAME);
       case "current_schema" -> formatText("public");
       case "pg_backend_pid" -> Integer.toString(session.getProcessId());

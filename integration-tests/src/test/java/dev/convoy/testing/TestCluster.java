@@ -1,0 +1,168 @@
+package dev.convoy.testing;
+
+import dev.convoy.server.NodePorts;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster that bin/convoy runs from the test class path, in a temporary directory. Nodes are
+ * numbered from 1.
+ */
+public final class TestCluster implements AutoCloseable {
+  public static final Path LAUNCHER = Path.of("../bin/convoy").toAbsolutePath().normalize();
+
+  private static final int PORT_RANGE_SIZE = 64;
+  private static final int MIN_PORT = 20_000;
+  // The kernel's ephemeral ports start above this.
+  private static final int MAX_PORT = 32_000;
+
+  private static @Nullable TestCluster shared;
+
+  private final Path directory;
+  private final int firstPort = findFreePorts();
+
+  /** Starts a cluster. {@code options} are further options of {@code cluster start}. */
+  public TestCluster(int nodeCount, int shardCount, String... options) {
+    try {
+      directory = Files.createTempDirectory("convoy-cluster");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--nodes",
+                "" + nodeCount,
+                "--shards",
+                "" + shardCount,
+                "--port",
+                "" + firstPort,
+                "--memory",
+                "1g",
+                "--cores",
+                "2"));
+    arguments.addAll(List.of(options));
+    startNodes(arguments.toArray(String[]::new));
+  }
+
+  /**
+   * Returns a cluster of 3 nodes and 8 shards that lasts until the JVM exits. Its users name their
+   * tables apart.
+   */
+  public static synchronized TestCluster getShared() {
+    if (shared == null) {
+      shared = new TestCluster(3, 8);
+      Runtime.getRuntime().addShutdownHook(new Thread(shared::close));
+    }
+    return shared;
+  }
+
+  public static Map<String, String> getLauncherEnvironment() {
+    return Map.of(
+        "CONVOY_CLASSPATH",
+        System.getProperty("java.class.path"),
+        "JAVA_HOME",
+        System.getProperty("java.home"));
+  }
+
+  public static CommandResult runConvoy(String... arguments) {
+    return CommandResult.run(
+        getLauncherEnvironment(),
+        Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(arguments)).toList());
+  }
+
+  /** Returns the first of a range of ports that are free on loopback. */
+  public static int findFreePorts() {
+    while (true) {
+      int port =
+          ThreadLocalRandom.current()
+                  .nextInt(MIN_PORT / PORT_RANGE_SIZE, MAX_PORT / PORT_RANGE_SIZE)
+              * PORT_RANGE_SIZE;
+      if (IntStream.range(port, port + PORT_RANGE_SIZE).allMatch(TestCluster::isFreePort)) {
+        return port;
+      }
+    }
+  }
+
+  /** Starts the nodes that are down, and waits until all are up. */
+  public void startNodes(String... options) {
+    runConvoy(
+            Stream.concat(
+                    Stream.of("cluster", "start", "--directory", directory.toString()),
+                    Stream.of(options))
+                .toArray(String[]::new))
+        .getCheckedOutput();
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  public Path getDataDirectory(int nodeId) {
+    return directory.resolve("node-" + nodeId);
+  }
+
+  public int getSqlPort(int nodeId) {
+    return firstPort + (nodeId - 1) * NodePorts.COUNT;
+  }
+
+  public int getHttpPort(int nodeId) {
+    return new NodePorts(getSqlPort(nodeId)).getHttpPort();
+  }
+
+  public String getJdbcUrl(int nodeId) {
+    return "jdbc:postgresql://127.0.0.1:" + getSqlPort(nodeId) + "/convoy?user=convoy";
+  }
+
+  public Connection connect(int nodeId) throws SQLException {
+    return DriverManager.getConnection(getJdbcUrl(nodeId));
+  }
+
+  /** Returns the variables with which libpq and similar clients reach node 1. */
+  public Map<String, String> getClientEnvironment() {
+    return Map.of(
+        "PGHOST",
+        "127.0.0.1",
+        "PGPORT",
+        "" + getSqlPort(1),
+        "PGUSER",
+        "convoy",
+        "PGDATABASE",
+        "convoy");
+  }
+
+  /** Returns the process of a node that is running. */
+  public ProcessHandle getProcess(int nodeId) throws IOException {
+    return ProcessHandle.of(
+            Long.parseLong(Files.readString(directory.resolve("node-" + nodeId + ".pid")).strip()))
+        .orElseThrow();
+  }
+
+  @Override
+  public void close() {
+    runConvoy("cluster", "stop", "--directory", directory.toString()).getCheckedOutput();
+    CommandResult.run(Map.of(), List.of("rm", "-rf", directory.toString())).getCheckedOutput();
+  }
+
+  private static boolean isFreePort(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Support for tests that use a cluster of real processes. */
+package dev.convoy.testing;

@@ -1,0 +1,229 @@
+package dev.convoy.server.system;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.activity.SessionStatus;
+import java.util.Set;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.types.SqlType;
+import java.util.stream.Stream;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.TypeKind;
+import static java.util.Objects.requireNonNull;
+
+import static dev.convoy.types.SqlType.BIGINT;
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.REAL;
+import static dev.convoy.types.SqlType.SMALLINT;
+import static dev.convoy.types.SqlType.TEXT;
+import static dev.convoy.types.SqlType.TIMESTAMPTZ;
+
+/**
+ * The tables of {@code pg_catalog} that need the node's state; views.sql derives the others. The
+ * columns reldefinition, attdefault, typsqlname and rolcanwrite are Convoy's own.
+ */
+final class PostgresTables {
+  private static final String SCHEMA = "pg_catalog";
+  private static final SqlType OID = BIGINT;
+  private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
+  private static final SqlType SMALLINT_ARRAY = SqlType.createArray(SMALLINT);
+  // These OIDs also appear in the SQL scripts.
+  private static final Map<String, Integer> SCHEMA_OIDS = Map.of(SCHEMA, 11, "public", 2200, "convoy", 13_001);
+  private static final int ADMINISTRATOR_OID = 10;
+  private static final int WRITER_ROLE_OID = 6182;
+  private static final int DEFAULT_COLLATION_OID = 100;
+  private static final Map<String, Integer> ACCESS_METHOD_OIDS = Map.of("r", 2, "i", 403, "v", 0);
+
+  private record Attribute(long relationOid, int number, ColumnDescriptor column) {}
+
+  private record RoleRow(long oid, Role role) {}
+
+  private PostgresTables() {}
+
+  static List<VirtualTable<?>> createTables() {
+    return List.of(createClassTable(), createAttributeTable(), createIndexTable(), createTypeTable(), createRoleTable(), createActivityTable(), createSettingsTable());
+  }
+
+  private static VirtualTable<CatalogRelation> createClassTable() {
+    return new VirtualTable<>(SCHEMA, "pg_class", CatalogRelation::listAll)
+        .addColumn("oid", OID, CatalogRelation::oid)
+        .addColumn("relname", TEXT, CatalogRelation::name)
+        .addColumn("relnamespace", OID, relation -> SCHEMA_OIDS.get(relation.schema()))
+        .addColumn("relkind", TEXT, CatalogRelation::kind)
+        .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
+        .addColumn("reltuples", REAL, relation -> (double) (float) relation.rowCount())
+        .addColumn("relhasindex", BOOLEAN, relation -> relation.kind().equals("r") && !requireNonNull(relation.table()).primaryKey().isEmpty())
+        .addColumn("reloptions", TEXT_ARRAY, relation -> relation.kind().equals("r") ? listOptions(requireNonNull(relation.table())) : null)
+        .addColumn("reldefinition", TEXT, CatalogRelation::definition)
+        .addConstants("relowner", OID, ADMINISTRATOR_OID)
+        .addConstants("reltype reloftype relfilenode reltablespace reltoastrelid", OID, 0)
+        .addConstants("relpages relchecks", INTEGER, 0)
+        .addConstants("relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", BOOLEAN, false)
+        .addConstants("relispopulated", BOOLEAN, true)
+        .addConstants("relpersistence", TEXT, "p")
+        .addConstants("relreplident", TEXT, "d")
+        .addConstants("relpartbound", TEXT, null)
+        .addConstants("relacl", TEXT_ARRAY, null);
+  }
+
+  private static List<String> listOptions(TableDescriptor table) {
+    return SchemaFormatter.getOptions(table).entrySet().stream().map(option -> option.getKey() + "=" + option.getValue()).toList();
+  }
+
+  private static VirtualTable<Attribute> createAttributeTable() {
+    return new VirtualTable<>(SCHEMA, "pg_attribute", PostgresTables::listAttributes)
+        .addColumn("attrelid", OID, Attribute::relationOid)
+        .addColumn("attname", TEXT, attribute -> attribute.column().name())
+        .addColumn("attnum", SMALLINT, Attribute::number)
+        .addColumn("atttypid", OID, attribute -> PostgresTypes.getOid(attribute.column().type()))
+        .addColumn("atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
+        .addColumn("attlen", SMALLINT, attribute -> PostgresTypes.getSize(attribute.column().type()))
+        .addColumn("attndims", INTEGER, attribute -> attribute.column().type().elementType() == null ? 0 : 1)
+        .addColumn("attcollation", OID, attribute -> getCollationOid(attribute.column().type()))
+        .addColumn("attnotnull", BOOLEAN, attribute -> !attribute.column().isNullable())
+        .addColumn("atthasdef", BOOLEAN, attribute -> attribute.column().defaultSql() != null)
+        .addColumn("attdefault", TEXT, attribute -> attribute.column().defaultSql())
+        .addConstants("attstattarget", INTEGER, -1)
+        .addConstants("attinhcount", INTEGER, 0)
+        .addConstants("attisdropped atthasmissing", BOOLEAN, false)
+        .addConstants("attislocal", BOOLEAN, true)
+        .addConstants("attstorage", TEXT, "p")
+        .addConstants("attidentity attgenerated attcompression", TEXT, "")
+        .addConstants("attacl attoptions attfdwoptions", TEXT_ARRAY, null);
+  }
+
+  private static List<Attribute> listAttributes(SystemContext context) {
+    List<Attribute> attributes = new ArrayList<>();
+    for (CatalogRelation relation : CatalogRelation.listAll(context)) {
+      int number = 0;
+      for (ColumnDescriptor column : relation.columns().get()) {
+        attributes.add(new Attribute(relation.oid(), ++number, column));
+      }
+    }
+    return attributes;
+  }
+
+  private static VirtualTable<CatalogRelation> createIndexTable() {
+    Function<CatalogRelation, List<Integer>> key = index -> requireNonNull(index.table()).primaryKey();
+    Function<CatalogRelation, @Nullable Object> zeros = index -> Collections.nCopies(key.apply(index).size(), 0);
+    return new VirtualTable<>(SCHEMA, "pg_index", context -> CatalogRelation.listAll(context).stream().filter(relation -> relation.kind().equals("i")).toList())
+        .addColumn("indexrelid", OID, CatalogRelation::oid)
+        .addColumn("indrelid", OID, CatalogRelation::tableOid)
+        .addColumn("indnatts", SMALLINT, index -> key.apply(index).size())
+        .addColumn("indnkeyatts", SMALLINT, index -> key.apply(index).size())
+        .addColumn("indkey", SMALLINT_ARRAY, index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
+        .addColumn("indoption", SMALLINT_ARRAY, zeros)
+        .addColumn("indclass", SqlType.createArray(OID), zeros)
+        .addColumn("indcollation", SqlType.createArray(OID), zeros)
+        .addConstants("indisunique indisprimary indimmediate indisvalid indisready indislive", BOOLEAN, true)
+        .addConstants("indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident", BOOLEAN, false)
+        .addConstants("indexprs indpred", TEXT, null);
+  }
+
+  private static VirtualTable<SqlType> createTypeTable() {
+    List<SqlType> types = Arrays.stream(TypeKind.values()).filter(kind -> kind != TypeKind.ARRAY && kind != TypeKind.UNKNOWN)
+        .map(SqlType::of).flatMap(type -> Stream.of(type, SqlType.createArray(type))).toList();
+    return new VirtualTable<>(SCHEMA, "pg_type", _ -> types)
+        .addColumn("oid", OID, PostgresTypes::getOid)
+        .addColumn("typname", TEXT, PostgresTypes::getName)
+        .addColumn("typsqlname", TEXT, type -> type.toString().replace("bpchar", "character"))
+        .addColumn("typlen", SMALLINT, PostgresTypes::getSize)
+        .addColumn("typcategory", TEXT, PostgresTables::getCategory)
+        .addColumn("typelem", OID, type -> type.elementType() == null ? 0 : PostgresTypes.getOid(type.elementType()))
+        .addColumn("typarray", OID, type -> type.elementType() == null ? PostgresTypes.getOid(SqlType.createArray(type)) : 0)
+        .addColumn("typinput", TEXT, type -> type.elementType() == null ? PostgresTypes.getName(type) + "in" : "array_in")
+        .addColumn("typcollation", OID, PostgresTables::getCollationOid)
+        .addConstants("typnamespace", OID, SCHEMA_OIDS.get(SCHEMA))
+        .addConstants("typowner", OID, ADMINISTRATOR_OID)
+        .addConstants("typrelid typbasetype", OID, 0)
+        .addConstants("typtype", TEXT, "b")
+        .addConstants("typdelim", TEXT, ",")
+        .addConstants("typstorage", TEXT, "p")
+        .addConstants("typnotnull", BOOLEAN, false)
+        .addConstants("typisdefined", BOOLEAN, true)
+        .addConstants("typtypmod", INTEGER, -1)
+        .addConstants("typndims", INTEGER, 0)
+        .addConstants("typdefault typdefaultbin", TEXT, null)
+        .addConstants("typacl", TEXT_ARRAY, null);
+  }
+
+  private static String getCategory(SqlType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> "N";
+      case TEXT, VARCHAR, CHAR -> "S";
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      case ARRAY -> "A";
+      default -> "U";
+    };
+  }
+
+  private static int getCollationOid(SqlType type) {
+    return type.getPhysicalType() == PhysicalType.TEXT ? DEFAULT_COLLATION_OID : 0;
+  }
+
+  private static VirtualTable<RoleRow> createRoleTable() {
+    return new VirtualTable<>(SCHEMA, "pg_roles", PostgresTables::listRoles)
+        .addColumn("oid", OID, RoleRow::oid)
+        .addColumn("rolname", TEXT, row -> row.role().name())
+        .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
+        .addColumn("rolcanlogin", BOOLEAN, row -> row.role().canLogin())
+        .addColumn("rolcanwrite", BOOLEAN, row -> row.role().canWrite())
+        .addColumn("rolconfig", TEXT_ARRAY, row -> row.role().settings().isEmpty() ? null : row.role().settings().entrySet().stream().map(Object::toString).toList())
+        .addConstants("rolinherit", BOOLEAN, true)
+        .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
+        .addConstants("rolconnlimit", INTEGER, -1)
+        .addConstants("rolpassword", TEXT, "********")
+        .addConstants("rolvaliduntil", TIMESTAMPTZ, null);
+  }
+
+  private static List<RoleRow> listRoles(SystemContext context) {
+    Set<Long> usedOids = new HashSet<>();
+    List<RoleRow> rows = new ArrayList<>(List.of(new RoleRow(WRITER_ROLE_OID, new Role("pg_write_all_data", false, false, true, null, Map.of()))));
+    for (Role role : Role.listAll(context.snapshot())) {
+      rows.add(new RoleRow(role.name().equals(Role.ADMINISTRATOR.name()) ? ADMINISTRATOR_OID : CatalogRelation.allocateOid(role.name(), usedOids), role));
+    }
+    return rows;
+  }
+
+  private static VirtualTable<SessionStatus> createActivityTable() {
+    return new VirtualTable<>(SCHEMA, "pg_stat_activity", PostgresTables::listSessions)
+        .addConstants("datid", OID, 1)
+        .addConstants("datname", TEXT, SystemContext.DATABASE_NAME)
+        .addColumn("pid", INTEGER, SessionStatus::processId)
+        .addColumn("node_id", INTEGER, SessionStatus::nodeId)
+        .addColumn("usename", TEXT, SessionStatus::userName)
+        .addColumn("application_name", TEXT, SessionStatus::applicationName)
+        .addColumn("client_addr", TEXT, SessionStatus::clientAddress)
+        .addColumn("backend_start", TIMESTAMPTZ, SessionStatus::sessionStartMicroseconds)
+        .addColumn("query_start", TIMESTAMPTZ, SessionStatus::statementStartMicroseconds)
+        .addConstants("wait_event_type wait_event", TEXT, null)
+        .addColumn("state", TEXT, SessionStatus::state)
+        .addColumn("query", TEXT, SessionStatus::sql)
+        .addConstants("backend_type", TEXT, "client backend");
+  }
+
+  private static List<SessionStatus> listSessions(SystemContext context) {
+    return context.sessions().listSessions(context.cluster().getStatus()).stream().filter(session -> context.canMonitor(session.userName())).toList();
+  }
+
+  private static VirtualTable<Map.Entry<String, String>> createSettingsTable() {
+    return new VirtualTable<Map.Entry<String, String>>(SCHEMA, "pg_settings",
+            context -> Arrays.stream(Setting.values()).map(setting -> Map.entry(setting.getParameterName(), context.settings().getValue(setting))).toList())
+        .addColumn("name", TEXT, Map.Entry::getKey)
+        .addColumn("setting", TEXT, Map.Entry::getValue)
+        .addConstants("unit category short_desc", TEXT, null);
+  }
+}

@@ -1,0 +1,92 @@
+-- System functions, which the binder expands where they are called. convoy_call runs a NodeAction.
+
+CREATE FUNCTION pg_cancel_backend(integer) RETURN convoy_call(convoy_session_key(), 'cancel_backend', $1);
+CREATE FUNCTION pg_terminate_backend(integer) RETURN convoy_call(convoy_session_key(), 'terminate_backend', $1);
+CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_key(), 'remove_node', $1);
+CREATE FUNCTION convoy_abandon_node(integer) RETURN convoy_call(convoy_session_key(), 'abandon_node', $1);
+
+CREATE FUNCTION current_setting(text, boolean) RETURN
+  (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
+CREATE FUNCTION current_setting(text) RETURN current_setting($1, false);
+CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION pg_is_in_recovery() RETURN false;
+CREATE FUNCTION pg_my_temp_schema() RETURN 0::oid;
+CREATE FUNCTION pg_is_other_temp_schema(oid) RETURN false;
+CREATE FUNCTION pg_encoding_to_char(integer) RETURN 'UTF8'::text;
+CREATE FUNCTION pg_client_encoding() RETURN 'UTF8'::text;
+CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::text;
+
+-- Object names. An unquoted name is folded to lower case.
+CREATE FUNCTION convoy_fold_name(text) RETURN CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END;
+CREATE FUNCTION to_regclass(text) RETURN
+  (SELECT max(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200) THEN c.relname END));
+CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid ELSE to_regclass($1) END;
+CREATE FUNCTION regclassout(oid) RETURN (SELECT max(quote_ident(relname)) FROM pg_catalog.pg_class WHERE oid = $1);
+CREATE FUNCTION to_regtype(text) RETURN
+  (SELECT max(oid) FROM pg_catalog.pg_type
+   WHERE replace(convoy_fold_name($1), 'pg_catalog.', '') IN (typname, typsqlname));
+CREATE FUNCTION regtypein(text) RETURN to_regtype($1);
+CREATE FUNCTION regtypeout(oid) RETURN format_type($1, -1);
+CREATE FUNCTION to_regnamespace(text) RETURN (SELECT max(oid) FROM pg_catalog.pg_namespace WHERE nspname = convoy_fold_name($1));
+CREATE FUNCTION regnamespacein(text) RETURN to_regnamespace($1);
+CREATE FUNCTION regnamespaceout(oid) RETURN (SELECT max(nspname) FROM pg_catalog.pg_namespace WHERE oid = $1);
+CREATE FUNCTION regprocin(text) RETURN replace($1, 'pg_catalog.', '');
+CREATE FUNCTION regroleout(oid) RETURN pg_get_userbyid($1);
+CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid = $1);
+CREATE FUNCTION pg_table_is_visible(oid) RETURN
+  (SELECT bool_or(relnamespace IN (11, 2200)) FROM pg_catalog.pg_class WHERE oid = $1);
+CREATE FUNCTION pg_type_is_visible(oid) RETURN true;
+CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
+CREATE FUNCTION pg_collation_is_visible(oid) RETURN true;
+
+-- Definitions.
+CREATE FUNCTION format_type(oid, integer) RETURN
+  (SELECT max(CASE WHEN coalesce($2, -1) < 0 THEN typsqlname
+     ELSE replace(typsqlname, '[]', '') || '('
+       || CASE WHEN typname LIKE '%numeric' THEN (($2 - 4) / 65536)::text || ',' || (($2 - 4) % 65536)::text ELSE ($2 - 4)::text END
+       || CASE WHEN typelem = 0 THEN ')' ELSE ')[]' END END)
+   FROM pg_catalog.pg_type WHERE oid = $1);
+CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
+CREATE FUNCTION pg_get_expr(text, oid, boolean) RETURN $1;
+CREATE FUNCTION pg_get_viewdef(oid) RETURN (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1);
+CREATE FUNCTION pg_get_viewdef(oid, boolean) RETURN pg_get_viewdef($1);
+CREATE FUNCTION pg_get_indexdef(oid) RETURN pg_get_viewdef($1);
+CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE WHEN $2 = 0 THEN pg_get_viewdef($1)
+  ELSE (SELECT max(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
+CREATE FUNCTION pg_get_constraintdef(oid) RETURN
+  (SELECT 'PRIMARY KEY (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'
+   FROM pg_catalog.pg_attribute WHERE attrelid = $1);
+CREATE FUNCTION pg_get_constraintdef(oid, boolean) RETURN pg_get_constraintdef($1);
+
+-- Objects and properties that Convoy does not have.
+CREATE FUNCTION obj_description(oid) RETURN NULL::text;
+CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;
+CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
+CREATE FUNCTION col_description(oid, integer) RETURN NULL::text;
+CREATE FUNCTION pg_get_serial_sequence(text, text) RETURN NULL::text;
+CREATE FUNCTION pg_get_ruledef(oid, boolean) RETURN NULL::text;
+CREATE FUNCTION pg_get_triggerdef(oid, boolean) RETURN NULL::text;
+CREATE FUNCTION pg_get_partkeydef(oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_function_result(oid) RETURN NULL::text;
+CREATE FUNCTION pg_get_function_arguments(oid) RETURN NULL::text;
+CREATE FUNCTION pg_relation_is_publishable(oid) RETURN false;
+CREATE FUNCTION pg_table_size(oid) RETURN NULL::bigint;
+CREATE FUNCTION pg_database_size(text) RETURN NULL::bigint;
+CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
+  WHEN abs($1) < 10240 THEN $1::text || ' bytes'
+  WHEN abs($1) < 10485248 THEN round($1 / 1024.0)::text || ' kB'
+  WHEN abs($1) < 10736893952 THEN round($1 / 1048576.0)::text || ' MB'
+  WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0)::text || ' GB'
+  ELSE round($1 / 1099511627776.0)::text || ' TB' END;
+
+-- Privileges are the same for all objects. An object may be given by name or by OID.
+CREATE FUNCTION has_table_privilege(text, text, text) RETURN $3 ~* 'select|usage|connect'
+  OR (SELECT bool_or(rolsuper OR rolcanwrite) FROM pg_catalog.pg_roles WHERE rolname = $1);
+CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
+CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_table_privilege($1, $2);
+CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN has_table_privilege($1, $2, $3);
+CREATE FUNCTION has_schema_privilege(text, text) RETURN has_table_privilege($1, $2);
+CREATE FUNCTION has_schema_privilege(text, text, text) RETURN has_table_privilege($1, $2, $3);
+CREATE FUNCTION has_database_privilege(text, text) RETURN has_table_privilege($1, $2);
