@@ -4,8 +4,8 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Expand;
-import dev.convoy.plan.node.SetFunctionCall;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.vector.Batch;
@@ -15,15 +15,15 @@ import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates set-returning functions for each input row. */
 public final class ExpandOperator extends UnaryOperatorBase {
-  private final Expand node;
-  private final EvaluationContext context;
+  private final List<Function<List<@Nullable Object>, Iterator<?>>> generators;
   private final List<List<CompiledExpression>> arguments;
   private final BatchBuilder output;
-  private final List<Iterator<@Nullable Object>> iterators = new ArrayList<>();
+  private final List<Iterator<?>> iterators = new ArrayList<>();
   private List<Batch> argumentValues = List.of();
   private Batch batch = new Batch(0);
   private int row;
@@ -31,8 +31,15 @@ public final class ExpandOperator extends UnaryOperatorBase {
 
   public ExpandOperator(Expand node, BatchSource input, EvaluationContext context) {
     super(input);
-    this.node = node;
-    this.context = context;
+    generators =
+        node.calls().stream()
+            .map(
+                call ->
+                    SetFunctions.createGenerator(
+                        call.name(),
+                        call.arguments().stream().map(Expression::type).toList(),
+                        context))
+            .toList();
     List<Column> layout = node.input().getOutputColumns();
     arguments =
         node.calls().stream()
@@ -87,10 +94,7 @@ public final class ExpandOperator extends UnaryOperatorBase {
     ordinal = 0;
     iterators.clear();
     for (int i = 0; i < arguments.size(); i++) {
-      SetFunctionCall call = node.calls().get(i);
-      iterators.add(
-          SetFunctions.createIterator(
-              call.name(), call.output().type(), argumentValues.get(i).getRow(row), context));
+      iterators.add(generators.get(i).apply(argumentValues.get(i).getRow(row)));
     }
   }
 

@@ -2,12 +2,16 @@ package dev.convoy.plan.evaluation;
 
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.function.FunctionSignature;
 import dev.convoy.types.vector.Batch;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +29,19 @@ public final class ConstantEvaluator {
   }
 
   /**
-   * Replaces the non-volatile subexpressions that read no column by their values. One that raises
-   * an error stays, so that it fails only if a row reaches it.
+   * Replaces the non-volatile subexpressions that read no column by their values; one that raises
+   * an error stays, so that it fails only if a row reaches it. Also clears {@code canFail} where
+   * constant arguments allow it, and applies {@link MonotonicComparisons}.
    */
   public static Expression foldConstants(Expression expression, EvaluationContext context) {
-    return Expressions.rewrite(expression, node -> foldNode(node, context));
+    return Expressions.rewrite(
+        expression,
+        node ->
+            switch (foldNode(node, context)) {
+              case Call call -> refineFailure(call);
+              case Comparison comparison -> MonotonicComparisons.unwrap(comparison, context);
+              case Expression folded -> folded;
+            });
   }
 
   /** Folds {@code node} if all of its operands are constants. */
@@ -49,5 +61,34 @@ public final class ConstantEvaluator {
     } catch (SqlException deferred) {
       return node;
     }
+  }
+
+  /** Returns the value of each constant, and null for each other expression. */
+  static List<@Nullable Object> getConstants(List<Expression> expressions) {
+    List<@Nullable Object> values = new ArrayList<>();
+    expressions.forEach(
+        expression ->
+            values.add(expression instanceof Constant constant ? constant.value() : null));
+    return values;
+  }
+
+  private static Call refineFailure(Call call) {
+    FunctionSignature function = call.function();
+    if (!function.canFail()
+        || call.arguments().stream().noneMatch(Constant.class::isInstance)
+        || FunctionRegistry.resolve(
+                function.name(), function.argumentTypes(), getConstants(call.arguments()))
+            .canFail()) {
+      return call;
+    }
+    return new Call(
+        new FunctionSignature(
+            function.name(),
+            function.argumentTypes(),
+            function.resultType(),
+            false,
+            function.isStrict(),
+            function.isVolatile()),
+        call.arguments());
   }
 }

@@ -1,22 +1,172 @@
 package dev.convoy.plan.evaluation;
 
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.FunctionKernel;
+import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.kernel.FlatOperand;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
-/** Compiles expressions. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Compiles expressions into trees of vector operations. {@code input} lists the columns of the
+ * batches.
+ */
 public final class ExpressionCompiler {
-  private ExpressionCompiler() {}
+  private final List<Column> input;
+  private final EvaluationContext context;
+  private final boolean usesDictionaries;
+
+  private ExpressionCompiler(
+      List<Column> input, EvaluationContext context, boolean usesDictionaries) {
+    this.input = input;
+    this.context = context;
+    this.usesDictionaries = usesDictionaries;
+  }
 
   public static CompiledExpression compile(
       Expression expression, List<Column> input, EvaluationContext context) {
-    throw new UnsupportedOperationException();
+    return new ExpressionCompiler(input, context, true).compileValue(expression);
   }
 
+  /** A conjunct is evaluated only on the rows for which all earlier ones are true. */
   public static CompiledFilter compileFilter(
       Expression predicate, List<Column> input, EvaluationContext context) {
-    throw new UnsupportedOperationException();
+    return new ConjunctionFilter(predicate, new ExpressionCompiler(input, context, true));
+  }
+
+  CompiledExpression compileValue(Expression expression) {
+    Column dictionaryColumn = usesDictionaries ? DictionaryEvaluator.findColumn(expression) : null;
+    if (dictionaryColumn != null) {
+      return new DictionaryEvaluator(
+          getColumnIndex(dictionaryColumn),
+          new ExpressionCompiler(List.of(dictionaryColumn), context, false)
+              .compileValue(expression));
+    }
+    return switch (expression) {
+      case Column column -> {
+        int index = getColumnIndex(column);
+        yield batch -> batch.getVector(index);
+      }
+      case Constant constant -> {
+        FlatVector singleRow =
+            ConstantVector.of(constant.type(), constant.value(), 1).getSingleRow();
+        yield batch -> new ConstantVector(singleRow, batch.getRowCount());
+      }
+      case Call call ->
+          compileKernel(
+              FunctionRegistry.createKernel(
+                  call.function(), ConstantEvaluator.getConstants(call.arguments()), context),
+              call.arguments());
+      case Cast cast ->
+          Casts.isIdentity(cast.operand().type(), cast.type())
+              ? compileValue(cast.operand())
+              : compileKernel(
+                  Casts.createKernel(
+                      cast.operand().type(), cast.type(), cast.isExplicit(), context),
+                  cast.getOperands());
+      case Comparison comparison ->
+          ApproximateComparison.isApplicable(comparison)
+              ? new ApproximateComparison(comparison, this)
+              : new ComparisonEvaluator(comparison, this);
+      case And and -> new JunctionEvaluator(and.operands(), false, this);
+      case Or or -> new JunctionEvaluator(or.operands(), true, this);
+      case Not not -> compileNot(compileValue(not.operand()));
+      case IsNull isNull -> compileIsNull(compileValue(isNull.operand()));
+      case InList inList -> new InListEvaluator(inList, this);
+      case Case searched -> BranchEvaluator.createForCase(searched, this);
+      case Coalesce coalesce -> BranchEvaluator.createForCoalesce(coalesce, this);
+    };
+  }
+
+  /** Compiles {@code expression} for evaluation on some of the rows. */
+  SubsetEvaluator compileSubset(Expression expression) {
+    return compileSubset(expression, compiler -> compiler.compileValue(expression));
+  }
+
+  /**
+   * As above, with an evaluator that {@code factory} builds over the columns of {@code expression}.
+   */
+  SubsetEvaluator compileSubset(
+      Expression expression, Function<ExpressionCompiler, CompiledExpression> factory) {
+    List<Column> columns = List.copyOf(Expressions.getColumns(expression));
+    return new SubsetEvaluator(
+        columns.stream().mapToInt(this::getColumnIndex).toArray(),
+        factory.apply(new ExpressionCompiler(columns, context, usesDictionaries)));
+  }
+
+  int getColumnIndex(Column column) {
+    int index = input.indexOf(column);
+    if (index < 0) {
+      throw new IllegalArgumentException(column + " is not among the input columns " + input);
+    }
+    return index;
+  }
+
+  private CompiledExpression compileKernel(FunctionKernel kernel, List<Expression> arguments) {
+    CompiledExpression[] operands =
+        arguments.stream().map(this::compileValue).toArray(CompiledExpression[]::new);
+    Vector[] vectors = new Vector[operands.length];
+    return batch -> {
+      for (int i = 0; i < operands.length; i++) {
+        vectors[i] = operands[i].evaluate(batch);
+      }
+      return kernel.evaluate(vectors, batch.getRowCount());
+    };
+  }
+
+  private static CompiledExpression compileNot(CompiledExpression operand) {
+    FlatOperand reader = new FlatOperand();
+    LongVector result = new LongVector(SqlType.BOOLEAN);
+    return batch -> {
+      Vector vector = operand.evaluate(batch);
+      int rowCount = batch.getRowCount();
+      result.reset(rowCount);
+      FlatOperand.mergeNulls(vector, result);
+      long[] source = reader.getLongs(vector);
+      long[] values = result.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = source[row] ^ 1;
+      }
+      return result;
+    };
+  }
+
+  private static CompiledExpression compileIsNull(CompiledExpression operand) {
+    LongVector result = new LongVector(SqlType.BOOLEAN);
+    return batch -> {
+      Vector vector = operand.evaluate(batch);
+      int rowCount = batch.getRowCount();
+      result.reset(rowCount);
+      long[] values = result.getValues();
+      if (!vector.mayHaveNulls()) {
+        Arrays.fill(values, 0, rowCount, 0);
+        return result;
+      }
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = vector.isNull(row) ? 1 : 0;
+      }
+      return result;
+    };
   }
 }

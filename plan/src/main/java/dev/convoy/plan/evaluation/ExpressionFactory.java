@@ -1,44 +1,212 @@
 package dev.convoy.plan.evaluation;
 
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.function.FunctionSignature;
+import dev.convoy.types.function.TypeCoercion;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Builds well-typed expressions. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Builds well-typed expressions: it resolves overloads, inserts casts, narrows the types of
+ * constants and folds them.
+ */
 public final class ExpressionFactory {
-  public ExpressionFactory(EvaluationContext context) {}
+  private final EvaluationContext context;
 
-  public Expression createCall(String name, List<Expression> arguments) {
-    throw new UnsupportedOperationException();
+  public ExpressionFactory(EvaluationContext context) {
+    this.context = context;
   }
 
+  /** Calls a function or operator. Raises 42883 or 42725. */
+  public Expression createCall(String name, List<Expression> arguments) {
+    List<Expression> converted =
+        name.equals("greatest") || name.equals("least")
+            ? unify(name.toUpperCase(Locale.ROOT), arguments)
+            : arguments;
+    converted =
+        convertAll(converted, FunctionRegistry.resolve(name, getTypes(converted)).argumentTypes())
+            .stream()
+            .map(ExpressionFactory::narrowNumeric)
+            .toList();
+    FunctionSignature signature =
+        FunctionRegistry.resolve(
+            name, getTypes(converted), ConstantEvaluator.getConstants(converted));
+    if (name.equals("greatest") || name.equals("least")) {
+      converted = convertAll(converted, signature.argumentTypes());
+    }
+    return ConstantEvaluator.foldNode(new Call(signature, converted), context);
+  }
+
+  /** Compares two operands in their comparison type. Raises 42883. */
   public Expression createComparison(
       ComparisonOperator operator, Expression left, Expression right) {
-    throw new UnsupportedOperationException();
+    Expression first = adaptConstant(left, right);
+    Expression second = adaptConstant(right, first);
+    SqlType type = TypeCoercion.getComparisonType(first.type(), second.type());
+    return ConstantEvaluator.foldNode(
+        new Comparison(
+            operator, convertForComparison(first, type), convertForComparison(second, type)),
+        context);
   }
 
+  /** Returns {@code operand IN (values)}; false for no value. */
   public Expression createInList(Expression operand, List<Expression> values) {
-    throw new UnsupportedOperationException();
+    Map<Expression, List<Constant>> constantsByOperand = new LinkedHashMap<>();
+    List<Expression> disjuncts = new ArrayList<>();
+    for (Expression value : values) {
+      Expression equality = createComparison(ComparisonOperator.EQUAL, operand, value);
+      if (values.size() > 1
+          && equality
+              instanceof
+              Comparison(ComparisonOperator _, Expression converted, Constant constant)) {
+        constantsByOperand.computeIfAbsent(converted, key -> new ArrayList<>()).add(constant);
+      } else {
+        disjuncts.add(equality);
+      }
+    }
+    constantsByOperand.forEach(
+        (converted, constants) ->
+            disjuncts.addFirst(new InList(converted, List.copyOf(constants))));
+    return disjuncts.size() == 1
+        ? disjuncts.getFirst()
+        : ConstantEvaluator.foldNode(new Or(disjuncts), context);
   }
 
+  /** Returns {@code left operator ANY (array)} or {@code left operator ALL (array)}. */
   public Expression createQuantified(
       ComparisonOperator operator, boolean isAll, Expression left, Expression array) {
-    throw new UnsupportedOperationException();
+    SqlType elementType =
+        array.type().kind() == TypeKind.UNKNOWN ? SqlType.UNKNOWN : array.type().elementType();
+    if (elementType == null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+    SqlType type =
+        TypeCoercion.removeModifiers(TypeCoercion.getComparisonType(left.type(), elementType));
+    Expression elements = convert(array, SqlType.createArray(type), false);
+    if (operator == (isAll ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL)
+        && elements instanceof Constant(SqlType _, List<?> values)) {
+      Expression inList =
+          createInList(
+              left, values.stream().<Expression>map(value -> new Constant(type, value)).toList());
+      return isAll ? ConstantEvaluator.foldNode(new Not(inList), context) : inList;
+    }
+    return createCall(
+        operator.name().toLowerCase(Locale.ROOT) + (isAll ? "_all" : "_any"),
+        List.of(convert(left, type, false), elements));
   }
 
+  /**
+   * Converts {@code operand} to exactly {@code type}. Raises 42846 for an impossible explicit cast,
+   * else 42804.
+   */
   public Expression coerce(Expression operand, SqlType type, CoercionContext coercion) {
-    throw new UnsupportedOperationException();
+    if (!TypeCoercion.canCoerce(operand.type(), type, coercion)) {
+      throw new SqlException(
+          coercion == CoercionContext.EXPLICIT
+              ? SqlState.CANNOT_COERCE
+              : SqlState.DATATYPE_MISMATCH,
+          "cannot cast type "
+              + TypeCoercion.removeModifiers(operand.type())
+              + " to "
+              + TypeCoercion.removeModifiers(type));
+    }
+    return convert(operand, type, coercion == CoercionContext.EXPLICIT);
   }
 
+  /** As {@link TypeCoercion#getCommonType}, but a NULL literal does not remove modifiers. */
   public SqlType getCommonType(String construct, List<Expression> branches) {
-    throw new UnsupportedOperationException();
+    return TypeCoercion.getCommonType(
+        construct,
+        getTypes(
+            branches.stream()
+                .filter(branch -> !branch.equals(new Constant(SqlType.UNKNOWN, null)))
+                .toList()));
   }
 
+  /** Converts {@code branches} to their common type. */
   public List<Expression> unify(String construct, List<Expression> branches) {
-    throw new UnsupportedOperationException();
+    return convertAll(
+        branches, Collections.nCopies(branches.size(), getCommonType(construct, branches)));
+  }
+
+  private Expression convert(Expression operand, SqlType type, boolean isExplicit) {
+    if (operand.type().equals(type)) {
+      return operand;
+    }
+    Cast cast = new Cast(operand, type, isExplicit);
+    if (operand instanceof Constant && operand.type().kind() == TypeKind.UNKNOWN) {
+      // A malformed literal is an error even if no row reaches it.
+      return new Constant(type, ConstantEvaluator.evaluate(cast, context));
+    }
+    return ConstantEvaluator.foldNode(cast, context);
+  }
+
+  private List<Expression> convertAll(List<Expression> operands, List<SqlType> types) {
+    return IntStream.range(0, operands.size())
+        .mapToObj(i -> convert(operands.get(i), types.get(i), false))
+        .toList();
+  }
+
+  private Expression convertForComparison(Expression operand, SqlType type) {
+    return Casts.isIdentity(operand.type(), type) ? operand : convert(operand, type, false);
+  }
+
+  /**
+   * Gives a constant the type of the expression it is compared with, if that is exact, so that the
+   * latter needs no cast.
+   */
+  private Expression adaptConstant(Expression operand, Expression other) {
+    if (!(operand instanceof Constant)) {
+      return operand;
+    }
+    SqlType compared =
+        TypeCoercion.removeModifiers(TypeCoercion.getComparisonType(operand.type(), other.type()));
+    if (compared.kind() != TypeKind.NUMERIC) {
+      return operand.type().kind() == TypeKind.UNKNOWN
+          ? convert(operand, compared, false)
+          : operand;
+    }
+    Expression exact = convert(operand, compared, false);
+    if (other.type().kind() != TypeKind.UNKNOWN
+        && convert(exact, other.type(), false) instanceof Constant adapted
+        && convert(adapted, compared, false) instanceof Constant restored
+        && BoxedValues.compare(restored.value(), ConstantEvaluator.evaluate(exact, context)) == 0) {
+      return adapted;
+    }
+    return narrowNumeric(exact);
+  }
+
+  private static Expression narrowNumeric(Expression operand) {
+    return operand instanceof Constant(SqlType _, BigDecimal value)
+        ? new Constant(TypeCoercion.getNumericType(value), value)
+        : operand;
+  }
+
+  private static List<SqlType> getTypes(List<Expression> expressions) {
+    return expressions.stream().map(Expression::type).toList();
   }
 }

@@ -121,16 +121,19 @@ final class DateTimeParser {
     long now = Timestamps.toLocal(context.transactionStartMicroseconds(), zone);
     long today = TimeField.DAY.truncate(now);
     return switch (input) {
-      case "infinity", "+infinity" -> convertLocal(type, Timestamps.INFINITE_TIMESTAMP, zone);
-      case "-infinity" -> convertLocal(type, -Timestamps.INFINITE_TIMESTAMP, zone);
+      case "infinity", "+infinity" ->
+          Timestamps.convertLocal(Timestamps.INFINITE_TIMESTAMP, type, zone);
+      case "-infinity" -> Timestamps.convertLocal(-Timestamps.INFINITE_TIMESTAMP, type, zone);
       case "epoch" -> 0;
       case "now" ->
           type.kind() == TypeKind.TIMESTAMPTZ
               ? context.transactionStartMicroseconds()
-              : convertLocal(type, now, zone);
-      case "today" -> convertLocal(type, today, zone);
-      case "tomorrow" -> convertLocal(type, today + Timestamps.MICROSECONDS_PER_DAY, zone);
-      case "yesterday" -> convertLocal(type, today - Timestamps.MICROSECONDS_PER_DAY, zone);
+              : Timestamps.convertLocal(now, type, zone);
+      case "today" -> Timestamps.convertLocal(today, type, zone);
+      case "tomorrow" ->
+          Timestamps.convertLocal(today + Timestamps.MICROSECONDS_PER_DAY, type, zone);
+      case "yesterday" ->
+          Timestamps.convertLocal(today - Timestamps.MICROSECONDS_PER_DAY, type, zone);
       default -> parseFields(type, text, input, zone);
     };
   }
@@ -148,14 +151,6 @@ final class DateTimeParser {
     return 0;
   }
 
-  private static long convertLocal(SqlType type, long local, ZoneId zone) {
-    return switch (type.kind()) {
-      case DATE -> Timestamps.toDate(local);
-      case TIMESTAMPTZ -> Timestamps.toInstant(local, zone);
-      default -> local;
-    };
-  }
-
   private static long parseFields(SqlType type, String text, String input, ZoneId sessionZone) {
     Matcher fields = DATE_TIME.matcher(input);
     if (input.length() > MAX_LENGTH || !fields.matches()) {
@@ -170,7 +165,8 @@ final class DateTimeParser {
               : TimeZones.resolveLiteralZone(fields.group("zone"));
       return type.kind() == TypeKind.DATE
           ? date
-          : Timestamps.checkTimestamp(convertLocal(type, Timestamps.fromDate(date) + time, zone));
+          : Timestamps.checkTimestamp(
+              Timestamps.convertLocal(Timestamps.fromDate(date) + time, type, zone));
     } catch (NumberFormatException e) {
       throw TextFormat.createSyntaxError(type, text);
     } catch (SqlException e) {

@@ -48,8 +48,7 @@ public final class Decimals {
   /** Returns the square root rounded to {@code scale} fraction digits. Raises 2201F. */
   public static BigDecimal sqrt(BigDecimal value, int scale) {
     if (value.signum() < 0) {
-      throw new SqlException(
-          SqlState.INVALID_ARGUMENT_FOR_POWER, "cannot take square root of a negative number");
+      throw createNegativeRoot();
     }
     BigInteger root = value.scaleByPowerOfTen(2 * (scale + 1)).toBigInteger().sqrt();
     return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
@@ -80,6 +79,11 @@ public final class Decimals {
       throw createOverflow();
     }
     return value.scale() < 0 ? value.setScale(0, RoundingMode.UNNECESSARY) : value;
+  }
+
+  public static SqlException createNegativeRoot() {
+    return new SqlException(
+        SqlState.INVALID_ARGUMENT_FOR_POWER, "cannot take square root of a negative number");
   }
 
   public static SqlException createDivisionByZero() {

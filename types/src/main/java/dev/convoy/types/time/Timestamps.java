@@ -3,6 +3,7 @@ package dev.convoy.types.time;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -108,6 +109,15 @@ public final class Timestamps {
     return isInfinite(timestamp)
         ? Long.signum(timestamp) * INFINITE_DATE
         : Math.floorDiv(timestamp, MICROSECONDS_PER_DAY);
+  }
+
+  /** Converts a local timestamp to a date, a timestamp or a timestamptz. */
+  public static long convertLocal(long local, SqlType type, ZoneId zone) {
+    return switch (type.kind()) {
+      case DATE -> toDate(local);
+      case TIMESTAMPTZ -> toInstant(local, zone);
+      default -> local;
+    };
   }
 
   public static LocalDate toLocalDate(long timestamp) {

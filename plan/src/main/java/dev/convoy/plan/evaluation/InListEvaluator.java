@@ -1,0 +1,98 @@
+package dev.convoy.plan.evaluation;
+
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.kernel.FlatOperand;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** Evaluates IN by binary search in the sorted constants. */
+final class InListEvaluator implements CompiledExpression {
+  private final CompiledExpression operand;
+  private final FlatVector sortedValues;
+  private final boolean containsNull;
+  private final FlatOperand reader = new FlatOperand();
+  private final LongVector result = new LongVector(SqlType.BOOLEAN);
+
+  InListEvaluator(InList inList, ExpressionCompiler compiler) {
+    operand = compiler.compileValue(inList.operand());
+    sortedValues =
+        FlatVector.of(
+            inList.operand().type(),
+            inList.values().stream()
+                .map(Constant::value)
+                .filter(Objects::nonNull)
+                .sorted(BoxedValues::compare)
+                .toList());
+    containsNull = sortedValues.getRowCount() < inList.values().size();
+  }
+
+  @Override
+  public Vector evaluate(Batch batch) {
+    int rowCount = batch.getRowCount();
+    FlatVector source = reader.flatten(operand.evaluate(batch));
+    result.reset(rowCount);
+    long[] values = result.getValues();
+    if (sortedValues.getRowCount() == 0 && !containsNull) {
+      Arrays.fill(values, 0, rowCount, 0);
+      return result;
+    }
+    FlatOperand.mergeNulls(source, result);
+    if (source instanceof LongVector longs && sortedValues.getRowCount() > 0) {
+      searchLongs(
+          longs.getValues(),
+          ((LongVector) sortedValues).getValues(),
+          sortedValues.getRowCount(),
+          values,
+          rowCount);
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = !source.isNull(row) && containsRow(source, row) ? 1 : 0;
+      }
+    }
+    for (int row = 0; containsNull && row < rowCount; row++) {
+      if (values[row] == 0) {
+        result.setNull(row);
+      }
+    }
+    return result;
+  }
+
+  private static void searchLongs(
+      long[] keys, long[] sorted, int sortedCount, long[] values, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long key = keys[row];
+      int index = 0;
+      for (int length = sortedCount; length > 1; length -= length >> 1) {
+        index += (length >> 1) & ((int) LongPaths.isLess(key, sorted[index + (length >> 1)]) - 1);
+      }
+      long difference = key ^ sorted[index];
+      values[row] = ((difference | -difference) >>> 63) ^ 1;
+    }
+  }
+
+  private boolean containsRow(FlatVector source, int row) {
+    int low = 0;
+    int high = sortedValues.getRowCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = source.compareRows(row, sortedValues, middle);
+      if (order == 0) {
+        return true;
+      }
+      if (order < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return false;
+  }
+}

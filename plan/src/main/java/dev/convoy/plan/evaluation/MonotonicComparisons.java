@@ -1,0 +1,166 @@
+package dev.convoy.plan.evaluation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.Casts;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.TimeField;
+import dev.convoy.types.time.Timestamps;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites {@code f(x) op constant} to a range of {@code x}, which scans can prune by, for a
+ * non-decreasing {@code f} of a date or timestamp: {@code t::date = d} becomes {@code t >= d AND t
+ * < d + 1}. The bounds are found by binary search, so {@code f} needs no inverse.
+ */
+final class MonotonicComparisons {
+  private MonotonicComparisons() {}
+
+  static Expression unwrap(Comparison comparison, EvaluationContext context) {
+    if (comparison.left() instanceof Constant && !(comparison.right() instanceof Constant)) {
+      Comparison commuted =
+          new Comparison(comparison.operator().commute(), comparison.right(), comparison.left());
+      Expression unwrapped = unwrap(commuted, context);
+      return unwrapped.equals(commuted) ? comparison : unwrapped;
+    }
+    Expression function = comparison.left();
+    if (function instanceof Column
+        || !(comparison.right() instanceof Constant(SqlType _, Object target))
+        || target == null
+        || comparison.operator().isNullSafe()) {
+      return comparison;
+    }
+    Column column = findArgument(function, context);
+    if (column == null || ExpressionFailures.canFail(function)) {
+      return comparison;
+    }
+    CompiledExpression compiled = ExpressionCompiler.compile(function, List.of(column), context);
+    LongVector argument = new LongVector(column.type());
+    argument.appendLong(0);
+    Batch batch = new Batch(1, argument);
+    LongUnaryOperator compareAt =
+        value -> {
+          argument.getValues()[0] = value;
+          return BoxedValues.compare(compiled.evaluate(batch).getValue(0), target);
+        };
+    long unit = column.type().kind() == TypeKind.DATE ? Timestamps.MICROSECONDS_PER_DAY : 1;
+    long minimum = Timestamps.MIN_TIMESTAMP / unit;
+    long maximum = Timestamps.MAX_TIMESTAMP / unit;
+    if (compareAt.applyAsLong(minimum) >= 0 || compareAt.applyAsLong(maximum) <= 0) {
+      return comparison;
+    }
+    Constant first =
+        new Constant(
+            column.type(), findFirst(minimum, maximum, value -> compareAt.applyAsLong(value) >= 0));
+    Constant end =
+        new Constant(
+            column.type(), findFirst(minimum, maximum, value -> compareAt.applyAsLong(value) > 0));
+    return createRange(comparison.operator(), column, first, end);
+  }
+
+  /** The function equals the constant for the arguments in {@code [first, end)}. */
+  private static Expression createRange(
+      ComparisonOperator operator, Column column, Constant first, Constant end) {
+    return switch (operator) {
+      case LESS -> new Comparison(ComparisonOperator.LESS, column, first);
+      case LESS_OR_EQUAL -> new Comparison(ComparisonOperator.LESS, column, end);
+      case GREATER -> new Comparison(ComparisonOperator.GREATER_OR_EQUAL, column, end);
+      case GREATER_OR_EQUAL -> new Comparison(ComparisonOperator.GREATER_OR_EQUAL, column, first);
+      case NOT_EQUAL -> new Not(createRange(ComparisonOperator.EQUAL, column, first, end));
+      case EQUAL, NOT_DISTINCT, IDENTICAL ->
+          (Long) requireNonNull(end.value()) - (Long) requireNonNull(first.value()) == 1
+              ? new Comparison(ComparisonOperator.EQUAL, column, first)
+              : new And(
+                  List.of(
+                      new Comparison(ComparisonOperator.GREATER_OR_EQUAL, column, first),
+                      new Comparison(ComparisonOperator.LESS, column, end)));
+    };
+  }
+
+  /**
+   * Returns the first value in {@code (low, high]} that satisfies {@code predicate}, which holds
+   * for {@code high}.
+   */
+  private static long findFirst(long low, long high, LongPredicate predicate) {
+    long failing = low;
+    long passing = high;
+    while (failing + 1 < passing) {
+      long middle = failing + ((passing - failing) >>> 1);
+      if (predicate.test(middle)) {
+        passing = middle;
+      } else {
+        failing = middle;
+      }
+    }
+    return passing;
+  }
+
+  /**
+   * Returns the date or timestamp column of which {@code expression} is a non-decreasing function,
+   * if any.
+   */
+  private static @Nullable Column findArgument(Expression expression, EvaluationContext context) {
+    // Local time runs backwards when a zone's offset shrinks.
+    if (expression.type().kind() == TypeKind.TIMESTAMPTZ
+        && !(context.getZone() instanceof ZoneOffset)) {
+      return null;
+    }
+    return switch (expression) {
+      case Column column when isDateOrTimestamp(column.type()) -> column;
+      case Cast cast
+          when isDateOrTimestamp(cast.operand().type())
+              ? isDateOrTimestamp(cast.type())
+              : Casts.isIdentity(cast.operand().type(), cast.type()) ->
+          findArgument(cast.operand(), context);
+      case Call call when isMonotonic(call) ->
+          findArgument(
+              call.arguments().getFirst() instanceof Constant
+                  ? call.arguments().getLast()
+                  : call.arguments().getFirst(),
+              context);
+      default -> null;
+    };
+  }
+
+  private static boolean isMonotonic(Call call) {
+    List<@Nullable Object> constants = ConstantEvaluator.getConstants(call.arguments());
+    return switch (call.function().name()) {
+      case "date" -> true;
+      case "date_trunc" -> constants.size() == 2 && constants.getFirst() != null;
+      case "extract", "date_part" ->
+          constants.getFirst() instanceof String field
+              && TimeField.findField(field) == TimeField.YEAR;
+      case "+", "-" ->
+          isDateOrTimestamp(call.type())
+              && (constants.getLast() instanceof Interval interval
+                  ? interval.months() == 0
+                  : constants.getLast() != null && call.arguments().getLast().type().isInteger());
+      default -> false;
+    };
+  }
+
+  private static boolean isDateOrTimestamp(SqlType type) {
+    return type.kind() == TypeKind.DATE
+        || type.kind() == TypeKind.TIMESTAMP
+        || type.kind() == TypeKind.TIMESTAMPTZ;
+  }
+}

@@ -1,0 +1,365 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.TEXT;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.kernel.ComparisonPaths;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of one-dimensional arrays whose first index is 1. */
+final class ArrayFunctions {
+  /**
+   * Creates an overload from the common array type of its arguments and that type's element type.
+   */
+  private interface ArrayTemplate {
+    Overload instantiate(SqlType array, SqlType element);
+  }
+
+  private ArrayFunctions() {}
+
+  static void register(FunctionTable table) {
+    table.defineTemplate(
+        "array",
+        types -> {
+          SqlType element =
+              TypeCoercion.removeModifiers(TypeCoercion.getCommonType("ARRAY", types));
+          if (element.elementType() != null) {
+            throw SqlException.createUnsupported("a multidimensional array");
+          }
+          return new Overload(
+                  SqlType.createArray(element),
+                  Collections.nCopies(types.size(), element),
+                  Arguments::copyValues)
+              .acceptNulls();
+        });
+    registerInspection(table);
+    registerEditing(table);
+    defineQuantified(table, "equal", ComparisonPaths.EQUAL);
+    defineQuantified(table, "not_equal", ComparisonPaths.LESS | ComparisonPaths.GREATER);
+    defineQuantified(table, "less", ComparisonPaths.LESS);
+    defineQuantified(table, "less_or_equal", ComparisonPaths.LESS | ComparisonPaths.EQUAL);
+    defineQuantified(table, "greater", ComparisonPaths.GREATER);
+    defineQuantified(table, "greater_or_equal", ComparisonPaths.GREATER | ComparisonPaths.EQUAL);
+    table
+        .define(
+            "string_to_array",
+            SqlType.createArray(TEXT),
+            List.of(TEXT, TEXT, TEXT),
+            ArrayFunctions::splitText)
+        .requireOnly(2)
+        .acceptNulls();
+    define(
+        table,
+        "array_to_string",
+        "a",
+        (array, element) ->
+            new Overload(TEXT, List.of(array, TEXT, TEXT), call -> joinElements(call, element))
+                .requireOnly(2)
+                .acceptNulls());
+  }
+
+  private static void registerInspection(FunctionTable table) {
+    define(
+        table,
+        "cardinality",
+        "a",
+        (array, element) ->
+            new Overload(INTEGER, List.of(array), call -> (long) call.getElements(0).size()));
+    define(
+        table,
+        "array_ndims",
+        "a",
+        (array, element) ->
+            new Overload(
+                INTEGER, List.of(array), call -> call.getElements(0).isEmpty() ? null : 1L));
+    define(
+        table,
+        "array_length array_upper",
+        "a",
+        (array, element) ->
+            new Overload(
+                INTEGER,
+                List.of(array, INTEGER),
+                call -> hasDimension(call) ? (Object) (long) call.getElements(0).size() : null));
+    define(
+        table,
+        "array_lower",
+        "a",
+        (array, element) ->
+            new Overload(INTEGER, List.of(array, INTEGER), call -> hasDimension(call) ? 1L : null));
+    define(
+        table,
+        "array_element",
+        "a",
+        (array, element) ->
+            new Overload(
+                element,
+                List.of(array, INTEGER),
+                call ->
+                    call.getLong(1) < 1 || call.getLong(1) > call.getElements(0).size()
+                        ? null
+                        : call.getElements(0).get((int) call.getLong(1) - 1)));
+    define(
+        table,
+        "array_slice",
+        "a",
+        (array, element) ->
+            new Overload(
+                array,
+                List.of(array, INTEGER, INTEGER),
+                call -> {
+                  int start = Math.clamp(call.getLong(1) - 1, 0, call.getElements(0).size());
+                  return new ArrayList<>(
+                      call.getElements(0)
+                          .subList(
+                              start,
+                              Math.clamp(call.getLong(2), start, call.getElements(0).size())));
+                }));
+    define(
+        table,
+        "array_position",
+        "ae",
+        (array, element) ->
+            new Overload(
+                    INTEGER,
+                    List.of(array, element),
+                    call -> {
+                      long position = findPosition(call.getElements(0), call.getValue(1));
+                      return position == 0 ? null : position;
+                    })
+                .acceptNulls());
+    define(
+        table,
+        "@>",
+        "aa",
+        (array, element) ->
+            new Overload(
+                BOOLEAN,
+                List.of(array, array),
+                call ->
+                    call.getElements(1).stream()
+                        .allMatch(value -> contains(call.getElements(0), value))));
+    define(
+        table,
+        "<@",
+        "aa",
+        (array, element) ->
+            new Overload(
+                BOOLEAN,
+                List.of(array, array),
+                call ->
+                    call.getElements(0).stream()
+                        .allMatch(value -> contains(call.getElements(1), value))));
+    define(
+        table,
+        "&&",
+        "aa",
+        (array, element) ->
+            new Overload(
+                BOOLEAN,
+                List.of(array, array),
+                call ->
+                    call.getElements(0).stream()
+                        .anyMatch(value -> contains(call.getElements(1), value))));
+  }
+
+  private static void registerEditing(FunctionTable table) {
+    define(
+        table,
+        "|| array_cat",
+        "aa",
+        (array, element) ->
+            new Overload(
+                    array,
+                    List.of(array, array),
+                    call ->
+                        call.hasValue(0) || call.hasValue(1)
+                            ? concatenate(call.getElements(0), call.getElements(1))
+                            : null)
+                .acceptNulls());
+    ArrayTemplate append =
+        (array, element) ->
+            new Overload(
+                    array,
+                    List.of(array, element),
+                    call ->
+                        concatenate(
+                            call.getElements(0), Collections.singletonList(call.getValue(1))))
+                .acceptNulls();
+    ArrayTemplate prepend =
+        (array, element) ->
+            new Overload(
+                    array,
+                    List.of(element, array),
+                    call ->
+                        concatenate(
+                            Collections.singletonList(call.getValue(0)), call.getElements(1)))
+                .acceptNulls();
+    define(table, "|| array_append", "ae", append);
+    define(table, "|| array_prepend", "ea", prepend);
+    define(
+        table,
+        "array_remove",
+        "ae",
+        (array, element) ->
+            new Overload(
+                    array,
+                    List.of(array, element),
+                    call ->
+                        call.hasValue(0)
+                            ? call.getElements(0).stream()
+                                .filter(value -> BoxedValues.compare(value, call.getValue(1)) != 0)
+                                .toList()
+                            : null)
+                .acceptNulls());
+    define(
+        table,
+        "array_replace",
+        "aee",
+        (array, element) ->
+            new Overload(
+                    array,
+                    List.of(array, element, element),
+                    call ->
+                        call.hasValue(0)
+                            ? call.getElements(0).stream()
+                                .map(
+                                    value ->
+                                        BoxedValues.compare(value, call.getValue(1)) == 0
+                                            ? call.getValue(2)
+                                            : value)
+                                .toList()
+                            : null)
+                .acceptNulls());
+  }
+
+  /** Defines {@code NAME_any} and {@code NAME_all}, which compare a value with the elements. */
+  private static void defineQuantified(FunctionTable table, String name, int orderMask) {
+    for (boolean isAll : new boolean[] {false, true}) {
+      define(
+          table,
+          name + (isAll ? "_all" : "_any"),
+          "ea",
+          (array, element) ->
+              new Overload(
+                      BOOLEAN,
+                      List.of(element, array),
+                      call ->
+                          quantify(
+                              call,
+                              isAll,
+                              value ->
+                                  ComparisonPaths.testOrder(
+                                          orderMask, BoxedValues.compare(call.getValue(0), value))
+                                      != 0))
+                  .acceptNulls());
+    }
+  }
+
+  /**
+   * Returns the three-valued ANY or ALL of {@code test}, a strict predicate of the first argument,
+   * over the elements of the second.
+   */
+  static @Nullable Boolean quantify(Arguments call, boolean isAll, Predicate<Object> test) {
+    boolean hasNull = !call.hasValue(1);
+    for (Object element : call.getElements(1)) {
+      if (element == null || !call.hasValue(0)) {
+        hasNull = true;
+      } else if (test.test(element) != isAll) {
+        return !isAll;
+      }
+    }
+    return hasNull ? null : isAll;
+  }
+
+  /**
+   * Defines a polymorphic function. {@code shape} has {@code a} for each leading array parameter
+   * and {@code e} for each element parameter.
+   */
+  private static void define(
+      FunctionTable table, String names, String shape, ArrayTemplate template) {
+    table.defineTemplate(
+        names,
+        types -> {
+          if (types.size() < shape.length()
+              || types.stream().allMatch(type -> type.elementType() == null)) {
+            return null;
+          }
+          SqlType common = SqlType.UNKNOWN;
+          for (int i = 0; i < shape.length(); i++) {
+            SqlType element = Objects.requireNonNullElse(types.get(i).elementType(), types.get(i));
+            if (TypeCoercion.canCoerce(common, element, CoercionContext.IMPLICIT)
+                && element.kind() != TypeKind.UNKNOWN) {
+              common = TypeCoercion.removeModifiers(element);
+            }
+          }
+          return template.instantiate(SqlType.createArray(common), common);
+        });
+  }
+
+  private static boolean hasDimension(Arguments call) {
+    return call.getLong(1) == 1 && !call.getElements(0).isEmpty();
+  }
+
+  private static boolean contains(List<?> elements, @Nullable Object value) {
+    return value != null && findPosition(elements, value) > 0;
+  }
+
+  /**
+   * Returns the position of the first element that is not distinct from {@code value}; 0 if there
+   * is none.
+   */
+  private static long findPosition(List<?> elements, @Nullable Object value) {
+    for (int i = 0; i < elements.size(); i++) {
+      if (BoxedValues.compare(elements.get(i), value) == 0) {
+        return i + 1L;
+      }
+    }
+    return 0;
+  }
+
+  private static List<?> concatenate(List<?> left, List<?> right) {
+    return Stream.concat(left.stream(), right.stream()).toList();
+  }
+
+  private static @Nullable List<?> splitText(Arguments call) {
+    if (!call.hasValue(0)) {
+      return null;
+    }
+    String text = call.getText(0);
+    Stream<String> parts =
+        call.hasValue(1) && !text.isEmpty()
+            ? StringFunctions.split(text, call.getText(1)).stream()
+            : text.codePoints().mapToObj(Character::toString);
+    return parts
+        .map(part -> call.hasValue(2) && part.equals(call.getText(2)) ? null : part)
+        .toList();
+  }
+
+  private static @Nullable String joinElements(Arguments call, SqlType elementType) {
+    if (!call.hasValue(0) || !call.hasValue(1)) {
+      return null;
+    }
+    return call.getElements(0).stream()
+        .filter(value -> value != null || call.hasValue(2))
+        .map(
+            value ->
+                value == null
+                    ? call.getText(2)
+                    : TextFormat.format(elementType, value, call.getContext()))
+        .collect(Collectors.joining(call.getText(1)));
+  }
+}

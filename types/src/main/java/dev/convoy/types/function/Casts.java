@@ -1,0 +1,232 @@
+package dev.convoy.types.function;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.Strings;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.kernel.NumericPaths;
+import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.numeric.NumberRanges;
+import dev.convoy.types.numeric.ScaledLongs;
+import dev.convoy.types.time.Timestamps;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions of values between the types that {@link TypeCoercion#canCoerce} allows. */
+public final class Casts {
+  private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+  private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private Casts() {}
+
+  /** Returns whether the conversion leaves every stored value as it is. */
+  public static boolean isIdentity(SqlType source, SqlType target) {
+    if (source.equals(target)) {
+      return true;
+    }
+    boolean stripsSpaces = target.kind() == TypeKind.CHAR && source.kind() != TypeKind.CHAR;
+    return source.hasSameRepresentation(target)
+        && !canFail(source, target)
+        && !stripsSpaces
+        && source.elementType() == null
+        && (target.precision() < 0
+            || (source.precision() >= 0 && source.scale() == target.scale()));
+  }
+
+  /** Returns whether the conversion raises an error for some value. */
+  public static boolean canFail(SqlType source, SqlType target) {
+    if (source.equals(target)) {
+      return false;
+    }
+    if (source.elementType() != null && target.elementType() != null) {
+      return canFail(source.elementType(), target.elementType());
+    }
+    if (TypeCoercion.isString(target)) {
+      return target.precision() >= 0
+          && !(TypeCoercion.isString(source)
+              && source.precision() >= 0
+              && source.precision() <= target.precision());
+    }
+    if (source.getPhysicalType() == PhysicalType.TEXT) {
+      return true;
+    }
+    SqlType number = TypeCoercion.toNumeric(source);
+    // Rounding may carry into one more digit.
+    int integerDigitCount =
+        number.precision() < 0
+            ? Integer.MAX_VALUE
+            : number.precision() - number.scale() + (number.scale() > target.scale() ? 1 : 0);
+    return switch (target.kind()) {
+      case SMALLINT, INTEGER, BIGINT ->
+          source.kind().compareTo(target.kind()) > 0
+              && integerDigitCount >= TypeCoercion.toNumeric(target).precision();
+      case NUMERIC ->
+          source.getPhysicalType() == PhysicalType.DOUBLE
+              || (target.precision() > 0
+                  && integerDigitCount > target.precision() - target.scale());
+      case REAL, DOUBLE ->
+          source.kind() == TypeKind.DOUBLE
+              || (source.kind() == TypeKind.NUMERIC
+                  && (number.precision() < 0 || number.precision() > 37));
+      default -> false;
+    };
+  }
+
+  /** Returns a kernel of one argument. Only an explicit cast truncates text. */
+  public static FunctionKernel createKernel(
+      SqlType source, SqlType target, boolean isExplicit, EvaluationContext context) {
+    Arguments arguments =
+        new Arguments(
+            new FunctionSignature("cast", List.of(source), target, true, true, false), context);
+    return new FunctionKernel(
+        arguments,
+        true,
+        call -> convertValue(requireNonNull(call.getValue(0)), source, target, isExplicit, call),
+        createFastPath(source, target, arguments));
+  }
+
+  static Object convertValue(
+      Object value, SqlType source, SqlType target, boolean isExplicit, Arguments call) {
+    if (TypeCoercion.isString(target)) {
+      return Strings.constrain(convertToText(value, source, call.getContext()), target, isExplicit);
+    }
+    if (value instanceof String text) {
+      return TextFormat.parse(target, text, call.getContext());
+    }
+    return switch (target.kind()) {
+      case BOOLEAN -> value instanceof Long number ? (Object) (number != 0) : value;
+      case SMALLINT, INTEGER, BIGINT -> convertToInteger(value, target);
+      case NUMERIC -> Decimals.constrain(convertToDecimal(value, source), target);
+      case REAL, DOUBLE -> convertToFloat((Number) value, target);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          convertTime((Long) value, source, target, call.getZone());
+      case ARRAY ->
+          ((List<?>) value)
+              .stream()
+                  .map(
+                      element ->
+                          element == null
+                              ? null
+                              : convertValue(
+                                  element,
+                                  requireNonNull(source.elementType()),
+                                  requireNonNull(target.elementType()),
+                                  isExplicit,
+                                  call))
+                  .toList();
+      case TEXT, VARCHAR, CHAR, UNKNOWN, INTERVAL, UUID -> value;
+    };
+  }
+
+  static String convertToText(Object value, SqlType source, EvaluationContext context) {
+    return value instanceof String || value instanceof Boolean || source.isInteger()
+        ? value.toString()
+        : TextFormat.format(source, value, context);
+  }
+
+  private static long convertToInteger(Object value, SqlType target) {
+    return switch (value) {
+      case Boolean flag -> flag ? 1 : 0;
+      case BigDecimal decimal ->
+          NumberRanges.checkInteger(
+              decimal.setScale(0, RoundingMode.HALF_UP).toBigInteger(), target);
+      case Double number -> {
+        if (!(number >= -0x1p63 && number < 0x1p63)) {
+          throw NumberRanges.createOutOfRange(target);
+        }
+        yield NumberRanges.checkInteger((long) Math.rint(number), target);
+      }
+      default -> NumberRanges.checkInteger((Long) value, target);
+    };
+  }
+
+  private static BigDecimal convertToDecimal(Object value, SqlType source) {
+    if (value instanceof Double number) {
+      if (!Double.isFinite(number)) {
+        throw SqlException.createUnsupported("the numeric value " + number);
+      }
+      return new BigDecimal(number, source.kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS)
+          .stripTrailingZeros();
+    }
+    return value instanceof Long number ? BigDecimal.valueOf(number) : (BigDecimal) value;
+  }
+
+  private static double convertToFloat(Number value, SqlType target) {
+    boolean isZero =
+        value instanceof BigDecimal decimal ? decimal.signum() == 0 : value.doubleValue() == 0;
+    return NumberRanges.checkFloat(
+        target.kind() == TypeKind.REAL ? value.floatValue() : value.doubleValue(),
+        target,
+        value instanceof Double number && number.isInfinite(),
+        isZero);
+  }
+
+  private static long convertTime(long value, SqlType source, SqlType target, ZoneId zone) {
+    if (source.kind() == target.kind()) {
+      return value;
+    }
+    long local =
+        switch (source.kind()) {
+          case DATE -> Timestamps.fromDate(value);
+          case TIMESTAMPTZ -> Timestamps.toLocal(value, zone);
+          default -> value;
+        };
+    return Timestamps.convertLocal(local, target, zone);
+  }
+
+  private static @Nullable FastPath createFastPath(SqlType source, SqlType target, Arguments call) {
+    if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, target)) {
+      return null;
+    }
+    if (TypeCoercion.isSameCategory(source, SqlType.DATE)) {
+      ZoneId zone = call.getZone();
+      long unit = source.kind() == TypeKind.DATE ? Timestamps.MICROSECONDS_PER_DAY : 1;
+      return LongPaths.createMapping(
+          0,
+          Timestamps.MIN_TIMESTAMP / unit,
+          Timestamps.MAX_TIMESTAMP / unit,
+          value -> convertTime(value, source, target, zone));
+    }
+    if (!source.isInteger() && source.kind() != TypeKind.NUMERIC) {
+      return null;
+    }
+    return switch (target.getPhysicalType()) {
+      case LONG ->
+          source.getPhysicalType() == PhysicalType.LONG ? createRescaling(source, target) : null;
+      case NUMERIC ->
+          target.precision() < 0
+              ? NumericPaths.createWidening(-1)
+              : target.scale() > Byte.MAX_VALUE
+                  ? null
+                  : NumericPaths.createWidening(target.scale());
+      case DOUBLE ->
+          target.kind() == TypeKind.DOUBLE ? NumericPaths.createDoubleConversion() : null;
+      case TEXT, OBJECT -> null;
+    };
+  }
+
+  private static FastPath createRescaling(SqlType source, SqlType target) {
+    long maximum =
+        target.isInteger()
+            ? NumberRanges.getMaximum(target)
+            : ScaledLongs.getPowerOfTen(target.precision()) - 1;
+    long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
+    if (target.scale() >= source.scale()) {
+      return LongPaths.createLinear(0, factor, 0, -maximum / factor, maximum / factor);
+    }
+    long limit = ScaledLongs.multiplyOrSaturate(maximum, factor);
+    return LongPaths.createMapping(
+        0, -limit, limit, value -> ScaledLongs.divideRounded(value, factor));
+  }
+}

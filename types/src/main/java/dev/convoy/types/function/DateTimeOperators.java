@@ -1,0 +1,253 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.DATE;
+import static dev.convoy.types.SqlType.DOUBLE;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.INTERVAL;
+import static dev.convoy.types.SqlType.TIMESTAMP;
+import static dev.convoy.types.SqlType.TIMESTAMPTZ;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.time.Intervals;
+import dev.convoy.types.time.Timestamps;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Arithmetic on dates, timestamps and intervals. Adding a constant of at most a century is not
+ * range-checked, so that it cannot fail and the optimizer may move it; a result out of range raises
+ * 22008 when it is output.
+ */
+final class DateTimeOperators {
+  private static final long MAX_UNCHECKED_DAYS = 36_525;
+
+  private DateTimeOperators() {}
+
+  static void register(FunctionTable table) {
+    defineDateShift(table, "+", 0, 1);
+    defineDateShift(table, "+", 1, 1);
+    defineDateShift(table, "-", 0, -1);
+    table
+        .define(
+            "-",
+            INTEGER,
+            List.of(DATE, DATE),
+            call -> Timestamps.checkDate(call.getLong(0)) - Timestamps.checkDate(call.getLong(1)))
+        .markFailing()
+        .withFastPath(
+            call -> requireFiniteDate(0, requireFiniteDate(1, LongPaths.createWeightedSum(1, -1))));
+    for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ)) {
+      defineTimestampShift(table, "+", type, 0, UnaryOperator.identity());
+      defineTimestampShift(table, "+", type, 1, UnaryOperator.identity());
+      defineTimestampShift(table, "-", type, 0, Intervals::negate);
+    }
+    for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      table
+          .define(
+              "-",
+              INTERVAL,
+              List.of(type, type),
+              call -> Timestamps.subtract(call.getLong(0), call.getLong(1)))
+          .markFailing();
+      table
+          .define(
+              "overlaps",
+              BOOLEAN,
+              List.of(type, type, type, type),
+              call ->
+                  testOverlap(
+                      (Long) call.getValue(0),
+                      (Long) call.getValue(1),
+                      (Long) call.getValue(2),
+                      (Long) call.getValue(3)))
+          .acceptNulls();
+      table
+          .define(
+              "overlaps",
+              BOOLEAN,
+              List.of(type, INTERVAL, type, INTERVAL),
+              call ->
+                  testOverlap(
+                      (Long) call.getValue(0),
+                      computeEnd(call, 0),
+                      (Long) call.getValue(2),
+                      computeEnd(call, 2)))
+          .acceptNulls()
+          .markFailing();
+    }
+    table
+        .define(
+            "+",
+            INTERVAL,
+            List.of(INTERVAL, INTERVAL),
+            call -> Intervals.add(call.getInterval(0), call.getInterval(1)))
+        .markFailing();
+    table
+        .define(
+            "-",
+            INTERVAL,
+            List.of(INTERVAL, INTERVAL),
+            call -> Intervals.add(call.getInterval(0), Intervals.negate(call.getInterval(1))))
+        .markFailing();
+    table
+        .define("-", INTERVAL, List.of(INTERVAL), call -> Intervals.negate(call.getInterval(0)))
+        .markFailing();
+    table
+        .define(
+            "*",
+            INTERVAL,
+            List.of(INTERVAL, DOUBLE),
+            call -> Intervals.multiply(call.getInterval(0), call.getDouble(1)))
+        .markFailing();
+    table
+        .define(
+            "*",
+            INTERVAL,
+            List.of(DOUBLE, INTERVAL),
+            call -> Intervals.multiply(call.getInterval(1), call.getDouble(0)))
+        .markFailing();
+    table
+        .define(
+            "/",
+            INTERVAL,
+            List.of(INTERVAL, DOUBLE),
+            call -> Intervals.divide(call.getInterval(0), call.getDouble(1)))
+        .markFailing();
+  }
+
+  private static void defineDateShift(FunctionTable table, String symbol, int dateIndex, int sign) {
+    int offsetIndex = 1 - dateIndex;
+    Predicate<Arguments> hasSmallOffset =
+        call ->
+            call.hasValue(offsetIndex) && Math.abs(call.getLong(offsetIndex)) <= MAX_UNCHECKED_DAYS;
+    table
+        .define(
+            symbol,
+            DATE,
+            dateIndex == 0 ? List.of(DATE, INTEGER) : List.of(INTEGER, DATE),
+            call -> {
+              long date = call.getLong(dateIndex);
+              if (Timestamps.isInfiniteDate(date)) {
+                return date;
+              }
+              long result = date + sign * call.getLong(offsetIndex);
+              return call.getSignature().canFail() ? Timestamps.checkDate(result) : result;
+            })
+        .markFailingUnless(hasSmallOffset)
+        .withFastPath(
+            call ->
+                call.getSignature().canFail() || !hasSmallOffset.test(call)
+                    ? requireFiniteDate(
+                        dateIndex,
+                        LongPaths.createAddition(sign, Timestamps.MIN_DATE, Timestamps.MAX_DATE))
+                    : LongPaths.createLinear(
+                        dateIndex,
+                        1,
+                        sign * call.getLong(offsetIndex),
+                        Timestamps.MIN_DATE,
+                        Timestamps.MAX_DATE));
+  }
+
+  private static void defineTimestampShift(
+      FunctionTable table,
+      String symbol,
+      SqlType type,
+      int index,
+      UnaryOperator<Interval> applySign) {
+    int offsetIndex = 1 - index;
+    boolean isDate = type.equals(DATE);
+    table
+        .define(
+            symbol,
+            isDate ? TIMESTAMP : type,
+            index == 0 ? List.of(type, INTERVAL) : List.of(INTERVAL, type),
+            call -> {
+              long start = isDate ? Timestamps.fromDate(call.getLong(index)) : call.getLong(index);
+              long result =
+                  Timestamps.addInterval(
+                      start, applySign.apply(call.getInterval(offsetIndex)), call.getZoneOf(index));
+              return call.getSignature().canFail() && !Timestamps.isInfinite(start)
+                  ? Timestamps.checkTimestamp(result)
+                  : result;
+            })
+        .markFailingUnless(call -> hasSmallInterval(call, offsetIndex))
+        .withFastPath(
+            call -> {
+              if (!hasSmallInterval(call, offsetIndex)) {
+                return null;
+              }
+              Interval interval = applySign.apply(call.getInterval(offsetIndex));
+              ZoneId zone = call.getZoneOf(index);
+              long unit = isDate ? Timestamps.MICROSECONDS_PER_DAY : 1;
+              long minimum = Timestamps.MIN_TIMESTAMP / unit;
+              long maximum = Timestamps.MAX_TIMESTAMP / unit;
+              return interval.months() == 0 && (interval.days() == 0 || zone instanceof ZoneOffset)
+                  ? LongPaths.createLinear(
+                      index,
+                      unit,
+                      interval.days() * Timestamps.MICROSECONDS_PER_DAY + interval.microseconds(),
+                      minimum,
+                      maximum)
+                  : LongPaths.createMapping(
+                      index,
+                      minimum,
+                      maximum,
+                      value -> Timestamps.addInterval(value * unit, interval, zone));
+            });
+  }
+
+  private static boolean hasSmallInterval(Arguments call, int index) {
+    if (!call.hasValue(index)) {
+      return false;
+    }
+    Interval interval = call.getInterval(index);
+    return Math.abs(interval.months() * 30L)
+            + Math.abs((long) interval.days())
+            + Math.abs(interval.microseconds() / Timestamps.MICROSECONDS_PER_DAY)
+        <= MAX_UNCHECKED_DAYS;
+  }
+
+  private static FastPath requireFiniteDate(int index, FastPath path) {
+    return LongPaths.restrictArgument(index, Timestamps.MIN_DATE, Timestamps.MAX_DATE, path);
+  }
+
+  private static @Nullable Long computeEnd(Arguments call, int index) {
+    return call.hasValue(index) && call.hasValue(index + 1)
+        ? Timestamps.addInterval(
+            call.getLong(index), call.getInterval(index + 1), call.getZoneOf(index))
+        : null;
+  }
+
+  /** The endpoints of a period may come in either order; NULL is an unknown end. */
+  private static @Nullable Boolean testOverlap(
+      @Nullable Long start,
+      @Nullable Long end,
+      @Nullable Long otherStart,
+      @Nullable Long otherEnd) {
+    if (BoxedValues.compare(start, end) > 0) {
+      return testOverlap(end, start, otherStart, otherEnd);
+    }
+    if (BoxedValues.compare(otherStart, otherEnd) > 0) {
+      return testOverlap(start, end, otherEnd, otherStart);
+    }
+    if (start == null || otherStart == null) {
+      return null;
+    }
+    if (start > otherStart) {
+      return testOverlap(otherStart, otherEnd, start, end);
+    }
+    if (end != null && start < otherStart && otherStart < end) {
+      return true;
+    }
+    return (end == null || otherEnd == null) ? null : start.equals(otherStart);
+  }
+}

@@ -1,0 +1,177 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.BIGINT;
+import static dev.convoy.types.SqlType.DATE;
+import static dev.convoy.types.SqlType.DOUBLE;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.NUMERIC;
+import static dev.convoy.types.SqlType.REAL;
+import static dev.convoy.types.SqlType.TEXT;
+import static dev.convoy.types.SqlType.TIMESTAMP;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.NumberTemplate;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions over any type, and the internal functions of the optimizer. */
+final class GenericFunctions {
+  /**
+   * Counts up from a random start, so that the ids of two nodes collide with negligible
+   * probability.
+   */
+  private static final AtomicLong NEXT_ROW_ID =
+      new AtomicLong(UUID.randomUUID().getLeastSignificantBits());
+
+  private GenericFunctions() {}
+
+  static void register(FunctionTable table) {
+    table.defineTemplate("greatest", types -> createExtremum("GREATEST", types, 1));
+    table.defineTemplate("least", types -> createExtremum("LEAST", types, -1));
+    table.defineTemplate(
+        "num_nulls",
+        types ->
+            new Overload(
+                    INTEGER,
+                    StringFunctions.typeUnknownsAsText(types),
+                    call -> call.getCount() - countValues(call))
+                .acceptNulls());
+    table.defineTemplate(
+        "num_nonnulls",
+        types ->
+            new Overload(
+                    INTEGER,
+                    StringFunctions.typeUnknownsAsText(types),
+                    GenericFunctions::countValues)
+                .acceptNulls());
+    table.defineTemplate("nullif", GenericFunctions::createNullIf);
+    table.defineTemplate(
+        "pg_typeof",
+        types ->
+            types.size() != 1
+                ? null
+                : new Overload(
+                        TEXT,
+                        types,
+                        call ->
+                            TypeCoercion.removeModifiers(call.getType(0))
+                                .toString()
+                                .replace("bpchar", "character"))
+                    .acceptNulls());
+    table.defineTemplate(
+        "representation",
+        types ->
+            types.size() != 1
+                ? null
+                : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
+    table
+        .define("unique_row_id", BIGINT, List.of(), call -> NEXT_ROW_ID.getAndIncrement())
+        .markVolatile();
+    table
+        .define("gen_random_uuid", SqlType.UUID, List.of(), call -> UUID.randomUUID())
+        .markVolatile();
+    for (SqlType type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
+      table
+          .define(
+              "to_char",
+              TEXT,
+              List.of(type, TEXT),
+              call ->
+                  call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new)
+                      .format(
+                          (BigDecimal)
+                              Casts.convertValue(
+                                  requireNonNull(call.getValue(0)), type, NUMERIC, true, call)))
+          .markFailing();
+    }
+  }
+
+  private static @Nullable Overload createExtremum(String name, List<SqlType> types, int sign) {
+    if (types.isEmpty()) {
+      return null;
+    }
+    SqlType common = TypeCoercion.getCommonType(name, types);
+    return new Overload(
+            common,
+            Collections.nCopies(types.size(), common),
+            call -> {
+              Object best = null;
+              for (int i = 0; i < call.getCount(); i++) {
+                if (call.hasValue(i)
+                    && (best == null || sign * BoxedValues.compare(call.getValue(i), best) > 0)) {
+                  best = call.getValue(i);
+                }
+              }
+              return best;
+            })
+        .acceptNulls();
+  }
+
+  /**
+   * The result has the first argument's type, unless the comparison converts that to another kind
+   * of number or to text.
+   */
+  private static @Nullable Overload createNullIf(List<SqlType> types) {
+    if (types.size() != 2) {
+      return null;
+    }
+    SqlType first = types.getFirst();
+    SqlType compared = TypeCoercion.getComparisonType(first, types.getLast());
+    boolean keepsType =
+        first.kind() == compared.kind()
+            || (first.isInteger() && compared.isInteger())
+            || first.equals(REAL)
+            || first.equals(DATE)
+            || first.equals(TIMESTAMP);
+    SqlType type = keepsType ? first : TypeCoercion.removeModifiers(compared);
+    SqlType boxed = TypeCoercion.removeModifiers(compared);
+    return new Overload(
+            type,
+            List.of(type, compared),
+            call -> {
+              Object value = call.getValue(0);
+              return value == null
+                      || BoxedValues.compare(
+                              type.kind() == boxed.kind()
+                                  ? value
+                                  : Casts.convertValue(value, type, boxed, false, call),
+                              call.getValue(1))
+                          == 0
+                  ? null
+                  : value;
+            })
+        .acceptNulls();
+  }
+
+  private static long countValues(Arguments call) {
+    return IntStream.range(0, call.getCount()).filter(call::hasValue).count();
+  }
+
+  /**
+   * Returns a number that differs between values that are equal but distinguishable. For an array
+   * it is a 64-bit hash.
+   */
+  private static long computeRepresentation(@Nullable Object value) {
+    return switch (value) {
+      case BigDecimal decimal -> decimal.scale();
+      case Double number -> Double.doubleToLongBits(number);
+      case Interval interval -> ((long) interval.months() << 32) + interval.days();
+      case List<?> elements -> {
+        long hash = 0;
+        for (Object element : elements) {
+          hash = Long.rotateLeft((hash + computeRepresentation(element)) * 0x9E3779B97F4A7C15L, 29);
+        }
+        yield hash;
+      }
+      case null, default -> 0;
+    };
+  }
+}

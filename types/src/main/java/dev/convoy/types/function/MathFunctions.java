@@ -1,0 +1,292 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.BIGINT;
+import static dev.convoy.types.SqlType.DOUBLE;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.NUMERIC;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.numeric.DecimalPowers;
+import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.numeric.NumberRanges;
+import dev.convoy.types.numeric.ScaledLongs;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Rounding, powers, logarithms, trigonometry and other functions of numbers. */
+final class MathFunctions {
+  private MathFunctions() {}
+
+  static void register(FunctionTable table) {
+    registerRounding(table);
+    registerPowers(table);
+    registerTrigonometry(table);
+    table.define(
+        "sign",
+        DOUBLE,
+        List.of(DOUBLE),
+        call -> call.getDouble(0) > 0 ? 1.0 : call.getDouble(0) < 0 ? -1.0 : 0.0);
+    table.define(
+        "sign", NUMERIC, List.of(NUMERIC), call -> BigDecimal.valueOf(call.getDecimal(0).signum()));
+    table.define("scale", INTEGER, List.of(NUMERIC), call -> (long) call.getDecimal(0).scale());
+    table.define(
+        "min_scale",
+        INTEGER,
+        List.of(NUMERIC),
+        call -> (long) Math.max(0, call.getDecimal(0).stripTrailingZeros().scale()));
+    table.define(
+        "trim_scale",
+        NUMERIC,
+        List.of(NUMERIC),
+        call -> Decimals.checkRange(call.getDecimal(0).stripTrailingZeros()));
+    table
+        .define("random", DOUBLE, List.of(), call -> ThreadLocalRandom.current().nextDouble())
+        .markVolatile();
+    for (SqlType type : List.of(INTEGER, BIGINT)) {
+      table
+          .define(
+              "gcd",
+              type,
+              List.of(type, type),
+              call -> NumberRanges.checkInteger(getInteger(call, 0).gcd(getInteger(call, 1)), type))
+          .markFailing();
+      table
+          .define(
+              "lcm",
+              type,
+              List.of(type, type),
+              call ->
+                  NumberRanges.checkInteger(
+                      computeLcm(getInteger(call, 0), getInteger(call, 1)), type))
+          .markFailing();
+    }
+    for (SqlType type : List.of(DOUBLE, NUMERIC)) {
+      table
+          .define(
+              "width_bucket",
+              INTEGER,
+              List.of(type, type, type, INTEGER),
+              MathFunctions::computeBucket)
+          .markFailing();
+    }
+  }
+
+  private static void registerRounding(FunctionTable table) {
+    defineTotal(table, "round", Math::rint);
+    defineTotal(table, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
+    defineTotal(table, "ceil ceiling", Math::ceil);
+    defineTotal(table, "floor", Math::floor);
+    defineRounding(table, "round", List.of(NUMERIC, INTEGER), RoundingMode.HALF_UP)
+        .withFastPath(MathFunctions::createRoundingPath);
+    defineRounding(table, "trunc", List.of(NUMERIC, INTEGER), RoundingMode.DOWN);
+    defineRounding(table, "ceil ceiling", List.of(NUMERIC), RoundingMode.CEILING);
+    defineRounding(table, "floor", List.of(NUMERIC), RoundingMode.FLOOR);
+  }
+
+  private static Overload defineRounding(
+      FunctionTable table, String names, List<SqlType> parameters, RoundingMode mode) {
+    return table
+        .define(
+            names,
+            NUMERIC,
+            parameters,
+            call -> Decimals.round(call.getDecimal(0), getDigitCount(call), mode))
+        .requireOnly(1)
+        .withResultType(MathFunctions::deriveRoundedType);
+  }
+
+  private static long getDigitCount(Arguments call) {
+    if (call.getCount() == 1) {
+      return 0;
+    }
+    return call.hasValue(1) ? call.getLong(1) : -1;
+  }
+
+  private static SqlType deriveRoundedType(Arguments call) {
+    SqlType type = call.getType(0);
+    long scale = getDigitCount(call);
+    return type.precision() < 0 || scale < 0 || scale > SqlType.MAX_LONG_PRECISION
+        ? NUMERIC
+        : SqlType.createNumeric(type.precision() - type.scale() + 1 + (int) scale, (int) scale);
+  }
+
+  private static @Nullable FastPath createRoundingPath(Arguments call) {
+    int shift = call.getType(0).scale() - call.getResultType().scale();
+    if (!ArithmeticOperators.hasLongResult(call)
+        || call.getType(0).getPhysicalType() != PhysicalType.LONG
+        || shift < 0) {
+      return null;
+    }
+    long divisor = ScaledLongs.getPowerOfTen(shift);
+    return LongPaths.createMapping(
+        0, Long.MIN_VALUE, Long.MAX_VALUE, value -> ScaledLongs.divideRounded(value, divisor));
+  }
+
+  private static void registerPowers(FunctionTable table) {
+    defineTotal(table, "cbrt ||/", Math::cbrt);
+    definePartial(
+        table,
+        "sqrt |/",
+        value -> {
+          if (value < 0) {
+            throw Decimals.createNegativeRoot();
+          }
+          return Math.sqrt(value);
+        });
+    definePartial(
+        table,
+        "exp",
+        value ->
+            NumberRanges.checkFloat(
+                Math.exp(value), DOUBLE, Double.isInfinite(value), Double.isInfinite(value)));
+    definePartial(table, "ln", value -> Math.log(checkLogarithmArgument(value)));
+    definePartial(table, "log log10", value -> Math.log10(checkLogarithmArgument(value)));
+    table
+        .define(
+            "^ power pow",
+            DOUBLE,
+            List.of(DOUBLE, DOUBLE),
+            call -> computePower(call.getDouble(0), call.getDouble(1)))
+        .markFailing();
+    table
+        .define("sqrt", NUMERIC, List.of(NUMERIC), call -> Decimals.sqrt(call.getDecimal(0)))
+        .markFailing();
+    table
+        .define("exp", NUMERIC, List.of(NUMERIC), call -> DecimalPowers.exp(call.getDecimal(0)))
+        .markFailing();
+    table
+        .define("ln", NUMERIC, List.of(NUMERIC), call -> DecimalPowers.ln(call.getDecimal(0)))
+        .markFailing();
+    table
+        .define(
+            "log log10",
+            NUMERIC,
+            List.of(NUMERIC),
+            call -> DecimalPowers.log(BigDecimal.TEN, call.getDecimal(0)))
+        .markFailing();
+    table
+        .define(
+            "log",
+            NUMERIC,
+            List.of(NUMERIC, NUMERIC),
+            call -> DecimalPowers.log(call.getDecimal(0), call.getDecimal(1)))
+        .markFailing();
+    table
+        .define(
+            "^ power pow",
+            NUMERIC,
+            List.of(NUMERIC, NUMERIC),
+            call -> DecimalPowers.power(call.getDecimal(0), call.getDecimal(1)))
+        .markFailing();
+  }
+
+  private static void registerTrigonometry(FunctionTable table) {
+    table.define("pi", DOUBLE, List.of(), call -> Math.PI);
+    table.define(
+        "atan2",
+        DOUBLE,
+        List.of(DOUBLE, DOUBLE),
+        call -> Math.atan2(call.getDouble(0), call.getDouble(1)));
+    defineTotal(table, "atan", Math::atan);
+    defineTotal(table, "sinh", Math::sinh);
+    defineTotal(table, "cosh", Math::cosh);
+    defineTotal(table, "tanh", Math::tanh);
+    defineTotal(table, "degrees", value -> value / (Math.PI / 180));
+    defineTotal(table, "radians", value -> value * (Math.PI / 180));
+    definePartial(table, "sin", value -> Math.sin(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(table, "cos", value -> Math.cos(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(table, "tan", value -> Math.tan(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(table, "cot", value -> 1 / Math.tan(checkMagnitude(value, Double.MAX_VALUE)));
+    definePartial(table, "asin", value -> Math.asin(checkMagnitude(value, 1)));
+    definePartial(table, "acos", value -> Math.acos(checkMagnitude(value, 1)));
+  }
+
+  private static Overload defineTotal(
+      FunctionTable table, String names, DoubleUnaryOperator function) {
+    return table.define(
+        names, DOUBLE, List.of(DOUBLE), call -> function.applyAsDouble(call.getDouble(0)));
+  }
+
+  private static void definePartial(
+      FunctionTable table, String names, DoubleUnaryOperator function) {
+    defineTotal(table, names, function).markFailing();
+  }
+
+  private static double checkLogarithmArgument(double value) {
+    DecimalPowers.checkLogarithmSign(value);
+    return value;
+  }
+
+  private static double checkMagnitude(double value, double limit) {
+    if (Math.abs(value) > limit) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "input " + value + " is out of range");
+    }
+    return value;
+  }
+
+  private static double computePower(double base, double exponent) {
+    if (base == 1 || (base == -1 && Double.isInfinite(exponent))) {
+      return 1;
+    }
+    DecimalPowers.checkPowerArguments(
+        base, exponent, Double.isNaN(exponent) || Math.floor(exponent) == exponent);
+    boolean hasInfinity = Double.isInfinite(base) || Double.isInfinite(exponent);
+    return NumberRanges.checkFloat(
+        Math.pow(base, exponent), DOUBLE, hasInfinity, hasInfinity || base == 0);
+  }
+
+  private static BigInteger getInteger(Arguments call, int index) {
+    return BigInteger.valueOf(call.getLong(index));
+  }
+
+  private static BigInteger computeLcm(BigInteger left, BigInteger right) {
+    return left.signum() == 0 ? left : left.multiply(right).abs().divide(left.gcd(right));
+  }
+
+  private static long computeBucket(Arguments call) {
+    int direction = Integer.signum(BoxedValues.compare(call.getValue(2), call.getValue(1)));
+    long count = call.getLong(3);
+    boolean isDouble = call.getType(0).equals(DOUBLE);
+    if (count <= 0
+        || direction == 0
+        || (isDouble
+            && (Double.isNaN(call.getDouble(0))
+                || !Double.isFinite(call.getDouble(2) - call.getDouble(1))))) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET,
+          "width_bucket needs a positive count and two different finite bounds");
+    }
+    if (direction * BoxedValues.compare(call.getValue(0), call.getValue(1)) < 0) {
+      return 0;
+    }
+    if (direction * BoxedValues.compare(call.getValue(0), call.getValue(2)) >= 0) {
+      return NumberRanges.checkInteger(count + 1, INTEGER);
+    }
+    if (isDouble) {
+      return (long)
+              (count
+                  * (call.getDouble(0) - call.getDouble(1))
+                  / (call.getDouble(2) - call.getDouble(1)))
+          + 1;
+    }
+    BigDecimal low = call.getDecimal(1);
+    return call.getDecimal(0)
+            .subtract(low)
+            .multiply(BigDecimal.valueOf(count))
+            .divide(call.getDecimal(2).subtract(low), 0, RoundingMode.DOWN)
+            .longValue()
+        + 1;
+  }
+}

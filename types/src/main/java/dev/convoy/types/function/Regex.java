@@ -1,0 +1,137 @@
+package dev.convoy.types.function;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/** A PostgreSQL regular expression, translated to {@link Pattern}, with a bound on backtracking. */
+final class Regex {
+  private static final long MAX_STEP_COUNT = 200_000_000;
+  private static final Pattern BRACKET_ITEM = Pattern.compile("\\[:(\\w+):]|\\\\.|[\\[\\]&]");
+  private static final Pattern TOKEN =
+      Pattern.compile("\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^\\]])*+]|\\\\.|\\$|\\{(?!\\d)");
+
+  /** Counts the reads of a match, because a match cannot be interrupted otherwise. */
+  private static final class BoundedText implements CharSequence {
+    private final String text;
+    private long stepCount;
+
+    BoundedText(String text) {
+      this.text = text;
+    }
+
+    @Override
+    public char charAt(int index) {
+      if (++stepCount > MAX_STEP_COUNT) {
+        throw createTooComplex();
+      }
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
+  private final Pattern pattern;
+
+  /** Raises 2201B for an invalid expression and 22023 for an invalid flag. */
+  Regex(String expression, String flags) {
+    int options = Pattern.DOTALL | Pattern.UNIX_LINES;
+    for (int i = 0; i < flags.length(); i++) {
+      options =
+          switch (flags.charAt(i)) {
+            case 'i' -> options | Pattern.CASE_INSENSITIVE;
+            case 'c' -> options & ~Pattern.CASE_INSENSITIVE;
+            case 'n', 'm' -> (options & ~Pattern.DOTALL) | Pattern.MULTILINE;
+            case 'x' -> options | Pattern.COMMENTS;
+            case 'g', 's' -> options;
+            default ->
+                throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid regular expression option: \"" + flags.charAt(i) + "\"");
+          };
+    }
+    boolean isMultiline = (options & Pattern.MULTILINE) != 0;
+    try {
+      pattern =
+          Pattern.compile(
+              TOKEN
+                  .matcher(expression)
+                  .replaceAll(
+                      token ->
+                          Matcher.quoteReplacement(translateToken(token.group(), isMultiline))),
+              options);
+    } catch (PatternSyntaxException e) {
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: " + e.getDescription(),
+          e);
+    }
+  }
+
+  /** Returns at most {@code limit} matches, in order. */
+  List<MatchResult> findMatches(String text, int limit) {
+    try {
+      return pattern.matcher(new BoundedText(text)).results().limit(limit).toList();
+    } catch (StackOverflowError e) {
+      throw createTooComplex();
+    }
+  }
+
+  private static String translateToken(String token, boolean isMultiline) {
+    if (token.startsWith("[")) {
+      int start = token.startsWith("[^") ? 2 : 1;
+      String items =
+          BRACKET_ITEM
+              .matcher(token.substring(start, token.length() - 1))
+              .replaceAll(item -> Matcher.quoteReplacement(translateBracketItem(item)));
+      return token.substring(0, start) + items + "]";
+    }
+    return switch (token) {
+      case "$" -> isMultiline ? "$" : "\\z";
+      case "{" -> "\\{";
+      case "\\Z" -> "\\z";
+      case "\\b" -> "\\x08";
+      case "\\B" -> "\\\\";
+      case "\\y" -> "\\b";
+      case "\\Y" -> "\\B";
+      case "\\m" -> "\\b(?=\\w)";
+      case "\\M" -> "\\b(?<=\\w)";
+      default -> token;
+    };
+  }
+
+  private static String translateBracketItem(MatchResult item) {
+    String className = item.group(1);
+    if (className == null) {
+      return item.group().length() == 1 ? "\\" + item.group() : item.group();
+    }
+    return switch (className) {
+      case "word" -> "\\w";
+      case "xdigit" -> "\\p{XDigit}";
+      case "ascii" -> "\\p{ASCII}";
+      default -> "\\p{" + Character.toUpperCase(className.charAt(0)) + className.substring(1) + "}";
+    };
+  }
+
+  private static SqlException createTooComplex() {
+    return new SqlException(
+        SqlState.INVALID_REGULAR_EXPRESSION, "regular expression is too complex for this input");
+  }
+}

@@ -1,0 +1,455 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.BIGINT;
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.Strings;
+import dev.convoy.types.kernel.TextPaths;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * String functions under collation C: positions count code points, and only ASCII letters have a
+ * case.
+ */
+final class StringFunctions {
+  private static final int MAX_LENGTH = 1 << 28;
+  private static final List<SqlType> ONE_TEXT = List.of(TEXT);
+  private static final List<SqlType> TWO_TEXTS = List.of(TEXT, TEXT);
+  private static final Pattern FORMAT_SPECIFIER =
+      Pattern.compile("%(?:([1-9]\\d{0,5})\\$)?(-?)(\\d{0,6})(.?)");
+  private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  private StringFunctions() {}
+
+  static void register(FunctionTable table) {
+    registerInspection(table);
+    registerSlicing(table);
+    registerEditing(table);
+    registerConcatenation(table);
+    table
+        .define("chr", TEXT, List.of(INTEGER), call -> createCharacter(call.getLong(0)))
+        .markFailing();
+    table.define("md5", TEXT, ONE_TEXT, call -> computeMd5(call.getText(0)));
+    table.define(
+        "to_hex", TEXT, List.of(INTEGER), call -> Integer.toHexString((int) call.getLong(0)));
+    table.define("to_hex", TEXT, List.of(BIGINT), call -> Long.toHexString(call.getLong(0)));
+    table.define("quote_ident", TEXT, ONE_TEXT, call -> quoteIdentifier(call.getText(0)));
+    table.define("quote_literal", TEXT, ONE_TEXT, call -> quoteLiteral(call.getText(0)));
+  }
+
+  private static void registerInspection(FunctionTable table) {
+    table
+        .define(
+            "length char_length character_length",
+            INTEGER,
+            ONE_TEXT,
+            call -> (long) Strings.getLength(call.getText(0)))
+        .withFastPath(call -> TextPaths.createMapping(TextPaths::countCodePoints));
+    for (SqlType type : List.of(TEXT, SqlType.of(TypeKind.CHAR))) {
+      table.define(
+          "octet_length",
+          INTEGER,
+          List.of(type),
+          call -> (long) Strings.pad(call.getText(0), call.getType(0)).getBytes(UTF_8).length);
+    }
+    table.define(
+        "bit_length", INTEGER, ONE_TEXT, call -> 8L * call.getText(0).getBytes(UTF_8).length);
+    table.define(
+        "ascii",
+        INTEGER,
+        ONE_TEXT,
+        call -> call.getText(0).isEmpty() ? 0L : call.getText(0).codePointAt(0));
+    table.define(
+        "starts_with ^@", BOOLEAN, TWO_TEXTS, call -> call.getText(0).startsWith(call.getText(1)));
+    table.define(
+        "strpos position",
+        INTEGER,
+        TWO_TEXTS,
+        call -> {
+          int index = call.getText(0).indexOf(call.getText(1));
+          return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
+        });
+  }
+
+  private static void registerSlicing(FunctionTable table) {
+    table
+        .define(
+            "substring substr",
+            TEXT,
+            List.of(TEXT, INTEGER, INTEGER),
+            call -> takeSubstring(call.getText(0), call.getLong(1), getSubstringLength(call)))
+        .requireOnly(2)
+        .markFailingUnless(call -> getSubstringLength(call) >= 0)
+        .withFastPath(
+            call ->
+                call.hasValue(1) && call.getLong(1) > 0 && getSubstringLength(call) >= 0
+                    ? TextPaths.createSubstring(call.getLong(1) - 1, getSubstringLength(call))
+                    : null);
+    table
+        .define(
+            "left",
+            TEXT,
+            List.of(TEXT, INTEGER),
+            call ->
+                Strings.slice(
+                    call.getText(0),
+                    0,
+                    call.getLong(1)
+                        + (call.getLong(1) < 0 ? Strings.getLength(call.getText(0)) : 0)))
+        .withFastPath(
+            call ->
+                call.hasValue(1) && call.getLong(1) >= 0
+                    ? TextPaths.createSubstring(0, call.getLong(1))
+                    : null);
+    table.define(
+        "right",
+        TEXT,
+        List.of(TEXT, INTEGER),
+        call ->
+            Strings.slice(
+                call.getText(0),
+                (call.getLong(1) < 0 ? 0 : Strings.getLength(call.getText(0))) - call.getLong(1),
+                MAX_LENGTH));
+    table
+        .define(
+            "btrim trim",
+            TEXT,
+            TWO_TEXTS,
+            call -> trimEnd(trimStart(call.getText(0), call.getText(1, " ")), call.getText(1, " ")))
+        .requireOnly(1);
+    table
+        .define("ltrim", TEXT, TWO_TEXTS, call -> trimStart(call.getText(0), call.getText(1, " ")))
+        .requireOnly(1);
+    table
+        .define("rtrim", TEXT, TWO_TEXTS, call -> trimEnd(call.getText(0), call.getText(1, " ")))
+        .requireOnly(1);
+    table
+        .define(
+            "split_part",
+            TEXT,
+            List.of(TEXT, TEXT, INTEGER),
+            call -> getPart(split(call.getText(0), call.getText(1)), call.getLong(2)))
+        .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0);
+  }
+
+  private static void registerEditing(FunctionTable table) {
+    table.define("lower", TEXT, ONE_TEXT, call -> toLowerCase(call.getText(0)));
+    table.define("upper", TEXT, ONE_TEXT, call -> shiftLetters(call.getText(0), 'a', 'A'));
+    table.define("initcap", TEXT, ONE_TEXT, call -> capitalizeWords(call.getText(0)));
+    table.define(
+        "reverse", TEXT, ONE_TEXT, call -> new StringBuilder(call.getText(0)).reverse().toString());
+    table.define(
+        "replace",
+        TEXT,
+        List.of(TEXT, TEXT, TEXT),
+        call ->
+            call.getText(1).isEmpty()
+                ? call.getText(0)
+                : call.getText(0).replace(call.getText(1), call.getText(2)));
+    table.define(
+        "translate",
+        TEXT,
+        List.of(TEXT, TEXT, TEXT),
+        call -> translate(call.getText(0), call.getText(1), call.getText(2)));
+    table
+        .define(
+            "repeat",
+            TEXT,
+            List.of(TEXT, INTEGER),
+            call -> repeat(call.getText(0), call.getLong(1)))
+        .markFailing();
+    table
+        .define(
+            "lpad",
+            TEXT,
+            List.of(TEXT, INTEGER, TEXT),
+            call -> createPadding(call) + Strings.slice(call.getText(0), 0, call.getLong(1)))
+        .requireOnly(2)
+        .markFailingUnless(StringFunctions::hasSmallWidth);
+    table
+        .define(
+            "rpad",
+            TEXT,
+            List.of(TEXT, INTEGER, TEXT),
+            call -> Strings.slice(call.getText(0), 0, call.getLong(1)) + createPadding(call))
+        .requireOnly(2)
+        .markFailingUnless(StringFunctions::hasSmallWidth);
+    table
+        .define(
+            "overlay",
+            TEXT,
+            List.of(TEXT, TEXT, INTEGER, INTEGER),
+            call -> {
+              long length = call.hasValue(3) ? call.getLong(3) : Strings.getLength(call.getText(1));
+              return takeSubstring(call.getText(0), 1, call.getLong(2) - 1)
+                  + call.getText(1)
+                  + Strings.slice(call.getText(0), call.getLong(2) + length - 1, MAX_LENGTH);
+            })
+        .requireOnly(3)
+        .markFailing();
+  }
+
+  private static void registerConcatenation(FunctionTable table) {
+    table.defineTemplate(
+        "||",
+        types -> {
+          List<SqlType> operands = typeUnknownsAsText(types);
+          boolean isValid =
+              operands.size() == 2
+                  && operands.stream().anyMatch(TypeCoercion::isString)
+                  && operands.stream().allMatch(type -> type.elementType() == null);
+          return isValid
+              ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
+              : null;
+        });
+    table.defineTemplate(
+        "concat",
+        types ->
+            types.isEmpty()
+                ? null
+                : new Overload(TEXT, typeUnknownsAsText(types), call -> joinArguments(call, 0, ""))
+                    .acceptNulls());
+    table.defineTemplate(
+        "concat_ws",
+        types ->
+            types.size() < 2
+                ? null
+                : new Overload(
+                        TEXT,
+                        typeAfterText(types),
+                        call -> call.hasValue(0) ? joinArguments(call, 1, call.getText(0)) : null)
+                    .acceptNulls());
+    table.defineTemplate(
+        "format",
+        types ->
+            types.isEmpty()
+                ? null
+                : new Overload(
+                        TEXT,
+                        typeAfterText(types),
+                        call -> call.hasValue(0) ? formatArguments(call) : null)
+                    .acceptNulls()
+                    .markFailing());
+  }
+
+  static List<SqlType> typeUnknownsAsText(List<SqlType> types) {
+    return types.stream().map(type -> type.kind() == TypeKind.UNKNOWN ? TEXT : type).toList();
+  }
+
+  static String toLowerCase(String text) {
+    return shiftLetters(text, 'A', 'a');
+  }
+
+  static List<String> split(String text, String separator) {
+    if (separator.isEmpty()) {
+      return List.of(text);
+    }
+    List<String> parts = new ArrayList<>();
+    int start = 0;
+    for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+      parts.add(text.substring(start, end));
+      start = end + separator.length();
+    }
+    parts.add(text.substring(start));
+    return parts;
+  }
+
+  private static List<SqlType> typeAfterText(List<SqlType> types) {
+    List<SqlType> parameters = new ArrayList<>(typeUnknownsAsText(types));
+    parameters.set(0, TEXT);
+    return parameters;
+  }
+
+  private static String castToText(Arguments call, int index) {
+    return Casts.convertToText(
+        requireNonNull(call.getValue(index)), call.getType(index), call.getContext());
+  }
+
+  private static String joinArguments(Arguments call, int start, String separator) {
+    return IntStream.range(start, call.getCount())
+        .filter(call::hasValue)
+        .mapToObj(call::formatValue)
+        .collect(Collectors.joining(separator));
+  }
+
+  private static String formatArguments(Arguments call) {
+    Matcher specifier = FORMAT_SPECIFIER.matcher(call.getText(0));
+    StringBuilder result = new StringBuilder();
+    int index = 0;
+    while (specifier.find()) {
+      String text = "%";
+      if (!specifier.group().equals("%%")) {
+        index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
+        text = formatArgument(call, index, specifier.group(4));
+        String padding =
+            repeat(" ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
+        text = specifier.group(2).isEmpty() ? padding + text : text + padding;
+      }
+      specifier.appendReplacement(result, Matcher.quoteReplacement(text));
+    }
+    return specifier.appendTail(result).toString();
+  }
+
+  private static String formatArgument(Arguments call, int index, String conversion) {
+    if (index >= call.getCount()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
+    }
+    if (conversion.equals("I") && !call.hasValue(index)) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+    }
+    return switch (conversion) {
+      case "s" -> call.formatValue(index);
+      case "I" -> quoteIdentifier(call.formatValue(index));
+      case "L" -> call.hasValue(index) ? quoteLiteral(call.formatValue(index)) : "NULL";
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unrecognized format() type specifier \"" + conversion + "\"");
+    };
+  }
+
+  private static String quoteIdentifier(String name) {
+    return PLAIN_IDENTIFIER.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static String quoteLiteral(String text) {
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** Returns -1 for a length that is not known. */
+  private static long getSubstringLength(Arguments call) {
+    if (call.getCount() == 2) {
+      return 1L << 40;
+    }
+    return call.hasValue(2) ? call.getLong(2) : -1;
+  }
+
+  private static String takeSubstring(String text, long position, long length) {
+    if (length < 0) {
+      throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
+    }
+    return Strings.slice(text, position - 1, position - 1 + length);
+  }
+
+  private static String getPart(List<String> parts, long position) {
+    if (position == 0) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
+    }
+    return Math.abs(position) > parts.size()
+        ? ""
+        : parts.get((int) (position > 0 ? position - 1 : parts.size() + position));
+  }
+
+  private static String trimStart(String text, String characters) {
+    int start = 0;
+    while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+      start = text.offsetByCodePoints(start, 1);
+    }
+    return text.substring(start);
+  }
+
+  private static String trimEnd(String text, String characters) {
+    int end = text.length();
+    while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+      end = text.offsetByCodePoints(end, -1);
+    }
+    return text.substring(0, end);
+  }
+
+  private static String shiftLetters(String text, char sourceBase, char targetBase) {
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      int letter = characters[i] - sourceBase;
+      if (letter >= 0 && letter < 26) {
+        characters[i] = (char) (targetBase + letter);
+      }
+    }
+    return new String(characters);
+  }
+
+  private static String capitalizeWords(String text) {
+    char[] characters = toLowerCase(text).toCharArray();
+    boolean isInWord = false;
+    for (int i = 0; i < characters.length; i++) {
+      boolean isWordCharacter = characters[i] < 128 && Character.isLetterOrDigit(characters[i]);
+      if (isWordCharacter && !isInWord) {
+        characters[i] = Character.toUpperCase(characters[i]);
+      }
+      isInWord = isWordCharacter;
+    }
+    return new String(characters);
+  }
+
+  private static String translate(String text, String source, String target) {
+    StringBuilder result = new StringBuilder();
+    text.codePoints()
+        .forEach(
+            codePoint -> {
+              int index = source.indexOf(codePoint);
+              int position = source.codePointCount(0, Math.max(index, 0));
+              result.append(
+                  index < 0
+                      ? Character.toString(codePoint)
+                      : Strings.slice(target, position, position + 1L));
+            });
+    return result.toString();
+  }
+
+  private static boolean hasSmallWidth(Arguments call) {
+    return call.hasValue(1) && call.getLong(1) < MAX_LENGTH / 4;
+  }
+
+  private static String createPadding(Arguments call) {
+    String fill = call.getText(2, " ");
+    long width = call.getLong(1) - Strings.getLength(call.getText(0));
+    return fill.isEmpty()
+        ? ""
+        : Strings.slice(repeat(fill, width / Strings.getLength(fill) + 1), 0, width);
+  }
+
+  private static String repeat(String text, long count) {
+    if (text.length() * count > MAX_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length exceeds " + MAX_LENGTH + " characters");
+    }
+    return text.repeat((int) Math.max(count, 0));
+  }
+
+  private static String createCharacter(long codePoint) {
+    if (codePoint <= 0
+        || codePoint > Character.MAX_CODE_POINT
+        || Character.getType((int) codePoint) == Character.SURROGATE) {
+      throw new SqlException(
+          codePoint < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "character number " + codePoint + " is not permitted");
+    }
+    return Character.toString((int) codePoint);
+  }
+
+  private static String computeMd5(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

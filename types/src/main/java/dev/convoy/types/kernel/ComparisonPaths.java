@@ -1,0 +1,101 @@
+package dev.convoy.types.kernel;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.numeric.ScaledLongs;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+
+/**
+ * Comparisons of vectors that have one representation. A comparison is a mask of the orders for
+ * which it is true.
+ */
+public final class ComparisonPaths {
+  public static final int LESS = 1;
+  public static final int EQUAL = 2;
+  public static final int GREATER = 4;
+
+  private ComparisonPaths() {}
+
+  /** Returns a fast path that never declines. */
+  public static FastPath create(PhysicalType type, int orderMask) {
+    return switch (type) {
+      case LONG -> createForLongs(orderMask);
+      case NUMERIC -> createForNumerics(orderMask);
+      case DOUBLE, TEXT, OBJECT -> createGeneral(orderMask);
+    };
+  }
+
+  /** Returns 1 if the sign of {@code order} is in {@code orderMask}, else 0. */
+  public static int testOrder(int orderMask, int order) {
+    return (orderMask >> (Integer.signum(order) + 1)) & 1;
+  }
+
+  private static FastPath createForLongs(int orderMask) {
+    FlatOperand leftOperand = new FlatOperand();
+    FlatOperand rightOperand = new FlatOperand();
+    long whenEqual = testOrder(orderMask, 0);
+    long flipIfLess = testOrder(orderMask, -1) ^ whenEqual;
+    long flipIfGreater = testOrder(orderMask, 1) ^ whenEqual;
+    return (arguments, result) -> {
+      long[] left = leftOperand.getLongs(arguments[0]);
+      long[] right = rightOperand.getLongs(arguments[1]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        values[row] =
+            whenEqual
+                ^ (LongPaths.isLess(left[row], right[row]) & flipIfLess)
+                ^ (LongPaths.isLess(right[row], left[row]) & flipIfGreater);
+      }
+      return true;
+    };
+  }
+
+  private static FastPath createForNumerics(int orderMask) {
+    NumericOperand left = new NumericOperand();
+    NumericOperand right = new NumericOperand();
+    return (arguments, result) -> {
+      left.load(arguments[0]);
+      right.load(arguments[1]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        int scale = Math.max(left.getScales()[row], right.getScales()[row]);
+        long leftValue =
+            NumericPaths.rescale(left.getUnscaled()[row], left.getScales()[row], scale);
+        long rightValue =
+            NumericPaths.rescale(right.getUnscaled()[row], right.getScales()[row], scale);
+        if (ScaledLongs.isCompact(leftValue) && ScaledLongs.isCompact(rightValue)) {
+          values[row] = testOrder(orderMask, Long.signum(leftValue - rightValue));
+        } else if (!result.isNull(row)) {
+          values[row] =
+              testOrder(
+                  orderMask,
+                  BoxedValues.compare(arguments[0].getValue(row), arguments[1].getValue(row)));
+        }
+      }
+      return true;
+    };
+  }
+
+  private static FastPath createGeneral(int orderMask) {
+    FlatOperand leftOperand = new FlatOperand();
+    FlatOperand rightOperand = new FlatOperand();
+    return (arguments, result) -> {
+      FlatVector left = leftOperand.flatten(arguments[0]);
+      boolean isRightConstant = arguments[1] instanceof ConstantVector;
+      FlatVector right =
+          arguments[1] instanceof ConstantVector constant
+              ? constant.getSingleRow()
+              : rightOperand.flatten(arguments[1]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (!result.isNull(row)) {
+          values[row] =
+              testOrder(orderMask, left.compareRows(row, right, isRightConstant ? 0 : row));
+        }
+      }
+      return true;
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package dev.convoy.types.kernel;
+
+import dev.convoy.types.vector.LongVector;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Fast paths on stored longs. The loops without a branch ignore NULL flags: an overflow under a
+ * NULL only declines the batch.
+ */
+public final class LongPaths {
+  /** Computes {@code result} from two arrays; returns false to decline. */
+  private interface Loop {
+    boolean run(long[] left, long[] right, LongVector result);
+  }
+
+  private LongPaths() {}
+
+  /** Returns {@code left + sign * right}, declining results outside {@code [minimum, maximum]}. */
+  public static FastPath createAddition(int sign, long minimum, long maximum) {
+    return createBinary(
+        (left, right, result) ->
+            (sign > 0 ? add(left, right, result) : subtract(left, right, result))
+                && isWithin(result, minimum, maximum));
+  }
+
+  /**
+   * Returns {@code left * leftFactor + right * rightFactor}, which the types keep from overflowing.
+   */
+  public static FastPath createWeightedSum(long leftFactor, long rightFactor) {
+    return createBinary(
+        (left, right, result) -> {
+          long[] values = result.getValues();
+          for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+            values[row] = left[row] * leftFactor + right[row] * rightFactor;
+          }
+          return true;
+        });
+  }
+
+  /** Returns the product of operands that the types keep from overflowing a long. */
+  public static FastPath createNarrowProduct(long maximum) {
+    return createBinary(
+        (left, right, result) -> {
+          long[] values = result.getValues();
+          for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+            values[row] = left[row] * right[row];
+          }
+          return isWithin(result, ~maximum, maximum);
+        });
+  }
+
+  public static FastPath createCheckedProduct() {
+    return createBinary(
+        (left, right, result) -> {
+          long[] values = result.getValues();
+          long overflow = 0;
+          for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+            values[row] = left[row] * right[row];
+            overflow |= Math.multiplyHigh(left[row], right[row]) ^ (values[row] >> 63);
+          }
+          return overflow == 0;
+        });
+  }
+
+  /** Returns the quotient or the remainder, declining the divisors 0 and -1. */
+  public static FastPath createDivision(boolean isRemainder) {
+    return createBinary(
+        (left, right, result) -> {
+          long[] values = result.getValues();
+          for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+            long divisor = right[row];
+            if (divisor != 0 && divisor != -1) {
+              values[row] = isRemainder ? left[row] % divisor : left[row] / divisor;
+            } else if (!result.isNull(row)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  /**
+   * Returns {@code value * factor + offset} for the argument at {@code index}, declining arguments
+   * outside {@code [minimum, maximum]}.
+   */
+  public static FastPath createLinear(
+      int index, long factor, long offset, long minimum, long maximum) {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      LongVector input = (LongVector) operand.flatten(arguments[index]);
+      long[] source = input.getValues();
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        values[row] = source[row] * factor + offset;
+      }
+      return isWithin(input, minimum, maximum);
+    };
+  }
+
+  /**
+   * Applies {@code function} to the argument at {@code index}, declining arguments outside {@code
+   * [minimum, maximum]}.
+   */
+  public static FastPath createMapping(
+      int index, long minimum, long maximum, LongUnaryOperator function) {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      long[] source = operand.getLongs(arguments[index]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (source[row] >= minimum && source[row] <= maximum) {
+          values[row] = function.applyAsLong(source[row]);
+        } else if (!result.isNull(row)) {
+          return false;
+        }
+      }
+      return true;
+    };
+  }
+
+  /**
+   * Declines the batches in which the argument at {@code index} leaves {@code [minimum, maximum]}.
+   */
+  public static FastPath restrictArgument(int index, long minimum, long maximum, FastPath path) {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) ->
+        isWithin((LongVector) operand.flatten(arguments[index]), minimum, maximum)
+            && path.tryApply(arguments, result);
+  }
+
+  /** Returns 1 if {@code left < right}, else 0, without a branch. */
+  public static long isLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+
+  private static FastPath createBinary(Loop loop) {
+    FlatOperand left = new FlatOperand();
+    FlatOperand right = new FlatOperand();
+    return (arguments, result) ->
+        loop.run(left.getLongs(arguments[0]), right.getLongs(arguments[1]), (LongVector) result);
+  }
+
+  private static boolean add(long[] left, long[] right, LongVector result) {
+    long[] values = result.getValues();
+    long overflow = 0;
+    for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+      long sum = left[row] + right[row];
+      overflow |= (left[row] ^ sum) & (right[row] ^ sum);
+      values[row] = sum;
+    }
+    return overflow >= 0;
+  }
+
+  private static boolean subtract(long[] left, long[] right, LongVector result) {
+    long[] values = result.getValues();
+    long overflow = 0;
+    for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+      long difference = left[row] - right[row];
+      overflow |= (left[row] ^ right[row]) & (left[row] ^ difference);
+      values[row] = difference;
+    }
+    return overflow >= 0;
+  }
+
+  private static boolean isWithin(LongVector vector, long minimum, long maximum) {
+    if (minimum == Long.MIN_VALUE && maximum == Long.MAX_VALUE) {
+      return true;
+    }
+    long[] values = vector.getValues();
+    long violations = 0;
+    for (int row = 0, rowCount = vector.getRowCount(); row < rowCount; row++) {
+      violations |= isLess(values[row], minimum) | isLess(maximum, values[row]);
+    }
+    return violations == 0;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.convoy.types.kernel;
+
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+
+/** Reads integers and numerics of either representation as unscaled values with a scale per row. */
+public final class NumericOperand {
+  private final FlatOperand operand = new FlatOperand();
+  private byte[] fixedScales = new byte[0];
+  private long[] unscaled = new long[0];
+  private byte[] scales = fixedScales;
+
+  public void load(Vector vector) {
+    FlatVector flat = operand.flatten(vector);
+    if (flat instanceof NumericVector numerics) {
+      unscaled = numerics.getUnscaled();
+      scales = numerics.getScales();
+      return;
+    }
+    unscaled = ((LongVector) flat).getValues();
+    if (fixedScales.length < unscaled.length) {
+      fixedScales = new byte[unscaled.length];
+      Arrays.fill(fixedScales, (byte) flat.getType().scale());
+    }
+    scales = fixedScales;
+  }
+
+  public long[] getUnscaled() {
+    return unscaled;
+  }
+
+  /** Returns the scales, which may be {@link NumericVector#WIDE}. */
+  public byte[] getScales() {
+    return scales;
+  }
+}
