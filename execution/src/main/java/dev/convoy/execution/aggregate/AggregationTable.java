@@ -1,12 +1,14 @@
 package dev.convoy.execution.aggregate;
 
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.execution.ColumnLayout;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.types.vector.RowSelector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class AggregationTable {
   private final FlatVector[] outputVectors;
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final BatchBuilder selectedRows;
+  private final RunDetector runDetector = new RunDetector();
+  private final GroupRuns runs = new GroupRuns();
+  private final RowSelector runKeySelector;
   private int[] rows = new int[0];
   private int nextOutputGroupId;
 
@@ -26,8 +31,12 @@ final class AggregationTable {
     keyIndexes = ColumnLayout.getIndexes(input, node.keys());
     groups = new GroupIdTable(ColumnLayout.getTypes(node.keys()));
     states = new GroupStates(node.aggregates(), input);
-    outputVectors = node.getOutputColumns().stream().map(column -> FlatVector.create(column.type())).toArray(FlatVector[]::new);
+    outputVectors =
+        node.getOutputColumns().stream()
+            .map(column -> FlatVector.create(column.type()))
+            .toArray(FlatVector[]::new);
     selectedRows = new BatchBuilder(ColumnLayout.getTypes(input));
+    runKeySelector = new RowSelector(ColumnLayout.getTypes(node.keys()));
     if (keyIndexes.length == 0) {
       groups.insertGroups(new Batch(1), groupIds);
       states.ensureGroupCount(1);
@@ -43,11 +52,18 @@ final class AggregationTable {
   }
 
   void addRows(Batch batch) {
-    if (keyIndexes.length > 0) {
-      groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
+    Batch keys = batch.selectColumns(keyIndexes);
+    if (runDetector.findRuns(keys, runs)) {
+      groups.insertGroups(
+          runKeySelector.selectRows(keys, runs.getStarts(), runs.getRunCount()),
+          runs.getGroupIds());
       states.ensureGroupCount(groups.getGroupCount());
+      states.addRuns(batch, runs);
+    } else {
+      groups.insertGroups(keys, groupIds);
+      states.ensureGroupCount(groups.getGroupCount());
+      states.addRows(batch, groupIds);
     }
-    states.addRows(batch, groupIds);
   }
 
   /** Adds the rows whose group exists, and returns the others, borrowed until the next call. */

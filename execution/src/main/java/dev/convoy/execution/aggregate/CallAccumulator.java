@@ -1,20 +1,21 @@
 package dev.convoy.execution.aggregate;
 
-import dev.convoy.types.aggregate.Accumulator;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.aggregate.Accumulator;
 import dev.convoy.types.aggregate.AggregateOrder;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.AggregateSignature;
-import java.util.ArrayList;
+import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.execution.ColumnLayout;
 import dev.convoy.types.vector.FlatVector;
-import java.util.List;
 import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.plan.node.SortKey;
 
 /**
  * The accumulator of an aggregate call. {@link #addRows} takes whole input batches, from which it
@@ -28,7 +29,11 @@ public final class CallAccumulator implements Accumulator {
   private int[] filteredRows = new int[0];
   private int[] filteredGroupIds = new int[0];
 
-  private CallAccumulator(Accumulator accumulator, List<Column> arguments, @Nullable Column filter, List<Column> input) {
+  private CallAccumulator(
+      Accumulator accumulator,
+      List<Column> arguments,
+      @Nullable Column filter,
+      List<Column> input) {
     this.accumulator = accumulator;
     this.argumentIndexes = ColumnLayout.getIndexes(input, arguments);
     this.filterIndex = filter == null ? -1 : ColumnLayout.getIndex(input, filter);
@@ -43,22 +48,34 @@ public final class CallAccumulator implements Accumulator {
       order.add(new AggregateOrder(columns.size(), key.isDescending(), key.isNullsFirst()));
       columns.add(key.column());
     }
-    Accumulator accumulator = AggregateRegistry.createAccumulator(getSignature(call), order, call.isDistinct());
+    Accumulator accumulator =
+        AggregateRegistry.createAccumulator(getSignature(call), order, call.isDistinct());
     return new CallAccumulator(accumulator, columns, call.filter(), input);
   }
 
-  /** As {@link #create}, for a caller that never merges or resets groups, which makes DISTINCT cheaper. */
+  /**
+   * As {@link #create}, for a caller that never merges or resets groups, which makes DISTINCT
+   * cheaper.
+   */
   static CallAccumulator createAppendOnly(AggregateCall call, List<Column> input) {
-    if (!call.isDistinct() || !call.order().isEmpty() || AggregateRegistry.isHolistic(call.name())) {
+    if (!call.isDistinct()
+        || !call.order().isEmpty()
+        || AggregateRegistry.isHolistic(call.name())) {
       return create(call, input);
     }
     AggregateSignature signature = getSignature(call);
-    Accumulator accumulator = new DistinctAccumulator(AggregateRegistry.createAccumulator(signature), signature.argumentTypes());
+    Accumulator accumulator =
+        new DistinctAccumulator(
+            AggregateRegistry.createAccumulator(signature), signature.argumentTypes());
     return new CallAccumulator(accumulator, call.arguments(), call.filter(), input);
   }
 
   private static AggregateSignature getSignature(AggregateCall call) {
-    return new AggregateSignature(call.name(), ColumnLayout.getTypes(call.arguments()), call.order().stream().map(key -> key.column().type()).toList(), call.output().type());
+    return new AggregateSignature(
+        call.name(),
+        ColumnLayout.getTypes(call.arguments()),
+        call.order().stream().map(key -> key.column().type()).toList(),
+        call.output().type());
   }
 
   /** Returns the accumulator of the selected arguments. */
@@ -95,6 +112,15 @@ public final class CallAccumulator implements Accumulator {
     filteredArguments.clear();
     filteredArguments.appendSelected(arguments, filteredRows, 0, count);
     accumulator.addRows(filteredArguments.toBatch(), filteredGroupIds);
+  }
+
+  @Override
+  public void addRuns(Batch input, GroupRuns runs) {
+    if (filterIndex < 0) {
+      accumulator.addRuns(input.selectColumns(argumentIndexes), runs);
+    } else {
+      addRows(input, runs.getRowGroupIds());
+    }
   }
 
   @Override

@@ -1,19 +1,23 @@
 package dev.convoy.execution.aggregate;
 
-import dev.convoy.types.aggregate.Accumulator;
-import dev.convoy.plan.node.AggregateCall;
-import java.util.ArrayList;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.aggregate.Accumulator;
 import dev.convoy.types.aggregate.ExactSumAccumulator;
+import dev.convoy.types.aggregate.GroupRuns;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import dev.convoy.types.vector.LongVector;
 import java.util.Map;
 import java.util.Optional;
 
-/** The states of all aggregate calls of one operator. {@code count(x)} reads the state of {@code sum(x)}. */
+/**
+ * The states of all aggregate calls of one operator. {@code count(x)} reads the state of {@code
+ * sum(x)}.
+ */
 final class GroupStates {
   private final List<CallAccumulator> accumulators = new ArrayList<>();
   private final ResultWriter[] writers;
@@ -23,7 +27,8 @@ final class GroupStates {
     Map<List<Object>, ExactSumAccumulator> sums = new HashMap<>();
     for (int i = 0; i < writers.length; i++) {
       AggregateCall call = calls.get(i);
-      if (!call.name().equals("count") && addAccumulator(i, call, input) instanceof ExactSumAccumulator sum) {
+      if (!call.name().equals("count")
+          && addAccumulator(i, call, input) instanceof ExactSumAccumulator sum) {
         sums.put(getInputKey(call), sum);
       }
     }
@@ -34,7 +39,8 @@ final class GroupStates {
         if (sum == null) {
           addAccumulator(i, call, input);
         } else {
-          writers[i] = (first, count, output) -> sum.appendCounts(first, count, (LongVector) output);
+          writers[i] =
+              (first, count, output) -> sum.appendCounts(first, count, (LongVector) output);
         }
       }
     }
@@ -69,6 +75,12 @@ final class GroupStates {
       for (int groupId = 0; groupId < groupCount; groupId++) {
         accumulator.resetGroup(groupId);
       }
+    }
+  }
+
+  void addRuns(Batch input, GroupRuns runs) {
+    for (CallAccumulator accumulator : accumulators) {
+      accumulator.addRuns(input, runs);
     }
   }
 

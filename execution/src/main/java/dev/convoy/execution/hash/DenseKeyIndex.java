@@ -2,15 +2,12 @@ package dev.convoy.execution.hash;
 
 /** An array with one element per possible packed key. */
 final class DenseKeyIndex implements PackedKeyIndex {
-  // Element key + 1 holds the group id + 1, so element 0 stands for the absent key and 0 for no group.
+  // Element key + 1 holds the group id + 1, so element 0 stands for the absent key and 0 for no
+  // group.
   private final int[] entries;
 
   DenseKeyIndex(int bitCount) {
     entries = new int[(1 << bitCount) + 1];
-  }
-
-  void putKey(long key, int groupId) {
-    entries[(int) key + 1] = groupId + 1;
   }
 
   @Override
@@ -33,7 +30,7 @@ final class DenseKeyIndex implements PackedKeyIndex {
   @Override
   public void addDistinctKeys(long[] keys, int groupCount) {
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      putKey(keys[groupId], groupId);
+      entries[(int) keys[groupId] + 1] = groupId + 1;
     }
   }
 

@@ -1,12 +1,13 @@
 package dev.convoy.execution.hash;
 
-import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
-import static java.util.Objects.requireNonNull;
 
 /**
  * Maps keys to dense group ids, assigned from 0 in order of first appearance. NULLs are equal.
@@ -50,16 +51,20 @@ public final class GroupIdTable {
       requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
       return;
     }
-    int newCount = packedIndex.insertKeys(scratch.getWords(rowCount), rowCount, getGroupCount(), groupIds, newRows);
+    int newCount =
+        packedIndex.insertKeys(
+            scratch.getWords(rowCount), rowCount, getGroupCount(), groupIds, newRows);
     if (newCount > 0) {
       groupKeys.appendSelected(keys, newRows, 0, newCount);
-      if (packedIndex instanceof SparseKeyIndex sparse && isDense(packer.getBitCount(), getGroupCount())) {
-        packedIndex = sparse.convertToDense(packer.getBitCount());
+      if (packedIndex instanceof SparseKeyIndex && isDense(packer.getBitCount(), getGroupCount())) {
+        rebuildPackedIndex(packer);
       }
     }
   }
 
-  /** Widens the packed layout to cover {@code keys} and packs them, or changes to the wide index. */
+  /**
+   * Widens the packed layout to cover {@code keys} and packs them, or changes to the wide index.
+   */
   private void adaptLayout(KeyPacker currentPacker, Batch keys) {
     KeyScratch scratch = defaultFinder.scratch;
     if (!currentPacker.widenLayout(keys, scratch)) {
@@ -68,19 +73,28 @@ public final class GroupIdTable {
       wideIndex = new WideKeyIndex(groupKeys);
       return;
     }
+    rebuildPackedIndex(currentPacker);
+    currentPacker.packKeys(keys, scratch, true);
+  }
+
+  private void rebuildPackedIndex(KeyPacker currentPacker) {
     int bitCount = currentPacker.getBitCount();
     int groupCount = getGroupCount();
-    packedIndex = isDense(bitCount, groupCount) ? new DenseKeyIndex(bitCount) : new SparseKeyIndex(groupCount);
+    packedIndex =
+        isDense(bitCount, groupCount)
+            ? new DenseKeyIndex(bitCount)
+            : new SparseKeyIndex(bitCount, groupCount);
     if (groupCount > 0) {
       KeyScratch stored = new KeyScratch();
       currentPacker.packKeys(groupKeys.toBatch(), stored, false);
       packedIndex.addDistinctKeys(stored.getWords(groupCount), groupCount);
     }
-    currentPacker.packKeys(keys, scratch, true);
   }
 
   private static boolean isDense(int bitCount, int groupCount) {
-    return bitCount <= ALWAYS_DENSE_BITS || (bitCount <= MAX_DENSE_BITS && (1L << bitCount) <= (long) MAX_DENSE_ELEMENTS_PER_GROUP * groupCount);
+    return bitCount <= ALWAYS_DENSE_BITS
+        || (bitCount <= MAX_DENSE_BITS
+            && (1L << bitCount) <= (long) MAX_DENSE_ELEMENTS_PER_GROUP * groupCount);
   }
 
   /** Writes the group id of each row of {@code keys} (any row count), or {@link #NOT_FOUND}. */
@@ -97,18 +111,27 @@ public final class GroupIdTable {
     return groupKeys.getRowCount();
   }
 
-  /** Returns the ascending rows of the last inserted batch that added a group; the array may be longer. */
+  /**
+   * Returns the ascending rows of the last inserted batch that added a group; the array may be
+   * longer.
+   */
   public int[] getNewRows() {
     return newRows;
   }
 
-  /** Returns flat vectors with the key of group {@code i} in row {@code i}, valid until the next insert. */
+  /**
+   * Returns flat vectors with the key of group {@code i} in row {@code i}, valid until the next
+   * insert.
+   */
   public Batch getGroupKeys() {
     return groupKeys.toBatch();
   }
 
   public long getRetainedBytes() {
-    return groupKeys.getRetainedBytes() + packedIndex.getRetainedBytes() + (wideIndex == null ? 0 : wideIndex.getRetainedBytes()) + (packer == null ? 0 : packer.getRetainedBytes());
+    return groupKeys.getRetainedBytes()
+        + packedIndex.getRetainedBytes()
+        + (wideIndex == null ? 0 : wideIndex.getRetainedBytes())
+        + (packer == null ? 0 : packer.getRetainedBytes());
   }
 
   /** Looks up keys with its own scratch memory. */

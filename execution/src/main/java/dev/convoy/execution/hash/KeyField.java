@@ -1,10 +1,12 @@
 package dev.convoy.execution.hash;
 
+import dev.convoy.types.vector.LongVector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The bits of one key column in a packed key: the value's distance from a base, and a NULL flag once
- * the column has had a NULL. A value outside the field makes the packed key {@link KeyPacker#ABSENT}.
+ * The bits of one key column in a packed key: the value's distance from a base, and a NULL flag
+ * once the column has had a NULL. A value outside the field makes the packed key {@link
+ * KeyPacker#ABSENT}.
  */
 final class KeyField {
   // Each widening adds at least one bit, so a field is widened at most 63 times.
@@ -19,7 +21,8 @@ final class KeyField {
   }
 
   /** Adds this field at {@code shift} to each of {@code packed}. Returns whether all rows fit. */
-  boolean packValues(long[] values, boolean @Nullable [] nulls, int rowCount, int shift, long[] packed) {
+  boolean packValues(
+      long[] values, boolean @Nullable [] nulls, int rowCount, int shift, long[] packed) {
     long base = this.base;
     long outsideMask = -1L << valueBits;
     long outside = 0;
@@ -45,7 +48,19 @@ final class KeyField {
     return false;
   }
 
-  private void markOutsideRows(long[] values, boolean @Nullable [] nulls, int rowCount, long[] packed) {
+  /** As {@link #packValues}, with row 0 of {@code singleRow} in every row. */
+  boolean packConstant(LongVector singleRow, int rowCount, int shift, long[] packed) {
+    long[] field = new long[1];
+    boolean fits = packValues(singleRow.getValues(), singleRow.getNulls(), 1, shift, field);
+    long bits = field[0];
+    for (int row = 0; row < rowCount; row++) {
+      packed[row] |= bits;
+    }
+    return fits;
+  }
+
+  private void markOutsideRows(
+      long[] values, boolean @Nullable [] nulls, int rowCount, long[] packed) {
     long base = this.base;
     int valueBits = this.valueBits;
     if (nulls == null) {
@@ -77,10 +92,11 @@ final class KeyField {
         outside |= (values[row] - base) >>> valueBits;
       }
     }
-    if (low > high || (outside == 0 && !isFirst)) {
-      return;
+    if (isFirst && low > high) {
+      setRange(0, 0, true);
+    } else if (isFirst || outside != 0) {
+      setRange(Math.min(low, minimum), Math.max(high, maximum), isFirst);
     }
-    setRange(Math.min(low, minimum), Math.max(high, maximum), isFirst);
   }
 
   private void setRange(long low, long high, boolean isFirst) {

@@ -1,12 +1,13 @@
 package dev.convoy.execution.hash;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import java.util.List;
-import dev.convoy.types.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Packs all columns of a key into one non-negative long, so that equal longs mean equal keys. */
 final class KeyPacker {
@@ -26,12 +27,19 @@ final class KeyPacker {
     codes = new ValueCodes[types.size()];
     for (int key = 0; key < fields.length; key++) {
       fields[key] = new KeyField();
-      codes[key] = types.get(key).getPhysicalType() == PhysicalType.LONG ? null : new ValueCodes(types.get(key));
+      codes[key] =
+          types.get(key).getPhysicalType() == PhysicalType.LONG
+              ? null
+              : new ValueCodes(types.get(key));
     }
   }
 
   int getBitCount() {
-    return Arrays.stream(fields).mapToInt(KeyField::getBitCount).sum();
+    int bitCount = 0;
+    for (KeyField field : fields) {
+      bitCount += field.getBitCount();
+    }
+    return bitCount;
   }
 
   long getRetainedBytes() {
@@ -42,7 +50,10 @@ final class KeyPacker {
     return byteCount;
   }
 
-  /** Writes the packed keys to the words of {@code scratch}. Returns whether none is {@link #ABSENT}. */
+  /**
+   * Writes the packed keys to the words of {@code scratch}. Returns whether none is {@link
+   * #ABSENT}.
+   */
   boolean packKeys(Batch keys, KeyScratch scratch, boolean isInsert) {
     int rowCount = keys.getRowCount();
     if (!hasLayout) {
@@ -54,11 +65,16 @@ final class KeyPacker {
     int shift = 0;
     for (int key = 0; key < fields.length; key++) {
       ValueCodes columnCodes = codes[key];
-      if (columnCodes == null) {
+      if (columnCodes == null && keys.getVector(key) instanceof ConstantVector constant) {
+        isComplete &=
+            fields[key].packConstant((LongVector) constant.getSingleRow(), rowCount, shift, packed);
+      } else if (columnCodes == null) {
         LongVector vector = (LongVector) keys.getVector(key).flatten();
-        isComplete &= fields[key].packValues(vector.getValues(), vector.getNulls(), rowCount, shift, packed);
+        isComplete &=
+            fields[key].packValues(vector.getValues(), vector.getNulls(), rowCount, shift, packed);
       } else {
-        long[] rowCodes = columnCodes.encodeValues(keys.getVector(key), scratch.getCache(key), isInsert);
+        long[] rowCodes =
+            columnCodes.encodeValues(keys.getVector(key), scratch.getCache(key), isInsert);
         isComplete &= fields[key].packValues(rowCodes, null, rowCount, shift, packed);
       }
       shift += fields[key].getBitCount();
@@ -66,7 +82,10 @@ final class KeyPacker {
     return isComplete;
   }
 
-  /** Widens the layout to hold {@code keys}, which changes all packed keys. Returns false if it cannot. */
+  /**
+   * Widens the layout to hold {@code keys}, which changes all packed keys. Returns false if it
+   * cannot.
+   */
   boolean widenLayout(Batch keys, KeyScratch scratch) {
     hasLayout = true;
     for (int key = 0; key < fields.length; key++) {

@@ -1,77 +1,92 @@
 package dev.convoy.execution.hash;
 
 import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
 
 /**
- * A linear-probing hash table of packed keys, at most half full. A first pass reads each row's home
- * slot without branching, so that the cache misses of a batch overlap.
+ * A linear-probing hash table of packed keys, at most half full. A slot is one long: a 35-bit tag
+ * above the group id + 1, or 0 if empty. The tag is a bijection of a short key; a longer key is
+ * also compared with a copy. A first pass reads each row's home slot without branching, so that the
+ * cache misses of a batch overlap.
  */
 final class SparseKeyIndex implements PackedKeyIndex {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int MIN_SLOT_COUNT = 256;
+  private static final int ID_BITS = 29;
+  private static final int TAG_BITS = Long.SIZE - ID_BITS;
+  private static final long ID_MASK = (1L << ID_BITS) - 1;
+  private static final int MIN_ENTRY_COUNT = 128;
   private static final int UNRESOLVED = -2;
 
-  // Slot s holds its key at 2 * s and its group id + 1 at 2 * s + 1, which is 0 if the slot is empty.
+  private final boolean hasLongKeys;
+  private long[] longKeys = new long[0];
   private long[] slots = new long[0];
   private int shift;
 
-  SparseKeyIndex(int groupCount) {
+  SparseKeyIndex(int bitCount, int groupCount) {
+    // The low bits of the absent key are all set, so a short key needs one bit less than a tag.
+    hasLongKeys = bitCount >= TAG_BITS;
     ensureCapacity(groupCount);
   }
 
-  private static int getHomeIndex(long key, int shift) {
-    long mixed = key * MULTIPLIER;
-    return (int) (((mixed ^ (mixed >>> 32)) * MULTIPLIER) >>> shift) << 1;
+  private static long computeTag(long key, boolean isLong) {
+    long tag = (isLong ? key ^ ((key >>> TAG_BITS) * MULTIPLIER) : key) * (MULTIPLIER << ID_BITS);
+    return (tag ^ ((tag >>> (TAG_BITS / 2)) & ~ID_MASK)) * MULTIPLIER;
   }
 
   private void ensureCapacity(int groupCount) {
-    if (slots.length > 0 && 4L * groupCount <= slots.length) {
+    if (slots.length > 0 && 2L * groupCount <= slots.length) {
       return;
     }
-    int slotCount = HashTables.getSlotCount(Math.max(MIN_SLOT_COUNT / 2, groupCount));
     long[] previous = slots;
-    slots = new long[2 * slotCount];
-    shift = Long.numberOfLeadingZeros(slotCount - 1);
-    for (int index = 0; index < previous.length; index += 2) {
-      if (previous[index + 1] != 0) {
-        putKey(previous[index], previous[index + 1]);
-      }
-    }
+    slots = new long[HashTables.getSlotCount(Math.max(MIN_ENTRY_COUNT, groupCount))];
+    shift = Long.numberOfLeadingZeros(slots.length - 1);
+    longKeys = hasLongKeys ? Arrays.copyOf(longKeys, slots.length / 2) : longKeys;
+    HashTables.moveSlots(previous, slots);
   }
 
-  private void putKey(long key, long entry) {
-    int index = findIndex(key);
-    slots[index] = key;
-    slots[index + 1] = entry;
-  }
-
-  /** Returns the index of the slot that holds {@code key}, or of the empty slot where it belongs. */
-  private int findIndex(long key) {
+  /**
+   * Returns the index of the slot that holds {@code key}, or of the empty slot where it belongs.
+   */
+  private int findIndex(long key, long tag) {
     long[] slots = this.slots;
-    int index = getHomeIndex(key, shift);
-    while (slots[index + 1] != 0 && slots[index] != key) {
-      index = (index + 2) & (slots.length - 1);
+    int index = (int) (tag >>> shift);
+    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
+      if ((slot & ~ID_MASK) == tag && (!hasLongKeys || longKeys[getGroupId(slot)] == key)) {
+        break;
+      }
+      index = (index + 1) & (slots.length - 1);
     }
     return index;
   }
 
-  /** Resolves the rows whose home slot is empty or holds their key, and sets the others to UNRESOLVED. */
+  private static int getGroupId(long slot) {
+    return (int) (slot & ID_MASK) - 1;
+  }
+
+  /**
+   * Resolves the rows whose home slot is empty or holds their key, and sets the others to
+   * UNRESOLVED.
+   */
   private void readHomeSlots(long[] keys, int rowCount, int[] groupIds) {
     long[] slots = this.slots;
     int shift = this.shift;
+    boolean isLong = hasLongKeys;
     for (int row = 0; row < rowCount; row++) {
-      long key = keys[row];
-      int index = getHomeIndex(key, shift);
-      long difference = slots[index] ^ key;
-      int entry = (int) slots[index + 1];
-      int collisionMask = (int) ((difference | -difference) >> 63) & (-entry >> 31);
+      long tag = computeTag(keys[row], isLong);
+      long slot = slots[(int) (tag >>> shift)];
+      int entry = (int) (slot & ID_MASK);
+      int collisionMask = (int) (-((slot ^ tag) >>> ID_BITS) >> 63) & (-entry >> 31);
       groupIds[row] = (entry | collisionMask) - 1;
+    }
+    for (int row = 0; isLong && row < rowCount; row++) {
+      if (groupIds[row] >= 0 && longKeys[groupIds[row]] != keys[row]) {
+        groupIds[row] = UNRESOLVED;
+      }
     }
   }
 
   @Override
   public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
-    ensureCapacity(groupCount + Math.min(rowCount, Batch.MAX_ROW_COUNT));
     readHomeSlots(keys, rowCount, groupIds);
     int pendingCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -84,21 +99,32 @@ final class SparseKeyIndex implements PackedKeyIndex {
         ensureCapacity(groupCount + newCount + Math.min(pendingCount - i, Batch.MAX_ROW_COUNT));
       }
       int row = newRows[i];
-      int index = findIndex(keys[row]);
-      if (slots[index + 1] == 0) {
+      int groupId = putKey(keys[row], groupCount + newCount);
+      groupIds[row] = groupId;
+      if (groupId == groupCount + newCount) {
         newRows[newCount++] = row;
-        slots[index] = keys[row];
-        slots[index + 1] = (long) groupCount + newCount;
       }
-      groupIds[row] = (int) slots[index + 1] - 1;
     }
     return newCount;
+  }
+
+  /** Returns the group of {@code key}, which becomes {@code newGroupId} if it has none. */
+  private int putKey(long key, int newGroupId) {
+    long tag = computeTag(key, hasLongKeys);
+    int index = findIndex(key, tag);
+    if (slots[index] == 0) {
+      slots[index] = tag | (newGroupId + 1);
+      if (hasLongKeys) {
+        longKeys[newGroupId] = key;
+      }
+    }
+    return getGroupId(slots[index]);
   }
 
   @Override
   public void addDistinctKeys(long[] keys, int groupCount) {
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      putKey(keys[groupId], groupId + 1L);
+      putKey(keys[groupId], groupId);
     }
   }
 
@@ -107,23 +133,13 @@ final class SparseKeyIndex implements PackedKeyIndex {
     readHomeSlots(keys, rowCount, groupIds);
     for (int row = 0; row < rowCount; row++) {
       if (groupIds[row] == UNRESOLVED) {
-        groupIds[row] = (int) slots[findIndex(keys[row]) + 1] - 1;
+        groupIds[row] = getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
       }
     }
-  }
-
-  DenseKeyIndex convertToDense(int bitCount) {
-    DenseKeyIndex dense = new DenseKeyIndex(bitCount);
-    for (int index = 0; index < slots.length; index += 2) {
-      if (slots[index + 1] != 0) {
-        dense.putKey(slots[index], (int) slots[index + 1] - 1);
-      }
-    }
-    return dense;
   }
 
   @Override
   public long getRetainedBytes() {
-    return 8L * slots.length;
+    return 8L * (slots.length + longKeys.length);
   }
 }

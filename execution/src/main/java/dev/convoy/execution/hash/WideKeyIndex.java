@@ -5,11 +5,11 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
-import java.util.stream.IntStream;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.stream.IntStream;
 
 /**
  * A linear-probing hash table of keys of any types, at most half full. A slot holds 32 bits of the
@@ -33,7 +33,7 @@ final class WideKeyIndex {
     long[] hashes = new long[keys.getRowCount()];
     new VectorHasher().hashRows(keys, keyIndexes, hashes);
     for (int groupId = 0; groupId < hashes.length; groupId++) {
-      putSlot(createSlot((int) hashes[groupId], groupId));
+      HashTables.putSlot(createSlot((int) hashes[groupId], groupId), slots);
     }
   }
 
@@ -48,20 +48,7 @@ final class WideKeyIndex {
     long[] previous = slots;
     slots = new long[HashTables.getSlotCount(Math.max(MIN_ENTRY_COUNT, groupCount))];
     shift = Integer.numberOfLeadingZeros(slots.length - 1);
-    // The index is the leading bits of the stored hash, so both arrays are visited in order.
-    for (long slot : previous) {
-      if (slot != 0) {
-        putSlot(slot);
-      }
-    }
-  }
-
-  private void putSlot(long slot) {
-    int index = (int) (slot >>> 32) >>> shift;
-    while (slots[index] != 0) {
-      index = (index + 1) & (slots.length - 1);
-    }
-    slots[index] = slot;
+    HashTables.moveSlots(previous, slots);
   }
 
   /** Hashes the rows and reads their home slots, in a loop whose cache misses overlap. */
@@ -100,7 +87,10 @@ final class WideKeyIndex {
         }
         int groupId = (int) slot - 1;
         // The keys of this batch's new groups are stored after the loop, in one copy.
-        if ((int) (slot >>> 32) == hash && (groupId < groupCount ? matchesGroup(keys, row, groupId) : matchesRow(keys, row, newRows[groupId - groupCount]))) {
+        if ((int) (slot >>> 32) == hash
+            && (groupId < groupCount
+                ? matchesGroup(keys, row, groupId)
+                : matchesRow(keys, row, newRows[groupId - groupCount]))) {
           groupIds[row] = groupId;
           break;
         }
@@ -122,7 +112,8 @@ final class WideKeyIndex {
       int hash = (int) hashes[row];
       int index = hash >>> shift;
       long slot = homeSlots[row];
-      while (slot != 0 && ((int) (slot >>> 32) != hash || !matchesGroup(keys, row, (int) slot - 1))) {
+      while (slot != 0
+          && ((int) (slot >>> 32) != hash || !matchesGroup(keys, row, (int) slot - 1))) {
         index = (index + 1) & (slots.length - 1);
         slot = slots[index];
       }

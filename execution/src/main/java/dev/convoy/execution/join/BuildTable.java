@@ -1,22 +1,22 @@
 package dev.convoy.execution.join;
 
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.plan.node.RuntimeFilter;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import java.util.Collections;
-import dev.convoy.execution.ColumnLayout;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.execution.hash.GroupIdTable;
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import dev.convoy.types.vector.KeyFilter;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.RowSelector;
-import dev.convoy.plan.node.RuntimeFilter;
-import dev.convoy.execution.hash.SpillPartitions;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.Vector;
 
 /**
  * The build side in memory. Once finished it can be read by several threads, unless the join tracks
@@ -42,7 +42,8 @@ final class BuildTable {
     List<SqlType> types = side.getTypes();
     payloadIndexes = side.getPayloadIndexes();
     keyIndex = new BuildIndex(types, side.getKeyIndexes());
-    valueIndex = layout.hasHashedTest() ? new BuildIndex(types, side.getKeyAndOperandIndexes()) : keyIndex;
+    valueIndex =
+        layout.hasHashedTest() ? new BuildIndex(types, side.getKeyAndOperandIndexes()) : keyIndex;
     payload = new BatchBuilder(ColumnLayout.getTypes(side.payload()));
     distinctSelector = new RowSelector(types);
   }
@@ -86,9 +87,14 @@ final class BuildTable {
     if (layout.hasHashedTest()) {
       valueChains = valueIndex.createChains();
       Batch groupKeys = valueIndex.getTable().getGroupKeys();
-      List<Vector> nullableOperands = IntStream.range(layout.build().keys().size(), groupKeys.getColumnCount()).mapToObj(groupKeys::getVector).filter(Vector::mayHaveNulls).toList();
+      List<Vector> nullableOperands =
+          IntStream.range(layout.build().keys().size(), groupKeys.getColumnCount())
+              .mapToObj(groupKeys::getVector)
+              .filter(Vector::mayHaveNulls)
+              .toList();
       if (!nullableOperands.isEmpty()) {
-        nullOperandChains = keyIndex.createChains(row -> hasNull(nullableOperands, valueIndex.getGroupId(row)));
+        nullOperandChains =
+            keyIndex.createChains(row -> hasNull(nullableOperands, valueIndex.getGroupId(row)));
       }
     }
     if (layout.returnsPairs() && layout.tracksProbeRows()) {
@@ -110,8 +116,9 @@ final class BuildTable {
     for (RuntimeFilter filter : layout.node().runtimeFilters()) {
       int keyPosition = ColumnLayout.getIndex(layout.build().keys(), filter.column());
       FlatVector keys = keyIndex.getTable().getGroupKeys().getVector(keyPosition).flatten();
-      boolean matchesNull = layout.node().keys().get(keyPosition).isNullSafe() && keys.mayHaveNulls();
-      KeyFilter keyFilter = matchesNull ? null : KeyFilters.create(keys);
+      boolean matchesNull =
+          layout.node().keys().get(keyPosition).isNullSafe() && keys.mayHaveNulls();
+      KeyFilter keyFilter = matchesNull ? null : BuildKeyFilter.create(keys);
       if (keyFilter != null) {
         runtimeFilters.put(filter.filterId(), keyFilter);
       }
@@ -149,12 +156,17 @@ final class BuildTable {
     return valueChains;
   }
 
-  /** Returns the rows with a NULL operand by the groups of {@link #getKeyTable}, or null if none. */
+  /**
+   * Returns the rows with a NULL operand by the groups of {@link #getKeyTable}, or null if none.
+   */
   @Nullable RowChains getNullOperandChains() {
     return nullOperandChains;
   }
 
   long getRetainedBytes() {
-    return valueIndex.getRetainedBytes() + (layout.hasHashedTest() ? keyIndex.getRetainedBytes() + 4L * rowCount : 0) + payload.getRetainedBytes() + rowCount;
+    return valueIndex.getRetainedBytes()
+        + (layout.hasHashedTest() ? keyIndex.getRetainedBytes() + 4L * rowCount : 0)
+        + payload.getRetainedBytes()
+        + rowCount;
   }
 }

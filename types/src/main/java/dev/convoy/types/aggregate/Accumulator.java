@@ -16,6 +16,11 @@ public interface Accumulator {
    */
   void addRows(Batch arguments, int[] groupIds);
 
+  /** As {@link #addRows}, for at most {@link Batch#MAX_ROW_COUNT} rows whose groups form runs. */
+  default void addRuns(Batch arguments, GroupRuns runs) {
+    addRows(arguments, runs.getRowGroupIds());
+  }
+
   /**
    * Adds the state of {@code sourceGroupId} in {@code source} to {@code groupId}, as if its rows
    * came after those of {@code groupId}. {@code source} is this accumulator or one of the same

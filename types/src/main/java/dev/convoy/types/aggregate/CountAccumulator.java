@@ -1,9 +1,9 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** {@code count(*)} if the batches have no column, else {@code count(x)}. */
@@ -33,8 +33,24 @@ final class CountAccumulator implements Accumulator {
     }
   }
 
+  @Override
+  public void addRuns(Batch arguments, GroupRuns runs) {
+    boolean[] nulls = findNulls(arguments);
+    int[] starts = runs.getStarts();
+    int[] groupIds = runs.getGroupIds();
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int count = starts[run + 1] - starts[run];
+      for (int row = starts[run]; nulls != null && row < starts[run + 1]; row++) {
+        count -= nulls[row] ? 1 : 0;
+      }
+      counts[groupIds[run]] += count;
+    }
+  }
+
   private static boolean @Nullable [] findNulls(Batch arguments) {
-    return arguments.getColumnCount() > 0 && arguments.getVector(0).mayHaveNulls() ? arguments.getVector(0).flatten().getNulls() : null;
+    return arguments.getColumnCount() > 0 && arguments.getVector(0).mayHaveNulls()
+        ? arguments.getVector(0).flatten().getNulls()
+        : null;
   }
 
   @Override

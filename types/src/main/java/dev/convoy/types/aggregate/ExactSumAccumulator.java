@@ -1,18 +1,18 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import dev.convoy.types.numeric.Decimals;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.NumericVector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums and averages of integers and numerics, without a limit on the digits. A group's sum is a
@@ -20,6 +20,10 @@ import dev.convoy.types.SqlType;
  */
 public final class ExactSumAccumulator implements Accumulator {
   private static final int REMAINDER_BYTES = 104;
+  // A prefix sum over a batch holds a count in its low bits, and above them a sum of small values.
+  private static final int COUNT_BITS =
+      Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT);
+  private static final int SMALL_VALUE_BITS = Long.SIZE + 1 - 2 * COUNT_BITS;
 
   /** The value that {@link #appendResults} derives from the sum and the count. */
   enum Result {
@@ -36,6 +40,7 @@ public final class ExactSumAccumulator implements Accumulator {
   private byte[] scales = new byte[0];
   private @Nullable BigDecimal[] remainders = new BigDecimal[0];
   private int remainderCount;
+  private long[] prefixSums = new long[0];
 
   ExactSumAccumulator(SqlType argumentType, Result result) {
     this.result = result;
@@ -63,6 +68,43 @@ public final class ExactSumAccumulator implements Accumulator {
     } else {
       addNumerics((NumericVector) vector, groupIds, rowCount);
     }
+  }
+
+  /**
+   * Takes each run's sum and count as a difference of prefix sums, so no branch depends on its
+   * length.
+   */
+  @Override
+  public void addRuns(Batch arguments, GroupRuns runs) {
+    if (!(arguments.getVector(0) instanceof LongVector vector)
+        || !computePrefixSums(vector.getValues(), vector.getNulls(), arguments.getRowCount())) {
+      addRows(arguments, runs.getRowGroupIds());
+      return;
+    }
+    int[] starts = runs.getStarts();
+    int[] groupIds = runs.getGroupIds();
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      long difference = prefixSums[starts[run + 1]] - prefixSums[starts[run]];
+      addScaled(groupIds[run], difference >> COUNT_BITS, difference & ((1 << COUNT_BITS) - 1));
+    }
+  }
+
+  /** Returns false if a value is not small. */
+  private boolean computePrefixSums(long[] values, boolean @Nullable [] nulls, int rowCount) {
+    if (prefixSums.length <= rowCount) {
+      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
+    }
+    long[] sums = prefixSums;
+    long sum = 0;
+    long magnitudes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        sum += (values[row] << COUNT_BITS) + 1;
+        magnitudes |= values[row] + (1L << (SMALL_VALUE_BITS - 1));
+      }
+      sums[row + 1] = sum;
+    }
+    return magnitudes >>> SMALL_VALUE_BITS == 0;
   }
 
   private void addLongs(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
@@ -215,7 +257,8 @@ public final class ExactSumAccumulator implements Accumulator {
   private void storeNumeric(int groupId, NumericVector output, int row) {
     long sum = states[2 * groupId];
     if (result == Result.AVERAGE && getCount(groupId) > 0) {
-      output.setDecimal(row, Decimals.divide(getSum(groupId), BigDecimal.valueOf(getCount(groupId))));
+      output.setDecimal(
+          row, Decimals.divide(getSum(groupId), BigDecimal.valueOf(getCount(groupId))));
     } else if (findRemainder(groupId) == null) {
       output.getUnscaled()[row] = sum;
       output.getScales()[row] = (byte) getScale(groupId);
@@ -226,6 +269,9 @@ public final class ExactSumAccumulator implements Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return 8L * states.length + scales.length + 4L * remainders.length + (long) REMAINDER_BYTES * remainderCount;
+    return 8L * states.length
+        + scales.length
+        + 4L * remainders.length
+        + (long) REMAINDER_BYTES * remainderCount;
   }
 }

@@ -1,12 +1,14 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Minimum, maximum and bitwise reductions of values that are stored as longs, booleans included. */
+/**
+ * Minimum, maximum and bitwise reductions of values that are stored as longs, booleans included.
+ */
 final class LongReductionAccumulator implements Accumulator {
   /** An associative operation. */
   enum Operation {
@@ -24,12 +26,13 @@ final class LongReductionAccumulator implements Accumulator {
 
   LongReductionAccumulator(Operation operation) {
     this.operation = operation;
-    this.identity = switch (operation) {
-      case MIN -> Long.MAX_VALUE;
-      case MAX -> Long.MIN_VALUE;
-      case AND -> -1;
-      case OR, XOR -> 0;
-    };
+    this.identity =
+        switch (operation) {
+          case MIN -> Long.MAX_VALUE;
+          case MAX -> Long.MIN_VALUE;
+          case AND -> -1;
+          case OR, XOR -> 0;
+        };
   }
 
   @Override
@@ -61,7 +64,8 @@ final class LongReductionAccumulator implements Accumulator {
     }
   }
 
-  private void addMinimums(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
+  private void addMinimums(
+      long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
     long[] states = this.states;
     for (int row = 0; row < rowCount; row++) {
       int groupId = groupIds[row];
@@ -72,7 +76,8 @@ final class LongReductionAccumulator implements Accumulator {
     }
   }
 
-  private void addMaximums(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
+  private void addMaximums(
+      long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
     long[] states = this.states;
     for (int row = 0; row < rowCount; row++) {
       int groupId = groupIds[row];
@@ -83,15 +88,45 @@ final class LongReductionAccumulator implements Accumulator {
     }
   }
 
+  @Override
+  public void addRuns(Batch arguments, GroupRuns runs) {
+    if (operation != Operation.MIN && operation != Operation.MAX) {
+      addRows(arguments, runs.getRowGroupIds());
+      return;
+    }
+    LongVector vector = (LongVector) arguments.getVector(0).flatten();
+    int[] starts = runs.getStarts();
+    int[] groupIds = runs.getGroupIds();
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      addRunExtreme(
+          groupIds[run], vector.getValues(), vector.getNulls(), starts[run], starts[run + 1]);
+    }
+  }
+
+  private void addRunExtreme(
+      int groupId, long[] values, boolean @Nullable [] nulls, int start, int end) {
+    // Inverting the bits reverses the order, so one loop finds minimums too.
+    long inversion = operation == Operation.MIN ? -1 : 0;
+    long maximum = states[groupId] ^ inversion;
+    for (int row = start; row < end; row++) {
+      if ((values[row] ^ inversion) >= maximum && (nulls == null || !nulls[row])) {
+        maximum = values[row] ^ inversion;
+        states[groupId] = values[row];
+        hasValue[groupId] = true;
+      }
+    }
+  }
+
   private void addValue(int groupId, long value) {
     long state = states[groupId];
-    states[groupId] = switch (operation) {
-      case MIN -> Math.min(state, value);
-      case MAX -> Math.max(state, value);
-      case AND -> state & value;
-      case OR -> state | value;
-      case XOR -> state ^ value;
-    };
+    states[groupId] =
+        switch (operation) {
+          case MIN -> Math.min(state, value);
+          case MAX -> Math.max(state, value);
+          case AND -> state & value;
+          case OR -> state | value;
+          case XOR -> state ^ value;
+        };
     hasValue[groupId] = true;
   }
 

@@ -1,16 +1,12 @@
 package dev.convoy.execution.join;
 
-import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.LongVector;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.Vector;
-import dev.convoy.types.vector.VectorHasher;
 
 /**
- * A bitmap over the range of the keys. It is exact if the range is small. Otherwise a bit stands for
- * a power of two of values, which still prunes blocks, and a Bloom filter tests the rows that pass.
+ * A bitmap over the range of the keys. It is exact if the range is small. Otherwise a bit stands
+ * for a power of two of values, which still prunes blocks.
  */
-final class LongKeyFilter implements KeyFilter {
+final class RangeBitmap {
   private static final int ALWAYS_EXACT_BIT_COUNT = 1 << 20;
   private static final int MAX_BITS_PER_KEY = 128;
   private static final int MAX_BIT_COUNT = 1 << 27;
@@ -21,9 +17,8 @@ final class LongKeyFilter implements KeyFilter {
   private final int bitCount;
   // Bit bitCount is never set. Values outside the range are clamped to it.
   private final long[] words;
-  private final @Nullable BloomKeyFilter bloomFilter;
 
-  LongKeyFilter(LongVector keys) {
+  RangeBitmap(LongVector keys) {
     long[] values = keys.getValues();
     int keyCount = keys.getRowCount();
     long low = Long.MAX_VALUE;
@@ -37,8 +32,17 @@ final class LongKeyFilter implements KeyFilter {
     minimum = low;
     maximum = high;
     long span = low > high ? 0 : high - low;
-    boolean isExact = Long.compareUnsigned(span, Math.clamp((long) MAX_BITS_PER_KEY * keyCount, ALWAYS_EXACT_BIT_COUNT, MAX_BIT_COUNT)) < 0;
-    shift = isExact ? 0 : Long.numberOfLeadingZeros(ALWAYS_EXACT_BIT_COUNT - 1) - Long.numberOfLeadingZeros(span);
+    boolean isExact =
+        Long.compareUnsigned(
+                span,
+                Math.clamp(
+                    (long) MAX_BITS_PER_KEY * keyCount, ALWAYS_EXACT_BIT_COUNT, MAX_BIT_COUNT))
+            < 0;
+    shift =
+        isExact
+            ? 0
+            : Long.numberOfLeadingZeros(ALWAYS_EXACT_BIT_COUNT - 1)
+                - Long.numberOfLeadingZeros(span);
     bitCount = (int) (span >>> shift) + 1;
     words = new long[bitCount / Long.SIZE + 1];
     for (int row = 0; row < keyCount; row++) {
@@ -47,11 +51,13 @@ final class LongKeyFilter implements KeyFilter {
         words[bit >>> 6] |= 1L << bit;
       }
     }
-    bloomFilter = isExact || keyCount > KeyFilters.MAX_BLOOM_KEY_COUNT ? null : new BloomKeyFilter(keys);
   }
 
-  @Override
-  public boolean mayOverlap(long low, long high) {
+  boolean isExact() {
+    return shift == 0;
+  }
+
+  boolean mayOverlap(long low, long high) {
     long first = Math.max(low, minimum);
     long last = Math.min(high, maximum);
     if (first > last) {
@@ -67,10 +73,8 @@ final class LongKeyFilter implements KeyFilter {
     return word != 0 && index * Long.SIZE + Long.numberOfTrailingZeros(word) <= lastBit;
   }
 
-  @Override
-  public int selectRows(Vector keys, int[] rows) {
-    long[] values = ((LongVector) keys.flatten()).getValues();
-    int rowCount = keys.getRowCount();
+  /** Writes the rows whose value may be a key to {@code rows}, and returns their count. */
+  int selectRows(long[] values, int rowCount, int[] rows) {
     long[] words = this.words;
     long minimum = this.minimum;
     int shift = this.shift;
@@ -83,16 +87,6 @@ final class LongKeyFilter implements KeyFilter {
       rows[count] = row;
       count += (int) (words[bit >>> 6] >>> bit) & 1;
     }
-    return BloomKeyFilter.removeNullRows(keys, rows, bloomFilter == null ? count : applyBloomFilter(bloomFilter, values, rows, count));
-  }
-
-  private static int applyBloomFilter(BloomKeyFilter filter, long[] values, int[] rows, int count) {
-    int newCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      rows[newCount] = row;
-      newCount += filter.testHash(VectorHasher.hashLong(values[row]));
-    }
-    return newCount;
+    return count;
   }
 }

@@ -1,15 +1,15 @@
 package dev.convoy.execution.join;
 
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.KeyFilter;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 
 /** A Bloom filter that sets 4 bits in one word per key, with at least 16 bits per key. */
-final class BloomKeyFilter implements KeyFilter {
+final class BloomFilter {
   private final long[] words;
 
-  BloomKeyFilter(FlatVector keys) {
+  BloomFilter(FlatVector keys) {
     words = new long[Integer.highestOneBit(Math.max(2, keys.getRowCount() / 2))];
     for (int row = 0; row < keys.getRowCount(); row++) {
       if (!keys.isNull(row)) {
@@ -21,42 +21,36 @@ final class BloomKeyFilter implements KeyFilter {
 
   // The highest bits of the hash select the shard, so they are nearly equal on one worker.
   private static long getMask(long hash) {
-    return (1L << (hash >>> 24)) | (1L << (hash >>> 30)) | (1L << (hash >>> 36)) | (1L << (hash >>> 42));
+    return (1L << (hash >>> 24))
+        | (1L << (hash >>> 30))
+        | (1L << (hash >>> 36))
+        | (1L << (hash >>> 42));
   }
 
   /** Returns 1 if a key with {@code hash} may be present, else 0. */
-  int testHash(long hash) {
+  private int testHash(long hash) {
     long missingBits = getMask(hash) & ~words[(int) hash & (words.length - 1)];
     return (int) (~(missingBits | -missingBits) >>> 63);
   }
 
-  @Override
-  public boolean mayOverlap(long minimum, long maximum) {
-    return true;
-  }
-
-  @Override
-  public int selectRows(Vector keys, int[] rows) {
-    int rowCount = keys.getRowCount();
-    long[] hashes = new long[rowCount];
-    VectorHasher.hashVector(keys, hashes);
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[count] = row;
-      count += testHash(hashes[row]);
-    }
-    return removeNullRows(keys, rows, count);
-  }
-
-  /** Removes the NULL rows of {@code keys} from {@code rows[0, count)}, and returns the new count. */
-  static int removeNullRows(Vector keys, int[] rows, int count) {
-    if (!keys.mayHaveNulls()) {
-      return count;
-    }
+  /** Keeps those of {@code rows[0, count)} whose key may be present, and returns their count. */
+  int retainRows(Vector keys, int[] rows, int count) {
     int newCount = 0;
+    if (keys instanceof LongVector longs) {
+      long[] values = longs.getValues();
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        rows[newCount] = row;
+        newCount += testHash(VectorHasher.hashLong(values[row]));
+      }
+      return newCount;
+    }
+    long[] hashes = new long[keys.getRowCount()];
+    VectorHasher.hashVector(keys, hashes);
     for (int i = 0; i < count; i++) {
-      rows[newCount] = rows[i];
-      newCount += keys.isNull(rows[i]) ? 0 : 1;
+      int row = rows[i];
+      rows[newCount] = row;
+      newCount += testHash(hashes[row]);
     }
     return newCount;
   }

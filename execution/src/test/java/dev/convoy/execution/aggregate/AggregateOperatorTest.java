@@ -1,0 +1,137 @@
+package dev.convoy.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.hash.TestRows;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.aggregate.AggregateRegistry;
+import dev.convoy.types.vector.BatchSource;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AggregateOperatorTest {
+  private static final Column KEY = new Column(1, "key", SqlType.BIGINT);
+  private static final Column VALUE = new Column(2, "value", SqlType.INTEGER);
+  private static final Column IS_EVEN = new Column(3, "is_even", SqlType.BOOLEAN);
+  private static final List<Column> INPUT = List.of(KEY, VALUE, IS_EVEN);
+
+  @TempDir Path spillDirectory;
+
+  @ParameterizedTest
+  @CsvSource({"100000000, 3000, false", "1, 3000, true", "2000000, 1000000, true"})
+  void aggregatesEachGroupOnce(long memoryLimit, int keyCount, boolean spills) {
+    Random random = new Random(keyCount);
+    List<List<Object>> rows = createRows(200_000, keyCount, random);
+    List<AggregateCall> calls =
+        List.of(
+            new AggregateCall(createOutput(10), "count", List.of(VALUE)),
+            new AggregateCall(createOutput(11), "sum", List.of(VALUE)),
+            new AggregateCall(createOutput(12), "count", List.of(VALUE), true, null, List.of()),
+            new AggregateCall(createOutput(13), "count", List.of(), false, IS_EVEN, List.of()));
+    OperatorContext context = OperatorContext.createStandalone(memoryLimit, spillDirectory);
+    List<List<Object>> actual =
+        TestRows.readRows(
+            AggregateOperator.create(
+                new Aggregate(TestRows.createInput(INPUT), List.of(KEY), calls, false),
+                TestRows.createSource(INPUT, rows, random),
+                context));
+
+    List<List<Object>> expected = new ArrayList<>();
+    groupValues(rows)
+        .forEach(
+            (key, values) ->
+                expected.add(
+                    Arrays.asList(
+                        key,
+                        (long) values.size(),
+                        values.stream().reduce(Long::sum).orElse(null),
+                        values.stream().distinct().count(),
+                        values.stream().filter(value -> value % 2 == 0).count())));
+    assertThat(TestRows.countRows(actual).equals(TestRows.countRows(expected))).isTrue();
+    assertThat(context.getTask().getQuery().getSpilledBytes() > 0).isEqualTo(spills);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100000000, 50", "1, 50", "100000000, 1000000000"})
+  void returnsPartialGroupsWithoutSpilling(long memoryLimit, int keyCount) {
+    Random random = new Random(keyCount);
+    List<List<Object>> rows = createRows(300_000, keyCount, random);
+    Aggregate node =
+        new Aggregate(
+            TestRows.createInput(INPUT),
+            List.of(KEY),
+            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
+            true);
+    OperatorContext context = OperatorContext.createStandalone(memoryLimit, spillDirectory);
+    List<List<Object>> actual =
+        TestRows.readRows(
+            AggregateOperator.create(node, TestRows.createSource(INPUT, rows, random), context));
+    assertThat(sumValues(actual).equals(sumValues(rows))).isTrue();
+    assertThat(context.getTask().getQuery().getSpilledBytes()).isZero();
+  }
+
+  @Test
+  void returnsOneRowForNoInputWithoutKeys() {
+    List<AggregateCall> calls =
+        List.of(
+            new AggregateCall(createOutput(10), "count", List.of()),
+            new AggregateCall(createOutput(11), "sum", List.of(VALUE)),
+            new AggregateCall(createOutput(12), AggregateRegistry.SUM_COUNTS, List.of(KEY)));
+    BatchSource operator =
+        AggregateOperator.create(
+            new Aggregate(TestRows.createInput(INPUT), List.of(), calls, false),
+            BatchSource.of(List.of()),
+            OperatorContext.createStandalone(1, spillDirectory));
+    assertThat(TestRows.readRows(operator)).containsExactly(Arrays.asList(0L, null, 0L));
+  }
+
+  private static Column createOutput(int id) {
+    return new Column(id, "output", SqlType.BIGINT);
+  }
+
+  /** Returns rows of which the first tenth has runs of equal keys. */
+  private static List<List<Object>> createRows(int rowCount, int keyCount, Random random) {
+    List<List<Object>> rows = new ArrayList<>();
+    Long key = null;
+    for (int row = 0; row < rowCount; row++) {
+      if (row > rowCount / 10 || random.nextInt(30) == 0) {
+        key = random.nextInt(50) == 0 ? null : Long.valueOf(random.nextInt(keyCount));
+      }
+      Long value = random.nextInt(10) == 0 ? null : Long.valueOf(random.nextInt(40));
+      rows.add(Arrays.asList(key, value, value == null ? null : value % 2 == 0));
+    }
+    return rows;
+  }
+
+  /** Returns the non-NULL values of column 1 by the value of column 0. */
+  private static Map<Object, List<Long>> groupValues(List<List<Object>> rows) {
+    Map<Object, List<Long>> groups = new HashMap<>();
+    for (List<Object> row : rows) {
+      List<Long> values = groups.computeIfAbsent(row.get(0), _ -> new ArrayList<>());
+      if (row.get(1) != null) {
+        values.add((Long) row.get(1));
+      }
+    }
+    return groups;
+  }
+
+  private static Map<Object, Optional<Long>> sumValues(List<List<Object>> rows) {
+    Map<Object, Optional<Long>> sums = new HashMap<>();
+    groupValues(rows).forEach((key, values) -> sums.put(key, values.stream().reduce(Long::sum)));
+    return sums;
+  }
+}
