@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -79,9 +80,11 @@ final class RecentRows {
       return new int[0];
     }
     int[] selected = new int[getRowCount()];
+    ValueSelector selector = new ValueSelector();
     return Arrays.copyOf(
         selected,
-        values.selectRows(
+        selector.selectRows(
+            values,
             (LongVector) rows.getVector(storedOrdinal),
             minimums[storedOrdinal],
             maximums[storedOrdinal],

@@ -3,6 +3,7 @@ package dev.convoy.storage;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -48,6 +49,7 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
     ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
     reader.open(segment);
     RowSelection selection = new RowSelection();
+    ValueSelector selector = new ValueSelector();
     int[] rows = new int[Batch.MAX_ROW_COUNT];
     IntStream.Builder positions = IntStream.builder();
     for (int block = 0, foundCount = 0;
@@ -56,7 +58,8 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
       if (ids.overlaps(reader.getMinimum(block), reader.getMaximum(block))) {
         selection.selectBlock(block, segment.getBlockRowCount(block));
         int count =
-            ids.selectRows(
+            selector.selectRows(
+                ids,
                 reader.readCodes(selection),
                 reader.getMinimum(block),
                 reader.getMaximum(block),

@@ -7,6 +7,7 @@ import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
@@ -33,6 +34,7 @@ final class SegmentScanner {
   private final ColumnReader versionReader;
   private final List<CodeFilter> valueFilters = new ArrayList<>();
   private final List<RuntimeKeyFilter> keyFilters = new ArrayList<>();
+  private final ValueSelector selector = new ValueSelector();
   private int[] indexes = new int[0];
 
   private final List<CodeFilter> codeFilters = new ArrayList<>();
@@ -240,13 +242,12 @@ final class SegmentScanner {
           && !codeFilter.matchesAll(block)) {
         selection.retainRows(
             indexes,
-            codeFilter
-                .codes()
-                .selectRows(
-                    reader.readCodes(selection),
-                    reader.getMinimum(block),
-                    reader.getMaximum(block),
-                    indexes));
+            selector.selectRows(
+                codeFilter.codes(),
+                reader.readCodes(selection),
+                reader.getMinimum(block),
+                reader.getMaximum(block),
+                indexes));
       }
     }
     for (RuntimeKeyFilter keyFilter : keyFilters) {

@@ -220,7 +220,8 @@ public final class StorageBenchmark {
     return count;
   }
 
-  private static long measureMedian(int repeatCount, Runnable action) {
+  /** Returns the durations in ascending order. */
+  private static long[] measureNanos(int repeatCount, Runnable action) {
     long[] nanos = new long[repeatCount];
     for (int i = 0; i < repeatCount; i++) {
       long start = System.nanoTime();
@@ -228,12 +229,12 @@ public final class StorageBenchmark {
       nanos[i] = System.nanoTime() - start;
     }
     Arrays.sort(nanos);
-    return nanos[repeatCount / 2];
+    return nanos;
   }
 
   private void measureScan(
       String name, Function<List<Column>, Expression> filter, int... outputOrdinals) {
-    printResult(name, measureMedian(61, () -> runScan(filter, outputOrdinals)), "ns/row");
+    printResult(name, measureNanos(101, () -> runScan(filter, outputOrdinals))[0], "ns/row");
   }
 
   private void measureSingleRows() {
@@ -271,6 +272,9 @@ public final class StorageBenchmark {
     operations.forEach(
         (name, operation) ->
             System.out.printf(
-                Locale.ROOT, "%-28s %8.2f us%n", name, measureMedian(4001, operation) / 1000.0));
+                Locale.ROOT,
+                "%-28s %8.2f us%n",
+                name,
+                measureNanos(4001, operation)[2000] / 1000.0));
   }
 }

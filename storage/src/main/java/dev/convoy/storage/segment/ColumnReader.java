@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnReader {
   private static final byte[] NO_BYTES = new byte[0];
   // Reading one packed row costs about as much as unpacking this many in sequence.
-  private static final int RANDOM_READ_COST = 2;
+  private static final int RANDOM_READ_COST = 6;
 
   private final SqlType type;
   private final int storedOrdinal;
@@ -179,7 +179,13 @@ public final class ColumnReader {
     if (count * RANDOM_READ_COST < getSegment().getBlockRowCount(block)
         && LongBlockCodec.isPacked(input)) {
       selectedCodes.extend(count);
-      LongBlockCodec.readSelected(input, rows, start, count, selectedCodes.getValues());
+      LongBlockCodec.readSelected(
+          input,
+          getSegment().getBlockRowCount(block),
+          rows,
+          start,
+          count,
+          selectedCodes.getValues());
       if (getNullCount(block) > 0) {
         boolean[] nulls = selectedCodes.getWritableNulls();
         for (int i = start; i < start + count; i++) {

@@ -18,7 +18,9 @@ final class LongBlockCodec {
   // Several sequences that each count up by one: their starts, and for each row its sequence.
   private static final byte INTERLEAVED = 3;
   // Shorter runs decode slower than packed values, because each run costs a branch misprediction.
-  private static final int MIN_MEAN_RUN_LENGTH = 16;
+  private static final int MIN_MEAN_RUN_LENGTH = 64;
+  // Deltas decode three times slower than packed values, and rule out reading single rows.
+  private static final int MIN_DELTA_SAVING_BITS = 6;
   private static final int SEQUENCE_SLOT_COUNT = 4 * Batch.MAX_ROW_COUNT;
 
   private long[] first = new long[0];
@@ -89,7 +91,7 @@ final class LongBlockCodec {
   }
 
   private boolean tryWriteDeltas(long[] codes, int count, int packedWidth, ByteWriter output) {
-    if (count < 16) {
+    if (count < 16 || packedWidth < MIN_DELTA_SAVING_BITS) {
       return false;
     }
     long[] deltas = first;
@@ -98,8 +100,7 @@ final class LongBlockCodec {
     }
     deltas[0] = deltas[1];
     PackedLongs packed = PackedLongs.fit(deltas, count);
-    // Deltas rule out reading single rows, so they have to save more than a quarter.
-    if (packed.width() * 4 >= packedWidth * 3) {
+    if (packedWidth - packed.width() < MIN_DELTA_SAVING_BITS) {
       return false;
     }
     output.writeByte(DELTA);
@@ -131,9 +132,10 @@ final class LongBlockCodec {
   }
 
   /** See {@link PackedLongs#readSelected}. */
-  static void readSelected(ByteReader input, int[] rows, int offset, int count, long[] codes) {
+  static void readSelected(
+      ByteReader input, int totalCount, int[] rows, int offset, int count, long[] codes) {
     input.skip(1);
-    PackedLongs.readParameters(input).readSelected(input, rows, offset, count, codes);
+    PackedLongs.readParameters(input).readSelected(input, totalCount, rows, offset, count, codes);
   }
 
   private static void readPacked(ByteReader input, long[] values, int count) {

@@ -6,21 +6,24 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Bit-packed values of the form {@code base + step * n}, where {@code n} is unsigned and has {@code
  * width} bits.
+ *
+ * <p>The layout is vertical. The values are cut into equal <em>stripes</em>, and value {@code i} of
+ * every stripe is packed into <em>lane</em> {@code i}. Word 0 of all lanes is stored first, then
+ * word 1, and so on. A stripe is therefore unpacked from consecutive words with one shift, in a
+ * loop that the JIT vectorizes.
  */
 record PackedLongs(long base, long step, int width) {
-  /** How many readable bytes must follow packed data. */
-  static final int PADDING_BYTES = 8;
-
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-  // One unaligned 8-byte load covers 56 bits at any bit offset. Wider values take 64 bits.
-  private static final int MAX_UNALIGNED_WIDTH = 56;
+  private static final int[] STRIPE_COUNTS =
+      IntStream.rangeClosed(0, Long.SIZE).map(PackedLongs::chooseStripeCount).toArray();
 
   /** Returns the narrowest parameters for {@code values[0, count)}. */
   static PackedLongs fit(long[] values, int count) {
@@ -30,16 +33,10 @@ record PackedLongs(long base, long step, int width) {
       minimum = Math.min(minimum, values[i]);
       maximum = Math.max(maximum, values[i]);
     }
-    return fit(values, count, minimum, maximum);
-  }
 
-  static PackedLongs fit(long[] values, int count, long minimum, long maximum) {
     long range = maximum - minimum;
     long step = range > 1 ? findCommonDivisor(values, count, minimum, range) : 1;
-    int width = Long.SIZE - Long.numberOfLeadingZeros(range / step);
-    return width > MAX_UNALIGNED_WIDTH
-        ? new PackedLongs(minimum, 1, Long.SIZE)
-        : new PackedLongs(minimum, step, width);
+    return new PackedLongs(minimum, step, Long.SIZE - Long.numberOfLeadingZeros(range / step));
   }
 
   private static long findCommonDivisor(long[] values, int count, long minimum, long range) {
@@ -85,25 +82,26 @@ record PackedLongs(long base, long step, int width) {
     output.writeVarLong(base);
     output.writeVarLong(step);
     output.writeByte(width);
-    int position = output.extend(getByteCount(count));
-    byte[] bytes = output.getBuffer();
-    if (width == Long.SIZE) {
-      for (int i = 0; i < count; i++) {
-        LONGS.set(bytes, position + i * Long.BYTES, values[i] - base);
-      }
+    if (width == 0) {
       return;
     }
-    int shift = Long.numberOfTrailingZeros(step);
-    long inverse = invertOdd(step >>> shift);
-    long pending = 0;
-    int pendingBitCount = 0;
-    for (int i = 0; width > 0 && i < count; i++) {
-      pending |= (((values[i] - base) >>> shift) * inverse) << pendingBitCount;
-      pendingBitCount += width;
-      LONGS.set(bytes, position, pending);
-      position += pendingBitCount >>> 3;
-      pending >>>= pendingBitCount & ~7;
-      pendingBitCount &= 7;
+    int laneCount = getLaneCount(count);
+    int position = output.extend(getByteCount(count));
+    byte[] bytes = output.getBuffer();
+    Arrays.fill(bytes, position, output.getSize(), (byte) 0);
+    int stepShift = Long.numberOfTrailingZeros(step);
+    long inverse = invertOdd(step >>> stepShift);
+    for (int start = 0, bit = 0; start < count; start += laneCount, bit += width) {
+      int shift = bit & 63;
+      int wordOffset = position + (bit >>> 6) * laneCount * Long.BYTES;
+      int end = Math.min(count, start + laneCount);
+      for (int i = start; i < end; i++, wordOffset += Long.BYTES) {
+        long number = ((values[i] - base) >>> stepShift) * inverse;
+        LONGS.set(bytes, wordOffset, (long) LONGS.get(bytes, wordOffset) | (number << shift));
+        if (shift + width > Long.SIZE) {
+          LONGS.set(bytes, wordOffset + laneCount * Long.BYTES, number >>> -shift);
+        }
+      }
     }
   }
 
@@ -113,40 +111,90 @@ record PackedLongs(long base, long step, int width) {
 
   /** Reads {@code count} values into the start of {@code values}. */
   void read(ByteReader input, long[] values, int count) {
-    byte[] bytes = input.getBuffer();
-    int position = input.skip(getByteCount(count));
     if (width == 0) {
       Arrays.fill(values, 0, count, base);
-    } else if (step == 1) {
-      unpack(bytes, position, width, base, values, count);
-    } else {
-      unpack(bytes, position, width, 0, values, count);
+      return;
+    }
+    byte[] bytes = input.getBuffer();
+    int position = input.skip(getByteCount(count));
+    int laneCount = getLaneCount(count);
+    long addend = step == 1 ? base : 0;
+    for (int start = 0, bit = 0; start < count; start += laneCount, bit += width) {
+      int shift = bit & 63;
+      int wordOffset = position + (bit >>> 6) * laneCount * Long.BYTES;
+      int length = Math.min(laneCount, count - start);
+      if (shift + width <= Long.SIZE) {
+        unpackStripe(bytes, wordOffset, shift, getMask(), addend, values, start, length);
+      } else {
+        unpackSplitStripe(
+            bytes,
+            wordOffset,
+            wordOffset + laneCount * Long.BYTES,
+            shift,
+            getMask(),
+            addend,
+            values,
+            start,
+            length);
+      }
+    }
+    if (step != 1) {
       scale(values, count, base, step);
     }
   }
 
   /**
-   * Reads the values at {@code rows[offset, offset + count)} into the same range of {@code values}.
+   * Reads the values at {@code rows[offset, offset + count)}, of {@code totalCount}, into the same
+   * range of {@code values}.
    */
-  void readSelected(ByteReader input, int[] rows, int offset, int count, long[] values) {
+  void readSelected(
+      ByteReader input, int totalCount, int[] rows, int offset, int count, long[] values) {
+    if (width == 0) {
+      Arrays.fill(values, offset, offset + count, base);
+      return;
+    }
     byte[] bytes = input.getBuffer();
     int position = input.getPosition();
-    long mask = getMask(width);
+    int laneCount = getLaneCount(totalCount);
+    long reciprocal = Math.ceilDiv(1L << 32, laneCount);
+    long mask = getMask();
     for (int i = offset; i < offset + count; i++) {
-      values[i] = base + step * (loadBits(bytes, position, rows[i] * width) & mask);
+      int stripe = (int) ((rows[i] * reciprocal) >>> 32);
+      int lane = rows[i] - stripe * laneCount;
+      int bit = stripe * width;
+      long low = (long) LONGS.get(bytes, position + ((bit >>> 6) * laneCount + lane) * Long.BYTES);
+      long high =
+          (long)
+              LONGS.get(
+                  bytes, position + (((bit + width - 1) >>> 6) * laneCount + lane) * Long.BYTES);
+      values[i] = base + step * (((low >>> bit) | ((high << 1) << ~bit)) & mask);
     }
   }
 
+  /**
+   * Returns the fewest stripes whose lanes waste little of their last word: fewer stripes make
+   * longer loops.
+   */
+  private static int chooseStripeCount(int width) {
+    int stripeCount = 1;
+    while (Math.ceilDiv(stripeCount * width, Long.SIZE) * Long.SIZE * 100
+        > stripeCount * (100 * width + Math.max(50, 4 * width))) {
+      stripeCount++;
+    }
+    return stripeCount;
+  }
+
+  private int getLaneCount(int count) {
+    return Math.ceilDiv(count, STRIPE_COUNTS[width]);
+  }
+
   private int getByteCount(int count) {
-    return Math.toIntExact(((long) count * width + 7) >>> 3);
+    int laneCount = getLaneCount(count);
+    return Math.ceilDiv(Math.ceilDiv(count, laneCount) * width, Long.SIZE) * laneCount * Long.BYTES;
   }
 
-  private static long getMask(int width) {
-    return width == Long.SIZE ? -1 : (1L << width) - 1;
-  }
-
-  private static long loadBits(byte[] bytes, int position, int bitOffset) {
-    return (long) LONGS.get(bytes, position + (bitOffset >>> 3)) >>> (bitOffset & 7);
+  private long getMask() {
+    return -1L >>> -width;
   }
 
   private static void scale(long[] values, int count, long base, long step) {
@@ -155,67 +203,35 @@ record PackedLongs(long base, long step, int width) {
     }
   }
 
-  // Each load yields as many values as it covers at every bit offset that their group can have.
-  private static void unpack(
-      byte[] bytes, int position, int width, long base, long[] values, int count) {
-    int unpackedCount = 0;
-    if (width <= 16) {
-      unpackedCount = unpackQuadruples(bytes, position, width, base, values, count);
-    } else if (width <= 19) {
-      unpackedCount = unpackTriples(bytes, position, width, base, values, count);
-    } else if (width <= 30) {
-      unpackedCount = unpackPairs(bytes, position, width, base, values, count);
+  private static void unpackStripe(
+      byte[] bytes,
+      int offset,
+      int shift,
+      long mask,
+      long base,
+      long[] values,
+      int start,
+      int count) {
+    for (int i = 0; i < count; i++) {
+      values[start + i] =
+          base + (((long) LONGS.get(bytes, offset + i * Long.BYTES) >>> shift) & mask);
     }
-    unpackSingles(bytes, position, width, base, values, unpackedCount, count);
   }
 
-  private static int unpackQuadruples(
-      byte[] bytes, int position, int width, long base, long[] values, int count) {
-    long mask = getMask(width);
-    int end = count & ~3;
-    for (int i = 0; i < end; i += 4) {
-      long bits = loadBits(bytes, position, i * width);
-      values[i] = base + (bits & mask);
-      bits >>>= width;
-      values[i + 1] = base + (bits & mask);
-      bits >>>= width;
-      values[i + 2] = base + (bits & mask);
-      values[i + 3] = base + ((bits >>> width) & mask);
-    }
-    return end;
-  }
-
-  private static int unpackTriples(
-      byte[] bytes, int position, int width, long base, long[] values, int count) {
-    long mask = getMask(width);
-    int end = count - count % 3;
-    for (int i = 0; i < end; i += 3) {
-      long bits = loadBits(bytes, position, i * width);
-      values[i] = base + (bits & mask);
-      bits >>>= width;
-      values[i + 1] = base + (bits & mask);
-      values[i + 2] = base + ((bits >>> width) & mask);
-    }
-    return end;
-  }
-
-  private static int unpackPairs(
-      byte[] bytes, int position, int width, long base, long[] values, int count) {
-    long mask = getMask(width);
-    int end = count & ~1;
-    for (int i = 0; i < end; i += 2) {
-      long bits = loadBits(bytes, position, i * width);
-      values[i] = base + (bits & mask);
-      values[i + 1] = base + ((bits >>> width) & mask);
-    }
-    return end;
-  }
-
-  private static void unpackSingles(
-      byte[] bytes, int position, int width, long base, long[] values, int start, int end) {
-    long mask = getMask(width);
-    for (int i = start; i < end; i++) {
-      values[i] = base + (loadBits(bytes, position, i * width) & mask);
+  private static void unpackSplitStripe(
+      byte[] bytes,
+      int lowOffset,
+      int highOffset,
+      int shift,
+      long mask,
+      long base,
+      long[] values,
+      int start,
+      int count) {
+    for (int i = 0; i < count; i++) {
+      long low = (long) LONGS.get(bytes, lowOffset + i * Long.BYTES) >>> shift;
+      long high = (long) LONGS.get(bytes, highOffset + i * Long.BYTES) << -shift;
+      values[start + i] = base + ((low | high) & mask);
     }
   }
 }

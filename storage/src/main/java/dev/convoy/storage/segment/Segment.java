@@ -208,7 +208,7 @@ public final class Segment implements AutoCloseable {
    * that array.
    */
   byte[] readChunk(int offset, int length, byte[] buffer) {
-    int capacity = length + PackedLongs.PADDING_BYTES;
+    int capacity = length + Integer.BYTES;
     byte[] bytes = buffer.length >= capacity ? buffer : new byte[capacity + capacity / 8];
     try {
       MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, bytes, 0, length + Integer.BYTES);

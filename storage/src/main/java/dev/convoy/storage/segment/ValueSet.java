@@ -2,7 +2,6 @@ package dev.convoy.storage.segment;
 
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -164,95 +163,26 @@ public final class ValueSet {
     return 2 * low;
   }
 
-  /**
-   * Writes the ascending indexes of the rows in this set to {@code rows}, and returns their count.
-   * All non-NULL values lie in the inclusive range from {@code minimum} to {@code maximum}.
-   */
-  public int selectRows(LongVector vector, long minimum, long maximum, int[] rows) {
-    long[] values = vector.getValues();
-    boolean[] nulls = vector.getNulls();
-    int rowCount = vector.getRowCount();
-    int first = findRange(minimum);
-    int last = Math.min(findRange(maximum), bounds.length - 2);
-    if (last >= 0 && bounds[last] > maximum) {
-      last -= 2;
-    }
-    int count = 0;
-    if (nulls != null && containsNull) {
-      for (int row = 0; row < rowCount; row++) {
-        rows[count] = row;
-        count += nulls[row] || overlaps(values[row], values[row]) ? 1 : 0;
-      }
-      return count;
-    }
-    if (first > last) {
-      return 0;
-    }
-    if (minimum >= 0 && maximum < Long.SIZE) {
-      count = selectByMask(values, rowCount, rows);
-    } else if (first == last && bounds[first] == bounds[first + 1]) {
-      count = selectEqual(values, rowCount, bounds[first], rows);
-    } else {
-      count = selectRange(values, rowCount, bounds[first], bounds[last + 1], rows);
-      count = first == last ? count : retainMembers(values, rows, count);
-    }
-    return nulls == null ? count : retainNonNull(nulls, rows, count);
+  /** Returns the smallest member from {@code minimum} on. There is one. */
+  long findFirst(long minimum) {
+    return Math.max(minimum, bounds[findRange(minimum)]);
   }
 
-  private int selectByMask(long[] values, int rowCount, int[] rows) {
+  /** Returns the largest member up to {@code maximum}. There is one. */
+  long findLast(long maximum) {
+    int index = findRange(maximum);
+    return index < bounds.length && bounds[index] <= maximum ? maximum : bounds[index - 1];
+  }
+
+  /** Returns one bit for each of the 64 values from {@code base} on, which do not overflow. */
+  long toBitMask(long base) {
     long mask = 0;
-    for (int i = findRange(0); i < bounds.length && bounds[i] < Long.SIZE; i += 2) {
-      mask |= (-1L << Math.max(0, bounds[i])) & (-1L >>> (63 - Math.min(63, bounds[i + 1])));
+    for (int i = findRange(base); i < bounds.length && bounds[i] <= base + 63; i += 2) {
+      mask |=
+          (-1L << (Math.max(base, bounds[i]) - base))
+              & (-1L >>> (base + 63 - Math.min(base + 63, bounds[i + 1])));
     }
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[count] = row;
-      count += (int) (mask >>> values[row]) & 1;
-    }
-    return count;
-  }
-
-  private static int selectEqual(long[] values, int rowCount, long expected, int[] rows) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if (values[row] == expected) {
-        rows[count++] = row;
-      }
-    }
-    return count;
-  }
-
-  private static int selectRange(long[] values, int rowCount, long low, long high, int[] rows) {
-    long range = high - low;
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      // The borrow of an unsigned subtraction: a branch would be unpredictable.
-      long distance = values[row] - low;
-      long borrow = ((~range & distance) | (~(range ^ distance) & (range - distance))) >>> 63;
-      rows[count] = row;
-      count += 1 - (int) borrow;
-    }
-    return count;
-  }
-
-  private int retainMembers(long[] values, int[] rows, int count) {
-    int retainedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      rows[retainedCount] = row;
-      retainedCount += overlaps(values[row], values[row]) ? 1 : 0;
-    }
-    return retainedCount;
-  }
-
-  private static int retainNonNull(boolean[] nulls, int[] rows, int count) {
-    int retainedCount = 0;
-    for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      rows[retainedCount] = row;
-      retainedCount += nulls[row] ? 0 : 1;
-    }
-    return retainedCount;
+    return mask;
   }
 
   void write(ByteWriter output) {
