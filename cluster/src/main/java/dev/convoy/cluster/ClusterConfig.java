@@ -11,6 +11,7 @@ import java.util.List;
  *     METADATA (5 if the cluster has 10 nodes or more) form the metadata group. A node that is not
  *     listed joins the running cluster.
  * @param electionTimeout how long a follower waits for its leader before it starts an election
+ * @param maxLogBytes the size that the Raft logs of this node, together, are truncated to
  */
 public record ClusterConfig(
     NodeDescriptor localNode,
@@ -19,7 +20,9 @@ public record ClusterConfig(
     int shardCount,
     int replicaCount,
     Duration electionTimeout,
-    Duration replacementDelay) {
+    Duration replacementDelay,
+    long maxLogBytes) {
+  public static final long DEFAULT_MAX_LOG_BYTES = 384 << 20;
   public static final Duration DEFAULT_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
   /** How long a node is unreachable before its replicas are rebuilt on other nodes. */
@@ -38,6 +41,7 @@ public record ClusterConfig(
         shardCount,
         replicaCount,
         DEFAULT_ELECTION_TIMEOUT,
-        DEFAULT_REPLACEMENT_DELAY);
+        DEFAULT_REPLACEMENT_DELAY,
+        DEFAULT_MAX_LOG_BYTES);
   }
 }

@@ -114,7 +114,7 @@ public final class ClusterNode implements Cluster {
     }
     try {
       ClusterNode node = new ClusterNode(config, transport, resources);
-      node.startBackgroundWork(nodeId);
+      node.startBackgroundWork(config);
       return node;
     } catch (IOException e) {
       throw new SqlException(
@@ -129,9 +129,10 @@ public final class ClusterNode implements Cluster {
         config.initialNodes(), config.shardCount(), config.replicaCount());
   }
 
-  private void startBackgroundWork(int nodeId) {
+  private void startBackgroundWork(ClusterConfig config) {
     HeartbeatSender heartbeats = new HeartbeatSender(gateway, topology, peers);
-    GroupReconciler groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
+    GroupReconciler groups =
+        new GroupReconciler(config.localNode().nodeId(), host, topology, gateway, metadata);
     threads.repeat(
         "heartbeat",
         TICK,
@@ -143,7 +144,7 @@ public final class ClusterNode implements Cluster {
         "replica",
         TICK,
         () -> {
-          host.tick();
+          host.tick(config.maxLogBytes());
           shardService.checkDiskSpace();
         });
     threads.repeat(

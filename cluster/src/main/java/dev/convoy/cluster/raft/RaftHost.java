@@ -20,10 +20,7 @@ public final class RaftHost implements AutoCloseable {
   private static final String SHARD_PREFIX = "shard-";
   private static final String METADATA_NAME = "metadata";
 
-  /** JRaft keeps the log since the second-last snapshot, so the logs take twice this. */
-  private static final long NODE_LOG_BYTES = 192 << 20;
-
-  private static final long MIN_GROUP_LOG_BYTES = 8 << 20;
+  /** Bounds the entries that a restart replays. */
   private static final long MAX_GROUP_LOG_BYTES = 64 << 20;
 
   private final Transport transport;
@@ -111,13 +108,11 @@ public final class RaftHost implements AutoCloseable {
   }
 
   /** Does the periodic work of all replicas. Call about ten times a second. */
-  public void tick() {
-    long maxLogBytes =
-        Math.clamp(
-            NODE_LOG_BYTES / Math.max(1, replicas.size()),
-            MIN_GROUP_LOG_BYTES,
-            MAX_GROUP_LOG_BYTES);
-    replicas.values().forEach(replica -> replica.tick(maxLogBytes));
+  public void tick(long maxLogBytes) {
+    // JRaft keeps the log since the second-last snapshot, so a log spans two intervals.
+    long intervalBytes =
+        Math.min(maxLogBytes / 2 / Math.max(1, replicas.size()), MAX_GROUP_LOG_BYTES);
+    replicas.values().forEach(replica -> replica.tick(intervalBytes));
   }
 
   @Override

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftLog implements LogStorage {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
-  private static final int MAX_FILE_BYTES = 4 << 20;
+  private static final int MAX_FILE_BYTES = 8 << 20;
 
   private final Path directory;
 
@@ -154,6 +154,10 @@ final class RaftLog implements LogStorage {
     configurations.headMap(firstKeptIndex).clear();
     while (files.firstEntry().getValue().getNextIndex() <= firstKeptIndex) {
       deleteFile(files.firstKey());
+    }
+    // Starting a new file lets the next truncation delete the current one.
+    if (files.lastKey() < firstKeptIndex) {
+      addFile(lastIndex + 1);
     }
   }
 

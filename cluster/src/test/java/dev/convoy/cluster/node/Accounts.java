@@ -71,6 +71,15 @@ record Accounts(TestCluster cluster, TableDescriptor table) {
     }
   }
 
+  /** Commits ids until {@code nodeId} has dropped the start of its logs; returns the next id. */
+  long insertUntilLogsAreTruncated(int nodeId, long firstId) {
+    long id = firstId;
+    for (; !cluster.listFiles(nodeId, "replicas/.*/log/0+1\\.log").isEmpty(); id += 10) {
+      commitInsert(nodeId, id, id + 10);
+    }
+    return id;
+  }
+
   /** Deletes a row in a new statement, and returns its balance. */
   long delete(Transaction transaction, long id) {
     try (Snapshot snapshot = transaction.acquireSnapshot()) {

@@ -14,6 +14,7 @@ import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +38,7 @@ import org.apache.commons.io.FileUtils;
 /** Nodes in one process, with real sockets and disks. Node ids start at 1. */
 final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
+  private static final long MAX_LOG_BYTES = 256 << 10;
   private static final List<NodeRole> ALL_ROLES = List.of(NodeRole.DATA, NodeRole.METADATA);
 
   private final Path directory;
@@ -91,7 +93,8 @@ final class TestCluster implements AutoCloseable {
               shardCount,
               replicaCount,
               ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
-              replacementDelay);
+              replacementDelay,
+              MAX_LOG_BYTES);
       members.put(
           nodeId,
           new Member(
@@ -105,6 +108,40 @@ final class TestCluster implements AutoCloseable {
     List<Member> stopping = IntStream.of(nodeIds).mapToObj(members::remove).toList();
     stopping.forEach(member -> member.transport().close());
     stopping.forEach(member -> member.node().close());
+  }
+
+  /** Cuts all connections between {@code nodeId} and the other running nodes. */
+  void isolate(int nodeId) {
+    members.forEach(
+        (otherId, other) -> {
+          other.transport().removePeer(nodeId);
+          members.get(nodeId).transport().removePeer(otherId);
+        });
+  }
+
+  void reconnectAll() {
+    members
+        .values()
+        .forEach(
+            member ->
+                descriptors
+                    .values()
+                    .forEach(
+                        node ->
+                            member
+                                .transport()
+                                .setPeer(
+                                    node.nodeId(),
+                                    new InetSocketAddress(node.host(), node.port()))));
+  }
+
+  /** Returns the files of a node whose relative path matches {@code regex}, in name order. */
+  List<Path> listFiles(int nodeId, String regex) {
+    return FileUtils.listFiles(getDirectory(nodeId).toFile(), null, true).stream()
+        .map(File::toPath)
+        .filter(file -> getDirectory(nodeId).relativize(file).toString().matches(regex))
+        .sorted()
+        .toList();
   }
 
   void backUpDisk(int nodeId) throws IOException {

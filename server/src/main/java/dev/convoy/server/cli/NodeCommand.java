@@ -1,31 +1,30 @@
 package dev.convoy.server.cli;
 
-import java.util.concurrent.Callable;
 import dev.convoy.cluster.ClusterConfig;
-import dev.convoy.server.security.Credentials;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import org.slf4j.LoggerFactory;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.server.Node;
 import dev.convoy.server.NodeConfiguration;
-import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.server.NodePorts;
-import dev.convoy.cluster.NodeRole;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import dev.convoy.server.security.Credentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,50 +38,85 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--node-id", description = "This node's id, from 1 to 32767.")
   private int nodeId = 1;
 
-  @Option(names = "--peers", description = "The founding nodes, the same on every node: ID=HOST[:PORT][/ROLE],... Without peers, the node is a cluster by itself.")
+  @Option(
+      names = "--peers",
+      description =
+          "The founding nodes, the same on every node: ID=HOST[:PORT][/ROLE],... Without peers, the node is a cluster by itself.")
   private @Nullable String peers;
 
   @Option(names = "--peers-file", description = "A file with the entries of --peers, one per line.")
   private @Nullable Path peersFile;
 
-  @Option(names = "--listen", description = "The address to listen on. Any other than loopback requires --credentials.")
+  @Option(
+      names = "--listen",
+      description = "The address to listen on. Any other than loopback requires --credentials.")
   private String listenHost = "127.0.0.1";
 
-  @Option(names = "--advertise", description = "For a node that is not among the peers: the host by which they reach it. Default: --listen.")
+  @Option(
+      names = "--advertise",
+      description =
+          "For a node that is not among the peers: the host by which they reach it. Default: --listen.")
   private @Nullable String advertisedHost;
 
-  @Option(names = "--port", description = "The SQL port. The next is the cluster port, and the one after it the HTTP port. Default: that of its peer entry, else 5544.")
+  @Option(
+      names = "--port",
+      description =
+          "The SQL port. The next is the cluster port, and the one after it the HTTP port. Default: that of its peer entry, else 5544.")
   private @Nullable Integer port;
 
-  @Option(names = "--role", description = "For a node that is not among the peers: all, data, metadata or gateway.")
+  @Option(
+      names = "--role",
+      description = "For a node that is not among the peers: all, data, metadata or gateway.")
   private PeerList.Role role = PeerList.Role.ALL;
 
   @Option(names = "--shards", description = "The shard count, fixed when the cluster is created.")
   private int shardCount = 8;
 
-  @Option(names = "--replicas", description = "The replicas per shard. Default: 3, or the number of data nodes if that is lower.")
+  @Option(
+      names = "--replicas",
+      description =
+          "The replicas per shard. Default: 3, or the number of data nodes if that is lower.")
   private @Nullable Integer replicaCount;
 
-  @Option(names = "--credentials", description = "The node directory that 'convoy credentials' created.")
+  @Option(
+      names = "--credentials",
+      description = "The node directory that 'convoy credentials' created.")
   private @Nullable Path credentialsDirectory;
 
-  @Option(names = "--cluster-name", description = "Nodes with different cluster names refuse each other.")
+  @Option(
+      names = "--cluster-name",
+      description = "Nodes with different cluster names refuse each other.")
   private String clusterName = "convoy";
 
   @Option(names = "--max-connections", description = "The limit on SQL sessions, at most 30000.")
   private int maxConnectionCount = 1000;
 
-  @Option(names = "--election-timeout-ms", description = "How long a replica waits for its leader before it starts an election.")
+  @Option(
+      names = "--election-timeout-ms",
+      description = "How long a replica waits for its leader before it starts an election.")
   private long electionTimeoutMillis = ClusterConfig.DEFAULT_ELECTION_TIMEOUT.toMillis();
 
-  @Option(names = "--replacement-delay-s", description = "How long a node is unreachable before its replicas are rebuilt on other nodes.")
+  @Option(
+      names = "--replacement-delay-s",
+      description =
+          "How long a node is unreachable before its replicas are rebuilt on other nodes.")
   private long replacementDelaySeconds = ClusterConfig.DEFAULT_REPLACEMENT_DELAY.toSeconds();
 
-  @Option(names = "--pid-file", description = "A file to hold the process id, locked while the node runs.")
+  @Option(
+      names = "--max-log-mb",
+      description = "The size that the Raft logs of this node, together, are truncated to.")
+  private long maxLogMegabytes = ClusterConfig.DEFAULT_MAX_LOG_BYTES >> 20;
+
+  @Option(
+      names = "--pid-file",
+      description = "A file to hold the process id, locked while the node runs.")
   private @Nullable Path pidFile;
 
   // The launcher turns these two into JVM options.
-  @Option(names = "--memory", description = "The whole memory budget, such as 2g. Default: about half of the machine's memory.")
+  @Option(
+      names = "--memory",
+      description =
+          "The whole memory budget, such as 2g. Default: about half of the machine's memory.")
   @Nullable String memory;
 
   @Option(names = "--cores", description = "The cores that queries may use. Default: all.")
@@ -92,14 +126,22 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfiguration configuration = createConfiguration();
     Files.createDirectories(directory);
-    try (FileChannel directoryLock = FileChannel.open(directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel directoryLock =
+        FileChannel.open(
+            directory.resolve("node.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       if (directoryLock.tryLock() == null) {
         throw new IOException("another node is using the data directory " + directory);
       }
       try (var _ = pidFile == null ? null : new PidFile(pidFile).acquire()) {
         Node node = startNode(configuration);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
-        LoggerFactory.getLogger(NodeCommand.class).info("Node {} listens on {}: SQL port {}, HTTP port {}", nodeId, listenHost, configuration.ports().sqlPort(), configuration.ports().getHttpPort());
+        LoggerFactory.getLogger(NodeCommand.class)
+            .info(
+                "Node {} listens on {}: SQL port {}, HTTP port {}",
+                nodeId,
+                listenHost,
+                configuration.ports().sqlPort(),
+                configuration.ports().getHttpPort());
         Thread.currentThread().join();
       }
     }
@@ -110,51 +152,101 @@ final class NodeCommand implements Callable<Integer> {
     try {
       return new Node(configuration);
     } catch (java.net.BindException failure) {
-      throw new IOException("cannot listen on %s, ports %d to %d: %s".formatted(configuration.listenAddress().getHostAddress(),
-          configuration.ports().sqlPort(), configuration.ports().getHttpPort(), failure.getMessage()), failure);
+      throw new IOException(
+          "cannot listen on %s, ports %d to %d: %s"
+              .formatted(
+                  configuration.listenAddress().getHostAddress(),
+                  configuration.ports().sqlPort(),
+                  configuration.ports().getHttpPort(),
+                  failure.getMessage()),
+          failure);
     }
   }
 
   /** Everything acknowledged is on disk, so a shutdown that hangs is abandoned. */
   private static void stopNode(Node node) {
-    Future<?> shutdown = Executors.newSingleThreadExecutor().submit(() -> {
-      node.close();
-      return true;
-    });
+    Future<?> shutdown =
+        Executors.newSingleThreadExecutor()
+            .submit(
+                () -> {
+                  node.close();
+                  return true;
+                });
     try {
       shutdown.get(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException failure) {
-      LoggerFactory.getLogger(NodeCommand.class).warn("The node did not shut down cleanly", failure);
+      LoggerFactory.getLogger(NodeCommand.class)
+          .warn("The node did not shut down cleanly", failure);
     }
   }
 
   private NodeConfiguration createConfiguration() throws IOException {
-    List<NodeDescriptor> founders = PeerList.parse(Objects.toString(peers, "") + "\n" + (peersFile == null ? "" : Files.readString(peersFile)));
-    Optional<NodeDescriptor> listed = founders.stream().filter(peer -> peer.nodeId() == nodeId).findFirst();
-    NodePorts ports = new NodePorts(port != null ? port : listed.map(peer -> peer.port() - 1).orElse(NodePorts.DEFAULT_SQL_PORT));
+    List<NodeDescriptor> founders =
+        PeerList.parse(
+            Objects.toString(peers, "")
+                + "\n"
+                + (peersFile == null ? "" : Files.readString(peersFile)));
+    Optional<NodeDescriptor> listed =
+        founders.stream().filter(peer -> peer.nodeId() == nodeId).findFirst();
+    NodePorts ports =
+        new NodePorts(
+            port != null
+                ? port
+                : listed.map(peer -> peer.port() - 1).orElse(NodePorts.DEFAULT_SQL_PORT));
     InetAddress listenAddress = InetAddress.getAllByName(listenHost)[0];
-    if (listed.isEmpty() && advertisedHost == null && listenAddress.isAnyLocalAddress() && !founders.isEmpty()) {
-      throw new IllegalArgumentException("node " + nodeId + " is not among the peers and listens on all addresses, so it needs --advertise");
+    if (listed.isEmpty()
+        && advertisedHost == null
+        && listenAddress.isAnyLocalAddress()
+        && !founders.isEmpty()) {
+      throw new IllegalArgumentException(
+          "node "
+              + nodeId
+              + " is not among the peers and listens on all addresses, so it needs --advertise");
     }
-    NodeDescriptor localNode = listed.orElseGet(() -> PeerList.createNode(nodeId, advertisedHost == null ? listenHost : advertisedHost, ports, role));
+    NodeDescriptor localNode =
+        listed.orElseGet(
+            () ->
+                PeerList.createNode(
+                    nodeId, advertisedHost == null ? listenHost : advertisedHost, ports, role));
     if (localNode.port() != ports.getClusterPort()) {
-      throw new IllegalArgumentException("--port " + ports.sqlPort() + " differs from the port of node " + nodeId + " among the peers");
+      throw new IllegalArgumentException(
+          "--port "
+              + ports.sqlPort()
+              + " differs from the port of node "
+              + nodeId
+              + " among the peers");
     }
     List<NodeDescriptor> initialNodes = founders.isEmpty() ? List.of(localNode) : founders;
-    int dataNodeCount = (int) initialNodes.stream().filter(peer -> peer.hasRole(NodeRole.DATA)).count();
+    int dataNodeCount =
+        (int) initialNodes.stream().filter(peer -> peer.hasRole(NodeRole.DATA)).count();
     int replicas = replicaCount != null ? replicaCount : Math.min(3, dataNodeCount);
     checkLayout(dataNodeCount, shardCount, replicas);
     checkRange("--max-connections", maxConnectionCount, 30_000);
-    ClusterConfig cluster = new ClusterConfig(localNode, directory.toAbsolutePath(), initialNodes, shardCount, replicas,
-        Duration.ofMillis(electionTimeoutMillis), Duration.ofSeconds(replacementDelaySeconds));
-    return new NodeConfiguration(cluster, clusterName, listenAddress, ports, credentialsDirectory == null ? null : Credentials.load(credentialsDirectory), maxConnectionCount);
+    ClusterConfig cluster =
+        new ClusterConfig(
+            localNode,
+            directory.toAbsolutePath(),
+            initialNodes,
+            shardCount,
+            replicas,
+            Duration.ofMillis(electionTimeoutMillis),
+            Duration.ofSeconds(replacementDelaySeconds),
+            maxLogMegabytes << 20);
+    return new NodeConfiguration(
+        cluster,
+        clusterName,
+        listenAddress,
+        ports,
+        credentialsDirectory == null ? null : Credentials.load(credentialsDirectory),
+        maxConnectionCount);
   }
 
   static void checkLayout(int dataNodeCount, int shardCount, int replicaCount) {
     checkRange("--shards", shardCount, 1024);
     checkRange("--replicas", replicaCount, 7);
     if (replicaCount > dataNodeCount) {
-      throw new IllegalArgumentException("--replicas " + replicaCount + " exceeds the number of data nodes, " + dataNodeCount);
+      throw new IllegalArgumentException(
+          "--replicas " + replicaCount + " exceeds the number of data nodes, " + dataNodeCount);
     }
   }
 

@@ -1,0 +1,222 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static dev.convoy.cluster.node.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts with current, old, empty and corrupt disks. Every read compares all replicas. */
+final class RecoveryTest {
+  private static final long OBSERVATION_MILLIS = 3000;
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsCommitsAndDropsPreparesAcrossRestartOfAllNodes(int nodeCount) {
+    int[] nodeIds = IntStream.rangeClosed(1, nodeCount).toArray();
+    try (TestCluster cluster = new TestCluster(directory, nodeCount, 2, nodeCount)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = accounts.insertUntilLogsAreTruncated(1, 0);
+      Transaction unfinished = accounts.begin(1);
+      accounts.insert(unfinished, rowCount, rowCount + 10, _ -> 1);
+      unfinished.flush();
+      cluster.stop(nodeIds);
+      cluster.start(nodeIds);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1).size()).isEqualTo(rowCount);
+      waitUntil(
+          "the orphan is aborted", () -> cluster.sumMetric("convoy_pending_transactions") == 0);
+      accounts.commitInsert(1, rowCount, rowCount + 10);
+    }
+  }
+
+  /** Node 1 alone has the acknowledged writes; the others would be a majority without it. */
+  @ParameterizedTest
+  @CsvSource({"3, false, false", "3, true, false", "3, false, true", "5, true, true"})
+  void waitsForTheOnlyCurrentReplica(int nodeCount, boolean isDiskEmpty, boolean isLogTruncated)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, nodeCount, 2, nodeCount)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int[] forgetfulIds = nodeCount == 3 ? new int[] {2} : new int[] {2, 4};
+      int[] laggingIds = nodeCount == 3 ? new int[] {3} : new int[] {3, 5};
+      cluster.stop(forgetfulIds);
+      for (int nodeId : forgetfulIds) {
+        cluster.backUpDisk(nodeId);
+      }
+      cluster.start(forgetfulIds);
+      cluster.waitUntilUp();
+      cluster.stop(laggingIds);
+      accounts.commitInsert(1, 0, 100);
+      long rowCount = isLogTruncated ? accounts.insertUntilLogsAreTruncated(1, 100) : 100;
+      cluster.stop(1);
+      cluster.stop(forgetfulIds);
+      for (int nodeId : forgetfulIds) {
+        cluster.restoreDisk(nodeId);
+        if (isDiskEmpty) {
+          cluster.eraseDisk(nodeId);
+        }
+      }
+      cluster.start(forgetfulIds);
+      cluster.start(laggingIds);
+      CompletableFuture<Map<Long, Long>> earlyRead =
+          CompletableFuture.supplyAsync(() -> accounts.read(2));
+      assertThatThrownBy(() -> earlyRead.get(OBSERVATION_MILLIS, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      cluster.start(1);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+      cluster.stop(1);
+      accounts.commitInsert(2, -1, 0);
+      assertThat(accounts.read(3).size()).isEqualTo(rowCount + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void resumesOnceTheOperatorAbandonsLostNodes(int lostCount) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 2, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 100);
+      assertFailsWith(SqlState.INVALID_PARAMETER_VALUE, () -> cluster.getNode(1).abandonNode(2));
+      // A restart makes every replica current.
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      cluster.stop(1, 2, 3);
+      cluster.start(IntStream.rangeClosed(lostCount + 1, 3).toArray());
+      Thread.sleep(OBSERVATION_MILLIS);
+      assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
+      IntStream.rangeClosed(1, lostCount)
+          .mapToObj(
+              nodeId ->
+                  CompletableFuture.runAsync(
+                      () -> cluster.getNode(3).abandonNode(nodeId), Thread::startVirtualThread))
+          .toList()
+          .forEach(CompletableFuture::join);
+      cluster.waitUntilUp();
+      accounts.commitInsert(3, 100, 110);
+      assertThat(accounts.read(3)).hasSize(110);
+
+      cluster.start(IntStream.rangeClosed(4, 3 + lostCount).toArray());
+      waitUntil(
+          "the lost nodes are replaced",
+          () -> cluster.getNode(3).getStatus().nodes().getFirst().node().nodeId() == lostCount + 1);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(4)).hasSize(110);
+    }
+  }
+
+  @Test
+  void refusesToAnswerAfterAllReplicasOfShardLostTheirData() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 10);
+      cluster.stop(1);
+      cluster.eraseDisk(1);
+      cluster.start(1);
+      cluster.waitUntilUp();
+      assertFailsWith(SqlState.DATA_CORRUPTED, () -> accounts.commitInsert(2, 10, 20));
+      assertThatThrownBy(() -> accounts.read(2)).isInstanceOf(SqlException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log/.*",
+        "vote",
+        "snapshot/snapshot_.*/__raft_snapshot_meta",
+        "snapshot/snapshot_.*/[a-z0-9].*"
+      })
+  void refetchesFilesCorruptedWhileStopped(String regex) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 2, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      long rowCount = accounts.insertUntilLogsAreTruncated(2, 0);
+      cluster.stop(2);
+      assertThat(cluster.listFiles(2, "replicas/.*/" + regex))
+          .isNotEmpty()
+          .allSatisfy(RecoveryTest::corruptFile);
+      cluster.start(2);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2).size()).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void refetchesSegmentFoundCorruptByScan() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction transaction = accounts.begin(1)) {
+        accounts.insert(transaction, 0, 100_000, id -> new SplittableRandom(id).nextLong());
+        transaction.commit();
+      }
+      String segments = "replicas/shard-0/snapshot/snapshot_.*/.*\\.segment";
+      waitUntil("a snapshot has the segment", () -> !cluster.listFiles(1, segments).isEmpty());
+      assertThat(cluster.listFiles(1, segments)).allSatisfy(RecoveryTest::corruptFile);
+      assertFailsWith(SqlState.DATA_CORRUPTED, () -> accounts.read(2));
+      waitUntil(
+          "the segment is readable",
+          () ->
+              CompletableFuture.supplyAsync(() -> accounts.read(2).size() == 100_000)
+                  .exceptionally(_ -> false)
+                  .join());
+    }
+  }
+
+  @Test
+  void installsSnapshotOnFollowerThatWasCutOff() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 2, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.isolate(3);
+      long rowCount = accounts.insertUntilLogsAreTruncated(1, 0);
+      cluster.reconnectAll();
+      waitUntil(
+          "the follower has the rows",
+          () ->
+              CompletableFuture.supplyAsync(() -> accounts.read(3).size() == rowCount)
+                  .exceptionally(_ -> false)
+                  .join());
+      cluster.stop(1);
+      accounts.commitInsert(3, -1, 0);
+    }
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherNode() throws IOException {
+    new NodeDirectory(directory, 1).close();
+    assertThatThrownBy(() -> new NodeDirectory(directory, 2))
+        .hasMessage("it belongs to node 1, not to node 2");
+  }
+
+  private static void corruptFile(Path file) throws IOException {
+    if (Files.size(file) > 0) {
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), channel.size() / 2);
+      }
+    }
+  }
+}
