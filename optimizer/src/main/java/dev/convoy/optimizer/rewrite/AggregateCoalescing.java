@@ -10,6 +10,7 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -50,8 +51,11 @@ final class AggregateCoalescing {
       }
     }
     boolean isTransparent =
-        node instanceof Project || node instanceof Apply || node instanceof Filter;
-    // Below a filter the aggregate is evaluated for more outer rows.
+        node instanceof Project
+            || node instanceof Apply
+            || node instanceof Filter
+            || node instanceof Limit;
+    // Below a filter or limit the aggregate is evaluated for more outer rows.
     if (!isTransparent || (!(node instanceof Project) && context.properties.canFail(added))) {
       return Optional.empty();
     }

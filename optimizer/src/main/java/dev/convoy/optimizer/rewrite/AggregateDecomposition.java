@@ -21,12 +21,13 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Expresses avg, variance and stddev of exact numbers by sums and counts, which merge across shards
- * and ranges. The formulas are those of PostgreSQL, so the results agree in every digit.
+ * Expresses avg of numbers, and variance and stddev of exact numbers, by sums and counts, which
+ * merge across shards and ranges. The formulas are those of PostgreSQL, so the results agree in
+ * every digit.
  */
 final class AggregateDecomposition {
-  private static final Set<String> NAMES =
-      Set.of("avg", "variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
+  private static final Set<String> VARIANCE_NAMES =
+      Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
 
   private final RewriteContext context;
 
@@ -53,13 +54,21 @@ final class AggregateDecomposition {
   }
 
   private static boolean isDecomposable(AggregateCall call) {
-    return NAMES.contains(call.name())
-        && call.output().type().kind() == TypeKind.NUMERIC
-        && (!call.isDistinct() || call.name().equals("avg"));
+    TypeKind kind = call.output().type().kind();
+    return call.name().equals("avg")
+        ? kind == TypeKind.NUMERIC || kind == TypeKind.DOUBLE
+        : VARIANCE_NAMES.contains(call.name()) && kind == TypeKind.NUMERIC && !call.isDistinct();
   }
 
   private Expression createResult(AggregateCall call, Projection input, List<AggregateCall> calls) {
     Column argument = call.arguments().getFirst();
+    if (call.output().type().kind() == TypeKind.DOUBLE) {
+      Column value =
+          input.addColumn(
+              "value", context.factory.coerce(argument, SqlType.DOUBLE, CoercionContext.IMPLICIT));
+      return context.createTotalCall(
+          "/", addCall("sum", value, call, calls), addCall("count", value, call, calls));
+    }
     Expression sum = toNumeric(addCall("sum", argument, call, calls));
     Column rowCount = addCall("count", argument, call, calls);
     Expression count = toNumeric(rowCount);

@@ -28,15 +28,16 @@ import java.util.Set;
  */
 final class ExpressionSimplifier {
   private final EvaluationContext evaluation;
-  private final ComparisonUnwrapper unwrapper;
 
-  ExpressionSimplifier(EvaluationContext evaluation, ComparisonUnwrapper unwrapper) {
+  ExpressionSimplifier(EvaluationContext evaluation) {
     this.evaluation = evaluation;
-    this.unwrapper = unwrapper;
   }
 
   Expression simplify(Expression expression) {
-    return Expressions.rewrite(expression, this::simplifyNode);
+    return Predicates.isLeaf(expression)
+        ? expression
+        : Expressions.rewrite(
+            ConstantEvaluator.foldConstants(expression, evaluation), this::simplifyNode);
   }
 
   /** Simplifies a predicate of which only "true" is observed, and returns its conjuncts. */
@@ -104,10 +105,7 @@ final class ExpressionSimplifier {
         && constant.value() instanceof Boolean value) {
       return value ? comparison.left() : negate(comparison.left());
     }
-    return unwrapper
-        .unwrap(comparison.operator(), comparison.left(), constant)
-        .map(this::simplify)
-        .orElse(comparison);
+    return comparison;
   }
 
   private Expression negate(Expression operand) {

@@ -112,7 +112,7 @@ final class JoinPushdown {
         leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft, !isDependent));
       }
       leftConjuncts.addAll(removeMovable(above, this::belongsToLeft, true));
-      if (kind == JoinKind.INNER && !(isDependent && Plans.isScalarAggregate(original.right()))) {
+      if (kind == JoinKind.INNER && !(isDependent && Plans.hasExactlyOneRow(original.right()))) {
         condition.addAll(removeMovable(above, _ -> true, !isDependent));
       }
       if (filtersLeft) {

@@ -17,14 +17,16 @@ import java.util.List;
 final class PartialAggregates {
   private PartialAggregates() {}
 
-  /** Returns whether the results on disjoint subsets determine the result exactly. */
+  /**
+   * Returns whether the results on disjoint subsets determine the result, up to floating-point
+   * rounding.
+   */
   static boolean isMergeable(AggregateCall call) {
     return isIdempotent(call)
         || (!call.isDistinct()
             && (isCount(call)
                 || (call.name().equals("sum")
-                    && (call.output().type().isInteger()
-                        || call.output().type().kind() == TypeKind.NUMERIC))));
+                    && call.output().type().kind() != TypeKind.INTERVAL)));
   }
 
   /** Returns whether the subsets may overlap. */

@@ -27,7 +27,7 @@ final class RewriteContext {
   RewriteContext(IdAllocator ids, EvaluationContext evaluation) {
     this.ids = ids;
     this.factory = new ExpressionFactory(evaluation);
-    this.simplifier = new ExpressionSimplifier(evaluation, new ComparisonUnwrapper(evaluation));
+    this.simplifier = new ExpressionSimplifier(evaluation);
     this.ranges = new RangeAnalysis(properties, evaluation);
   }
 

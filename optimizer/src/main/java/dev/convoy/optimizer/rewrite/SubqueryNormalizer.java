@@ -70,6 +70,27 @@ final class SubqueryNormalizer {
 
   private PlanNode simplifyApply(Apply apply) {
     Mark mark = apply.mark();
+    if (properties.isCorrelated(apply.right())
+        && (mark != null || !apply.condition().equals(Constant.TRUE))
+        && apply.kind() != JoinKind.LEFT
+        && apply.kind() != JoinKind.SINGLE
+        && Plans.hasExactlyOneRow(apply.right())) {
+      return testSingleRow(apply);
+    }
+    if (apply.right() instanceof Filter filter
+        && properties.isCorrelated(filter)
+        && Plans.hasExactlyOneRow(filter.input())
+        && apply.kind() != JoinKind.LEFT
+        && apply.kind() != JoinKind.SINGLE) {
+      return testSingleRow(
+          new Apply(
+              apply.kind(),
+              apply.left(),
+              filter.input(),
+              new And(List.of(filter.predicate(), apply.condition())),
+              mark,
+              apply.guard()));
+    }
     if (mark != null && !mark.test().equals(Constant.TRUE)) {
       return summarizeQuantifier(apply);
     }
@@ -82,6 +103,27 @@ final class SubqueryNormalizer {
       return hoistProjection(apply, project);
     }
     return apply;
+  }
+
+  /**
+   * A subquery with exactly one row needs no join condition: the condition is tested on its result.
+   */
+  private PlanNode testSingleRow(Apply apply) {
+    PlanNode scalar =
+        simplifyApply(
+            new Apply(
+                JoinKind.LEFT, apply.left(), apply.right(), Constant.TRUE, null, apply.guard()));
+    Expression isMatch = new Coalesce(List.of(apply.condition(), Constant.FALSE));
+    Mark mark = apply.mark();
+    if (mark == null) {
+      return new Filter(scalar, apply.kind() == JoinKind.ANTI ? new Not(isMatch) : isMatch);
+    }
+    return Plans.appendColumns(
+        scalar,
+        List.of(
+            new Assignment(
+                mark.output(),
+                Predicates.createGuarded(apply.guard(), new And(List.of(isMatch, mark.test()))))));
   }
 
   private boolean shouldHoist(Project project) {

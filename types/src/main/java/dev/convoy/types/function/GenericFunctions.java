@@ -12,6 +12,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.NumberTemplate;
 import java.math.BigDecimal;
@@ -73,6 +75,20 @@ final class GenericFunctions {
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
     table
+        .define(
+            "check_limit",
+            BIGINT,
+            List.of(BIGINT),
+            call -> checkRowCount(call.getLong(0), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT))
+        .markFailing();
+    table
+        .define(
+            "check_offset",
+            BIGINT,
+            List.of(BIGINT),
+            call -> checkRowCount(call.getLong(0), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_OFFSET))
+        .markFailing();
+    table
         .define("unique_row_id", BIGINT, List.of(), call -> NEXT_ROW_ID.getAndIncrement())
         .markVolatile();
     table
@@ -92,6 +108,13 @@ final class GenericFunctions {
                                   requireNonNull(call.getValue(0)), type, NUMERIC, true, call)))
           .markFailing();
     }
+  }
+
+  private static long checkRowCount(long count, String clause, SqlState negativeState) {
+    if (count < 0) {
+      throw new SqlException(negativeState, clause + " must not be negative");
+    }
+    return count;
   }
 
   private static @Nullable Overload createExtremum(String name, List<SqlType> types, int sign) {

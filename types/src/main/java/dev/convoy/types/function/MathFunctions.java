@@ -162,6 +162,14 @@ final class MathFunctions {
     table
         .define("sqrt", NUMERIC, List.of(NUMERIC), call -> Decimals.sqrt(call.getDecimal(0)))
         .markFailing();
+    // The rounding of stddev, which differs from that of sqrt.
+    table
+        .define(
+            "sqrt_keep_scale",
+            NUMERIC,
+            List.of(NUMERIC),
+            call -> Decimals.sqrt(call.getDecimal(0), call.getDecimal(0).scale()))
+        .markFailing();
     table
         .define("exp", NUMERIC, List.of(NUMERIC), call -> DecimalPowers.exp(call.getDecimal(0)))
         .markFailing();
