@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.convoy</groupId>
-      <artifactId>convoy-server</artifactId>
+      <artifactId>convoy-cli</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import java.util.List;
 import java.util.Locale;

@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
@@ -58,12 +58,15 @@ final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      LocalCluster cluster = LocalCluster.exists(directory) ? updateCluster(LocalCluster.load(directory)) : createCluster();
+System.out.printf("The cluster is up. Connect with: %s%n", startCluster().getPsqlCommand());
+return 0;
+}
+
+LocalCluster startCluster() throws IOException, InterruptedException { LocalCluster cluster = LocalCluster.exists(directory) ? updateCluster(LocalCluster.load(directory)) : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
       cluster.start(coreCount, nodeOptions);
-      System.out.printf("The cluster is up. Connect with: %s%n", cluster.getPsqlCommand());
-      return 0;
+      return cluster;
     }
 
     private LocalCluster createCluster() {

@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import java.util.ArrayList;
 import java.util.concurrent.Callable;

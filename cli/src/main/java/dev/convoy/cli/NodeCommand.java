@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeDescriptor;

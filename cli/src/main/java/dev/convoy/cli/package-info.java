@@ -1,2 +1,2 @@
 /** The command line behind bin/convoy. */
-package dev.convoy.server.cli;
+package dev.convoy.cli;

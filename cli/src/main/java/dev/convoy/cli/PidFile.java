@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

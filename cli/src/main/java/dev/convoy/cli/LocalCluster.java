@@ -1,4 +1,4 @@
-package dev.convoy.server.cli;
+package dev.convoy.cli;
 
 import static java.util.Objects.requireNonNull;
 

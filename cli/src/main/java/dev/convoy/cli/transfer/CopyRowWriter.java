@@ -1,0 +1,52 @@
+package dev.convoy.cli.transfer;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.io.OutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Writes rows in the CSV format of COPY. */
+final class CopyRowWriter {
+  private static final int FLUSH_THRESHOLD = 64 << 10;
+
+  private final OutputStream output;
+  private final StringBuilder buffer = new StringBuilder();
+  private long nextLine = 1;
+
+  CopyRowWriter(OutputStream output) {
+    this.output = output;
+  }
+
+  /**
+   * Writes a row, after as many blank lines as make the server's errors name {@code line}. With a
+   * single column a blank line would be a value, so none is written.
+   */
+  void writeRow(@Nullable String[] values, long line) throws IOException {
+    for (; nextLine < line && values.length > 1; nextLine++) {
+      buffer.append('\n');
+    }
+    for (int index = 0; index < values.length; index++) {
+      String value = values[index];
+      if (value != null) {
+        writeValue(value);
+      }
+      buffer.append(index + 1 < values.length ? ',' : '\n');
+    }
+    nextLine++;
+    if (buffer.length() > FLUSH_THRESHOLD) {
+      flush();
+    }
+  }
+
+  void flush() throws IOException {
+    output.write(buffer.toString().getBytes(UTF_8));
+    buffer.setLength(0);
+  }
+
+  private void writeValue(String value) {
+    for (int index = value.indexOf('\n'); index >= 0; index = value.indexOf('\n', index + 1)) {
+      nextLine++;
+    }
+    buffer.append('"').append(value.replace("\"", "\"\"")).append('"');
+  }
+}

@@ -1,0 +1,158 @@
+package dev.convoy.cli.transfer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import static java.util.Objects.requireNonNull;
+
+/** A CSV file as people save it: with any common separator, a title above the header, and empty rows. */
+final class CsvFile implements TableFile {
+  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final int SAMPLE_ROW_COUNT = 30;
+
+  /** A row that may be the header, and how well it fits. */
+  private record Header(String delimiter, CsvRecords.Row row, long score) {}
+
+  private final Path path;
+  private final CsvOptions options;
+  private @Nullable Header header;
+
+  CsvFile(Path path, CsvOptions options) {
+    this.path = path;
+    this.options = options;
+  }
+
+  @Override
+  public List<TableColumn> inferColumns() throws IOException {
+    // The header is the first row that is as wide as any.
+    Header found = findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size())
+        .orElseThrow(() -> new IllegalArgumentException("no header in the first " + SAMPLE_ROW_COUNT + " rows; use --skip-lines or --no-header"));
+    header = found;
+    List<String> names = options.hasNoHeader
+        ? IntStream.rangeClosed(1, found.row().fields().length).mapToObj(number -> "column" + number).toList()
+        : found.row().getNames().stream().map(TableColumn::normalizeName).toList();
+    if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*")) || Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException("line " + found.row().line() + " is not a header with distinct names: " + found.row().getNames() + "; use --skip-lines or --no-header");
+    }
+    List<TypeInference> inferences = names.stream().map(_ -> new TypeInference(options, isPointAmbiguous())).toList();
+    try (CsvRecords records = new CsvRecords(path, options, found.delimiter(), input -> input)) {
+      for (CsvRecords.Row row = readDataRow(records, names.size()); row != null; row = readDataRow(records, names.size())) {
+        for (int index = 0; index < names.size(); index++) {
+          inferences.get(index).addValue(Objects.requireNonNullElse(row.fields()[index], ""));
+        }
+      }
+    }
+    List<TableColumn> columns = IntStream.range(0, names.size()).mapToObj(index -> new TableColumn(names.get(index), inferences.get(index).getType())).toList();
+    // A dry run, so that an ambiguous value is refused before the table exists.
+    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream()), input -> input);
+    return columns;
+  }
+
+  @Override
+  public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
+    Header found = findHeader(names -> options.hasNoHeader ? names.size() : names.stream().filter(name -> TableColumn.findByName(tableColumns, name).isPresent()).count())
+        .orElseThrow(() -> new IllegalArgumentException("none of the first %d rows names a column of %s; if the file has no header, use --no-header".formatted(
+            SAMPLE_ROW_COUNT, tableColumns.stream().map(TableColumn::name).toList())));
+    header = found;
+    if (options.hasNoHeader) {
+      return tableColumns;
+    }
+    if (found.row().line() > options.skippedLineCount + 1) {
+      System.out.println(path + ": the header is on line " + found.row().line() + "; the lines above it are ignored");
+    }
+    return TableColumn.resolveNames(tableColumns, found.row().getNames());
+  }
+
+  @Override
+  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress) throws IOException {
+    writeRows(columns, writer, progress::trackInput);
+  }
+
+  private void writeRows(List<TableColumn> columns, CopyRowWriter writer, UnaryOperator<InputStream> tracker) throws IOException {
+    List<Function<String, @Nullable String>> converters = columns.stream().map(this::createConverter).toList();
+    @Nullable String[] values = new String[columns.size()];
+    try (CsvRecords records = new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker)) {
+      for (CsvRecords.Row row = readDataRow(records, values.length); row != null; row = readDataRow(records, values.length)) {
+        for (int index = 0; index < values.length; index++) {
+          String field = row.fields()[index];
+          try {
+            values[index] = field == null ? null : converters.get(index).apply(field);
+          } catch (IllegalArgumentException failure) {
+            throw new IllegalArgumentException("line %d, column %s, value \"%s\": %s".formatted(row.line(), columns.get(index).name(), field, failure.getMessage()), failure);
+          }
+        }
+        writer.writeRow(values, row.line());
+      }
+    }
+  }
+
+  private Function<String, @Nullable String> createConverter(TableColumn column) {
+    if (column.isText()) {
+      return value -> value;
+    }
+    boolean isPointAmbiguous = isPointAmbiguous();
+    UnaryOperator<String> normalizer = column.isNumber() ? value -> options.normalizeNumber(value, isPointAmbiguous) : column.isDateOrTimestamp() ? options::normalizeDate : value -> value;
+    return value -> value.isBlank() ? null : normalizer.apply(value.strip());
+  }
+
+  private boolean isPointAmbiguous() {
+    return requireNonNull(header).delimiter().equals(";");
+  }
+
+  private CsvRecords.@Nullable Row readDataRow(CsvRecords records, int fieldCount) {
+    CsvRecords.Row headerRow = requireNonNull(header).row();
+    CsvRecords.Row row = records.readRow();
+    while (row != null && !options.hasNoHeader && row.line() <= headerRow.line()) {
+      row = records.readRow();
+    }
+    if (row == null) {
+      return null;
+    }
+    if (row.fields().length < fieldCount || (row.fields().length > fieldCount && row.getNames().size() > fieldCount)) {
+      throw new IllegalArgumentException("line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted".formatted(
+          row.line(), row.fields().length, fieldCount, row.getNames()));
+    }
+    if (!options.hasNoHeader && Arrays.equals(row.fields(), headerRow.fields())) {
+      throw new IllegalArgumentException("line " + row.line() + " repeats the header; remove it");
+    }
+    return row;
+  }
+
+  /** Returns the first row, under any delimiter, with the highest positive score. */
+  private Optional<Header> findHeader(ToLongFunction<List<String>> scorer) throws IOException {
+    Header best = null;
+    IllegalArgumentException firstFailure = null;
+    for (String delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
+      try (CsvRecords records = new CsvRecords(path, options, delimiter, input -> input)) {
+        List<CsvRecords.Row> rows = new ArrayList<>();
+        for (CsvRecords.Row row = records.readRow(); row != null && rows.size() < SAMPLE_ROW_COUNT; row = records.readRow()) {
+          rows.add(row);
+        }
+        for (CsvRecords.Row row : rows) {
+          long score = scorer.applyAsLong(row.getNames());
+          if (score > (best == null ? 0 : best.score())) {
+            best = new Header(delimiter, row, score);
+          }
+        }
+      } catch (IllegalArgumentException failure) {
+        firstFailure = Objects.requireNonNullElse(firstFailure, failure);
+      }
+    }
+    if (best == null && firstFailure != null) {
+      throw firstFailure;
+    }
+    return Optional.ofNullable(best);
+  }
+}

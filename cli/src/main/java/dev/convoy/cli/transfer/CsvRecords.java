@@ -1,0 +1,111 @@
+package dev.convoy.cli.transfer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import java.io.UncheckedIOException;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.Closeable;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+
+/** Reads the records of a CSV file that have at least one value. */
+final class CsvRecords implements Closeable {
+  /** A field is null if it is NULL. */
+  record Row(long line, @Nullable String[] fields) {
+    /** Returns the fields without the empty ones at the end, and with "" for NULL. */
+    List<String> getNames() {
+      List<String> names = new ArrayList<>(Arrays.stream(fields).map(field -> field == null ? "" : field.strip()).toList());
+      while (!names.isEmpty() && names.getLast().isEmpty()) {
+        names.removeLast();
+      }
+      return names;
+    }
+  }
+
+  private final CsvReader<Row> reader;
+  private final Iterator<Row> rows;
+  private final Charset charset;
+  private final int skippedLineCount;
+
+  CsvRecords(Path path, CsvOptions options, String delimiter, UnaryOperator<InputStream> tracker) throws IOException {
+    InputStream file = tracker.apply(Files.newInputStream(path));
+    BOMInputStream input = BOMInputStream.builder().setInputStream(path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
+        .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE).get();
+    charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding;
+    skippedLineCount = options.skippedLineCount;
+    reader = CsvReader.builder().fieldSeparator(delimiter).extraFieldStrategy(FieldMismatchStrategy.IGNORE).missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false).build(new RowBuilder(options.nullText), new InputStreamReader(input, charset.newDecoder()));
+    rows = reader.iterator();
+  }
+
+  @Nullable Row readRow() {
+    try {
+      while (rows.hasNext()) {
+        Row row = rows.next();
+        if (row.line() > skippedLineCount && !isBlank(row)) {
+          return row;
+        }
+      }
+      return null;
+    } catch (CsvParseException | UncheckedIOException failure) {
+      throw new IllegalArgumentException(failure.getCause() instanceof CharacterCodingException
+          ? "the file is not valid " + charset + "; name its character set with --encoding, such as windows-1252"
+          : failure.getMessage() + (failure.getCause() == null ? "" : ": " + failure.getCause().getMessage()), failure);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    reader.close();
+  }
+
+  private static boolean isBlank(Row row) {
+    for (String field : row.fields()) {
+      if (field != null && !field.isBlank()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static final class RowBuilder extends AbstractBaseCsvCallbackHandler<Row> {
+    private final String nullText;
+    private final List<@Nullable String> fields = new ArrayList<>();
+
+    RowBuilder(String nullText) {
+      this.nullText = nullText;
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+      fields.clear();
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+      String field = new String(buffer, offset, length);
+      fields.add(!isQuoted && (length == 0 || field.equals(nullText)) ? null : field);
+    }
+
+    @Override
+    protected Row buildRecord() {
+      return new Row(getStartingLineNumber(), fields.toArray(new String[0]));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.convoy.cli.transfer;
+
+import java.util.concurrent.Callable;
+import dev.convoy.bench.ConnectionOptions;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.io.OutputStream;
+import dev.convoy.bench.ParallelTasks;
+import java.sql.SQLException;
+
+/** Runs COPY statements side by side, spread over the hosts. Each is atomic. */
+record ParallelLoader(ConnectionOptions connection, int jobCount) {
+  /** Produces the data of one COPY, and reports how much of its input it has read. */
+  interface Source {
+    void writeData(OutputStream output, ProgressBar progress) throws IOException;
+  }
+
+  /** {@code label} names the input in messages. */
+  record Load(String label, String copySql, long byteCount, Source source) {}
+
+  /** Returns the row count of each load, and refreshes the statistics. */
+  long[] runLoads(List<Load> loads) throws ExecutionException, InterruptedException, SQLException {
+    long[] rowCounts = new long[loads.size()];
+    try (ProgressBar progress = new ProgressBar(loads.stream().mapToLong(Load::byteCount).sum())) {
+      ParallelTasks.runAll(jobCount, IntStream.range(0, loads.size())
+          .<Callable<?>>mapToObj(index -> () -> rowCounts[index] = runLoad(loads.get(index), index, progress)).toList());
+    }
+    try (Client client = Client.connect(connection, 0)) {
+      client.execute("ANALYZE");
+    }
+    return rowCounts;
+  }
+
+  private long runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
+    try (Client client = Client.connect(connection, hostIndex)) {
+      long rowCount = client.copyIn(load.copySql(), output -> load.source().writeData(output, progress));
+      progress.printLine(load.label() + ": " + rowCount + " rows loaded");
+      return rowCount;
+    } catch (SQLException | IOException | IllegalArgumentException failure) {
+      throw new IOException(load.label() + ": " + failure.getMessage(), failure);
+    }
+  }
+}

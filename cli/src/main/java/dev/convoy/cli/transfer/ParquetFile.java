@@ -1,0 +1,95 @@
+package dev.convoy.cli.transfer;
+
+import java.util.function.BiFunction;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnSchema;
+
+/** A Parquet file without nested columns. */
+record ParquetFile(Path path) implements TableFile {
+  private static final int PROGRESS_ROW_COUNT = 10_000;
+
+  /** The SQL type of a column, and the function that returns a non-NULL value as text. */
+  private record Conversion(String type, BiFunction<RowReader, Integer, Object> getter) {}
+
+  @Override
+  public List<TableColumn> inferColumns() throws IOException {
+    return readSchema().stream().map(column -> new TableColumn(TableColumn.normalizeName(column.name()), getConversion(column).type())).toList();
+  }
+
+  @Override
+  public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
+    return TableColumn.resolveNames(tableColumns, readSchema().stream().map(ColumnSchema::name).toList());
+  }
+
+  @Override
+  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress) throws IOException {
+    List<Conversion> conversions = readSchema().stream().map(ParquetFile::getConversion).toList();
+    @Nullable String[] values = new String[conversions.size()];
+    try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path)); RowReader rows = file.rowReader()) {
+      long progressBytes = Files.size(path) * PROGRESS_ROW_COUNT / Math.max(1, file.getFileMetaData().numRows());
+      for (long rowNumber = 1; rows.hasNext(); rowNumber++) {
+        rows.next();
+        for (int index = 0; index < values.length; index++) {
+          values[index] = rows.isNull(index) ? null : conversions.get(index).getter().apply(rows, index).toString();
+        }
+        writer.writeRow(values, rowNumber);
+        if (rowNumber % PROGRESS_ROW_COUNT == 0) {
+          progress.addBytes(progressBytes);
+        }
+      }
+    }
+  }
+
+  private List<ColumnSchema> readSchema() throws IOException {
+    try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path))) {
+      if (!file.getFileSchema().isFlatSchema()) {
+        throw new IllegalArgumentException("lists, maps and structs are not supported; flatten the file first");
+      }
+      return file.getFileSchema().getColumns();
+    }
+  }
+
+  private static Conversion getConversion(ColumnSchema column) {
+    return switch (column.logicalType()) {
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> new Conversion("text", RowReader::getString);
+      case LogicalType.DateType _ -> new Conversion("date", RowReader::getDate);
+      case LogicalType.TimeType _ -> new Conversion("text", RowReader::getTime);
+      case LogicalType.UuidType _ -> new Conversion("uuid", RowReader::getUuid);
+      case LogicalType.NullType _ -> new Conversion("text", RowReader::getValue);
+      case LogicalType.DecimalType decimal -> new Conversion("numeric(" + decimal.precision() + "," + decimal.scale() + ")", (rows, index) -> rows.getDecimal(index).toPlainString());
+      case LogicalType.TimestampType timestamp -> timestamp.isAdjustedToUTC()
+          ? new Conversion("timestamptz", RowReader::getTimestamp) : new Conversion("timestamp", RowReader::getLocalTimestamp);
+      case LogicalType.IntType integer when !integer.isSigned() -> integer.bitWidth() == Long.SIZE
+          ? new Conversion("numeric(20,0)", (rows, index) -> Long.toUnsignedString(rows.getLong(index)))
+          : new Conversion("bigint", (rows, index) -> Integer.toUnsignedString(rows.getInt(index)));
+      case LogicalType.IntType _ -> getPhysicalConversion(column);
+      case null -> getPhysicalConversion(column);
+      default -> throw createUnsupportedType(column, column.logicalType());
+    };
+  }
+
+  private static Conversion getPhysicalConversion(ColumnSchema column) {
+    return switch (column.type()) {
+      case BOOLEAN -> new Conversion("boolean", RowReader::getBoolean);
+      case INT32 -> new Conversion("integer", RowReader::getInt);
+      case INT64 -> new Conversion("bigint", RowReader::getLong);
+      case INT96 -> new Conversion("timestamptz", RowReader::getTimestamp);
+      case FLOAT -> new Conversion("real", RowReader::getFloat);
+      case DOUBLE -> new Conversion("double precision", RowReader::getDouble);
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> throw createUnsupportedType(column, "binary");
+    };
+  }
+
+  private static IllegalArgumentException createUnsupportedType(ColumnSchema column, Object type) {
+    return new IllegalArgumentException("column " + column.name() + " has the unsupported type " + type);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.convoy.cli.transfer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** A column of a table to be loaded. {@code constraints} is the rest of its definition, as SQL. */
+record TableColumn(String name, String type, String constraints) {
+  TableColumn(String name, String type) {
+    this(name, type, "");
+  }
+
+  /** Returns the form in which names are compared, and in which new tables and columns are named. */
+  static String normalizeName(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]+", "_").replaceAll("^_|_$", "");
+  }
+
+  /** Returns the column that a header cell names. */
+  static Optional<TableColumn> findByName(List<TableColumn> columns, String name) {
+    return columns.stream().filter(column -> column.name().equals(name)).findFirst()
+        .or(() -> columns.stream().filter(column -> normalizeName(column.name()).equals(normalizeName(name))).findFirst());
+  }
+
+  /** Returns the column for each of {@code names}. */
+  static List<TableColumn> resolveNames(List<TableColumn> columns, List<String> names) {
+    List<TableColumn> resolved = new ArrayList<>();
+    for (String name : names) {
+      TableColumn column = findByName(columns, name).orElseThrow(() -> new IllegalArgumentException(
+          "the table has no column \"" + name + "\"; its columns are " + columns.stream().map(TableColumn::name).toList()));
+      if (resolved.contains(column)) {
+        throw new IllegalArgumentException("the column \"" + name + "\" occurs twice");
+      }
+      resolved.add(column);
+    }
+    return resolved;
+  }
+
+  boolean isNumber() {
+    return type.matches("(smallint|integer|bigint|numeric|real|double)[^\\[]*");
+  }
+
+  boolean isDateOrTimestamp() {
+    return type.matches("(date|timestamp)[^\\[]*");
+  }
+
+  boolean isText() {
+    return type.matches("(text|character)[^\\[]*");
+  }
+}
