@@ -1,0 +1,36 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.TestCluster;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class FaultHistoryTest {
+  private static final long SEED = 1;
+
+  @Test
+  void keepsEveryPromiseThroughOneFaultOfEachKind(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    List<FaultKind> kinds = List.of(FaultKind.values());
+    History history =
+        HistoryMain.recordHistory(
+            directory, 3, TestCluster.findFreePorts(), SEED, kinds, kinds.size());
+    List<Violation> violations = HistoryChecker.findViolations(history);
+    assertThat(violations)
+        .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))
+        .isEmpty();
+    assertThat(history.reads).hasSizeGreaterThan(100);
+    assertThat(
+            history.writes.stream()
+                .filter(write -> write.outcome() == History.Outcome.COMMITTED)
+                .map(write -> WriteKind.fromWriteId(write.writeId()))
+                .distinct())
+        .containsExactlyInAnyOrderElementsOf(
+            EnumSet.complementOf(EnumSet.of(WriteKind.ROLLED_BACK_TRANSFER)));
+  }
+}

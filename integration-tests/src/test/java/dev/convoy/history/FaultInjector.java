@@ -1,0 +1,245 @@
+package dev.convoy.history;
+
+import dev.convoy.bench.Sql;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/** Injects one fault at a time, and waits for the cluster to recover from it. */
+final class FaultInjector {
+  static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
+  private static final int MIN_FAULT_MILLISECONDS = 300;
+  private static final int MAX_FAULT_MILLISECONDS = 5000;
+  private static final int MAX_GAP_MILLISECONDS = 1500;
+  private static final int CORRUPT_FILE_COUNT = 3;
+
+  private final FaultyCluster cluster;
+  private final History history;
+  private final Random random;
+
+  FaultInjector(FaultyCluster cluster, History history, long seed) {
+    this.cluster = cluster;
+    this.history = history;
+    random = new Random(seed);
+  }
+
+  /**
+   * Injects {@code faultCount} faults, in shuffled rounds of {@code kinds}. Returns false if the
+   * cluster did not recover from one.
+   */
+  boolean injectFaults(List<FaultKind> kinds, int faultCount)
+      throws IOException, InterruptedException {
+    List<FaultKind> order = new ArrayList<>(kinds);
+    for (int index = 0; index < faultCount; index++) {
+      if (index % order.size() == 0) {
+        Collections.shuffle(order, random);
+      }
+      Thread.sleep(random.nextInt(MAX_GAP_MILLISECONDS));
+      // Each fault has its own generator, so that the schedule does not depend on what earlier
+      // faults found on disk.
+      if (!injectFault(order.get(index % order.size()), new Random(random.nextLong()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean injectFault(FaultKind kind, Random faultRandom)
+      throws IOException, InterruptedException {
+    List<Integer> nodeIds = cluster.getNodeIds();
+    int randomNodeId = nodeIds.get(faultRandom.nextInt(nodeIds.size()));
+    String role = List.of("gateway", "shard leader", "metadata leader").get(faultRandom.nextInt(3));
+    int target = findTarget(role, randomNodeId);
+    int other = (target + faultRandom.nextInt(nodeIds.size() - 1)) % nodeIds.size() + 1;
+    Duration duration =
+        Duration.ofMillis(faultRandom.nextInt(MIN_FAULT_MILLISECONDS, MAX_FAULT_MILLISECONDS));
+    long startTime = System.nanoTime();
+    String details = applyFault(kind, target, other, duration, faultRandom);
+    List<Integer> missing = cluster.waitUntilUp(RECOVERY_TIMEOUT);
+    String description =
+        kind
+            + " of "
+            + role
+            + " "
+            + target
+            + " at "
+            + history.formatTime(startTime)
+            + " for "
+            + duration.toMillis()
+            + " ms"
+            + details;
+    Set<Integer> affectedNodeIds =
+        switch (kind) {
+          case KILL_TWO, RESTART_CLUSTER, RESTART_CLUSTER_WITH_LOST_DISK -> Set.copyOf(nodeIds);
+          case CUT_LINK -> Set.of(target, other);
+          case KILL,
+              PAUSE,
+              ISOLATE,
+              BLOCK_OUTBOUND,
+              BLOCK_INBOUND,
+              EMPTY_DISK,
+              OLD_DISK,
+              CORRUPT_DISK ->
+              Set.of(target);
+        };
+    long endTime = System.nanoTime();
+    history.faults.add(
+        new History.Fault(
+            description, startTime, missing.isEmpty() ? endTime : Long.MAX_VALUE, affectedNodeIds));
+    System.out.println(
+        description
+            + ": "
+            + (missing.isEmpty() ? "all up" : "nodes " + missing + " are not up")
+            + " after "
+            + Duration.ofNanos(endTime - startTime).toMillis()
+            + " ms");
+    if (!missing.isEmpty()) {
+      history.violations.add(
+          new Violation(
+              Promise.RECOVERY, "nodes " + missing + " did not recover from " + description));
+    }
+    return missing.isEmpty();
+  }
+
+  /**
+   * Returns the node that has {@code role} now, or {@code randomNodeId} if there is none or any
+   * will do.
+   */
+  private int findTarget(String role, int randomNodeId) {
+    if (role.equals("gateway")) {
+      return randomNodeId;
+    }
+    try (Connection connection =
+        cluster
+            .createConnectionOptions()
+            .openConnection(randomNodeId - 1, WorkloadClient.STATEMENT_TIMEOUT)) {
+      long nodeId =
+          Sql.queryLong(
+              connection,
+              role.equals("metadata leader")
+                  ? "SELECT max(node_id) FROM convoy.nodes WHERE is_metadata_leader"
+                  : "SELECT max(leader_node_id) FROM convoy.shards WHERE shard_id = "
+                      + randomNodeId);
+      return nodeId == 0 ? randomNodeId : (int) nodeId;
+    } catch (SQLException _) {
+      return randomNodeId;
+    }
+  }
+
+  /** Applies a fault and ends it. Returns details for its description. */
+  private String applyFault(
+      FaultKind kind, int target, int other, Duration duration, Random faultRandom)
+      throws IOException, InterruptedException {
+    switch (kind) {
+      case PAUSE -> {
+        cluster.signalNode(target, "STOP");
+        Thread.sleep(duration);
+        cluster.signalNode(target, "CONT");
+      }
+      case ISOLATE ->
+          blockLinks((source, destination) -> source == target || destination == target, duration);
+      case BLOCK_OUTBOUND -> blockLinks((source, _) -> source == target, duration);
+      case BLOCK_INBOUND -> blockLinks((_, destination) -> destination == target, duration);
+      case CUT_LINK ->
+          blockLinks(
+              (source, destination) ->
+                  (source == target && destination == other)
+                      || (source == other && destination == target),
+              duration);
+      case KILL_TWO -> restartNodes(List.of(target, other), duration);
+      case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
+      case RESTART_CLUSTER_WITH_LOST_DISK ->
+          restartWithLostDisk(target, other, duration, faultRandom.nextBoolean());
+      case KILL, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> {
+        return restartWithDiskFault(kind, target, duration, faultRandom);
+      }
+    }
+    return Set.of(FaultKind.CUT_LINK, FaultKind.KILL_TWO, FaultKind.RESTART_CLUSTER_WITH_LOST_DISK)
+            .contains(kind)
+        ? " with node " + other
+        : "";
+  }
+
+  private void blockLinks(BiPredicate<Integer, Integer> isBlocked, Duration duration)
+      throws InterruptedException {
+    cluster.getProxy().blockLinks(isBlocked);
+    Thread.sleep(duration);
+    cluster.getProxy().healLinks();
+  }
+
+  /** Also saves the stopped disks, as old disks for later faults. */
+  private void restartNodes(List<Integer> nodeIds, Duration duration)
+      throws IOException, InterruptedException {
+    cluster.killNodes(nodeIds);
+    nodeIds.forEach(cluster::saveBackup);
+    Thread.sleep(duration);
+    for (int nodeId : nodeIds) {
+      cluster.startNode(nodeId);
+    }
+  }
+
+  private String restartWithDiskFault(
+      FaultKind kind, int target, Duration duration, Random faultRandom)
+      throws IOException, InterruptedException {
+    if (kind == FaultKind.OLD_DISK) {
+      ensureBackup(target);
+    }
+    cluster.killNodes(List.of(target));
+    String details = "";
+    switch (kind) {
+      case EMPTY_DISK -> cluster.eraseDisk(target);
+      case OLD_DISK -> cluster.restoreBackup(target);
+      case CORRUPT_DISK ->
+          details = " in " + cluster.corruptFiles(target, CORRUPT_FILE_COUNT, faultRandom);
+      default -> cluster.saveBackup(target);
+    }
+    Thread.sleep(duration);
+    cluster.startNode(target);
+    return details;
+  }
+
+  /**
+   * Copies the disk of a paused node, which gives the image that a crash would leave, and lets the
+   * node move on.
+   */
+  private void ensureBackup(int nodeId) throws InterruptedException {
+    if (!cluster.hasBackup(nodeId)) {
+      cluster.signalNode(nodeId, "STOP");
+      cluster.saveBackup(nodeId);
+      cluster.signalNode(nodeId, "CONT");
+      Thread.sleep(MAX_GAP_MILLISECONDS);
+    }
+  }
+
+  /**
+   * Without a recovery gate, {@code target} and {@code lagging} would elect a leader that lacks
+   * acknowledged writes.
+   */
+  private void restartWithLostDisk(int target, int lagging, Duration duration, boolean isEmpty)
+      throws IOException, InterruptedException {
+    ensureBackup(target);
+    cluster.killNodes(List.of(lagging));
+    Thread.sleep(MAX_FAULT_MILLISECONDS);
+    cluster.killNodes(cluster.getNodeIds());
+    if (isEmpty) {
+      cluster.eraseDisk(target);
+    } else {
+      cluster.restoreBackup(target);
+    }
+    cluster.startNode(target);
+    cluster.startNode(lagging);
+    Thread.sleep(duration.plusMillis(MAX_FAULT_MILLISECONDS));
+    for (int nodeId : cluster.getNodeIds()) {
+      if (nodeId != target && nodeId != lagging) {
+        cluster.startNode(nodeId);
+      }
+    }
+  }
+}

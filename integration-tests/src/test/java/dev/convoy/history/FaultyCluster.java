@@ -1,0 +1,227 @@
+package dev.convoy.history;
+
+import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.server.NodePorts;
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+
+/**
+ * Node processes behind a {@link PartitionProxy}, with the operations from which faults are
+ * composed. Node ids count from 1.
+ */
+final class FaultyCluster implements AutoCloseable {
+  private static final int SHARD_COUNT = 8;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int HEALTH_TIMEOUT_MILLISECONDS = 2000;
+
+  private final Path directory;
+  private final int nodeCount;
+  private final int firstPort;
+  private final PartitionProxy proxy = new PartitionProxy();
+  private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+  private final Thread shutdownHook =
+      new Thread(() -> processes.values().forEach(Process::destroyForcibly));
+
+  FaultyCluster(Path directory, int nodeCount, int firstPort) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.nodeCount = nodeCount;
+    this.firstPort = firstPort;
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    for (int nodeId : getNodeIds()) {
+      proxy.addNode(nodeId, getPorts(nodeId).getClusterPort());
+      startNode(nodeId);
+    }
+  }
+
+  List<Integer> getNodeIds() {
+    return IntStream.rangeClosed(1, nodeCount).boxed().toList();
+  }
+
+  PartitionProxy getProxy() {
+    return proxy;
+  }
+
+  private NodePorts getPorts(int nodeId) {
+    return new NodePorts(firstPort + (nodeId - 1) * NodePorts.COUNT);
+  }
+
+  private Path getDataDirectory(int nodeId) {
+    return directory.resolve("node-" + nodeId);
+  }
+
+  private Path getBackupDirectory(int nodeId) {
+    return directory.resolve("backup-" + nodeId);
+  }
+
+  ConnectionOptions createConnectionOptions() {
+    return CommandLine.populateCommand(
+        new ConnectionOptions(),
+        "--hosts",
+        getNodeIds().stream()
+            .map(nodeId -> "127.0.0.1:" + getPorts(nodeId).sqlPort())
+            .collect(Collectors.joining(",")));
+  }
+
+  void startNode(int nodeId) throws IOException {
+    String peers =
+        getNodeIds().stream()
+            .map(
+                id ->
+                    id
+                        + "="
+                        + PartitionProxy.ADDRESS.getHostAddress()
+                        + ":"
+                        + getPorts(id).sqlPort())
+            .collect(Collectors.joining(","));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            TestCluster.LAUNCHER.toString(),
+            "node",
+            "--directory",
+            getDataDirectory(nodeId).toString(),
+            "--node-id",
+            Integer.toString(nodeId),
+            "--peers",
+            peers,
+            "--shards",
+            Integer.toString(SHARD_COUNT),
+            "--memory",
+            "768m",
+            "--cores",
+            "2");
+    builder.environment().putAll(TestCluster.getLauncherEnvironment());
+    processes.put(
+        nodeId,
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(
+                    directory.resolve("node-" + nodeId + ".log").toFile()))
+            .start());
+  }
+
+  /** Sends SIGKILL to all the nodes, and then waits for them. */
+  void killNodes(List<Integer> nodeIds) throws InterruptedException {
+    for (Process process :
+        nodeIds.stream().map(nodeId -> processes.get(nodeId).destroyForcibly()).toList()) {
+      process.waitFor();
+    }
+  }
+
+  void signalNode(int nodeId, String signal) {
+    runCommand("kill", "-" + signal, Long.toString(processes.get(nodeId).pid()));
+  }
+
+  private static void runCommand(String... command) {
+    CommandResult.run(Map.of(), List.of(command)).getCheckedOutput();
+  }
+
+  void eraseDisk(int nodeId) {
+    runCommand("rm", "-rf", getDataDirectory(nodeId).toString());
+  }
+
+  /** Copies the disk of a node that is stopped. */
+  void saveBackup(int nodeId) {
+    runCommand("rm", "-rf", getBackupDirectory(nodeId).toString());
+    runCommand(
+        "cp", "-a", getDataDirectory(nodeId).toString(), getBackupDirectory(nodeId).toString());
+  }
+
+  boolean hasBackup(int nodeId) {
+    return Files.isDirectory(getBackupDirectory(nodeId));
+  }
+
+  void restoreBackup(int nodeId) {
+    eraseDisk(nodeId);
+    runCommand(
+        "cp", "-a", getBackupDirectory(nodeId).toString(), getDataDirectory(nodeId).toString());
+  }
+
+  /**
+   * Inverts one byte in each of up to {@code fileCount} random files of a stopped node, and returns
+   * their positions.
+   */
+  List<String> corruptFiles(int nodeId, int fileCount, Random random) throws IOException {
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(getDataDirectory(nodeId))) {
+      files =
+          new ArrayList<>(
+              paths
+                  .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                  .sorted()
+                  .toList());
+    }
+    Collections.shuffle(files, random);
+    List<String> positions = new ArrayList<>();
+    for (Path file : files.subList(0, Math.min(fileCount, files.size()))) {
+      byte[] bytes = Files.readAllBytes(file);
+      // A preallocated file ends with zeros that nothing reads.
+      int usedLength = bytes.length;
+      while (usedLength > 1 && bytes[usedLength - 1] == 0) {
+        usedLength--;
+      }
+      int offset = random.nextInt(usedLength);
+      bytes[offset] = (byte) ~bytes[offset];
+      Files.write(file, bytes);
+      positions.add(getDataDirectory(nodeId).relativize(file) + "@" + offset);
+    }
+    return positions;
+  }
+
+  /**
+   * Returns the nodes that are not up after {@code timeout}, or at once those whose process has
+   * exited.
+   */
+  List<Integer> waitUntilUp(Duration timeout) throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      List<Integer> missing = getNodeIds().stream().filter(nodeId -> !isUp(nodeId)).toList();
+      if (missing.isEmpty()
+          || System.nanoTime() > deadline
+          || missing.stream().anyMatch(nodeId -> !processes.get(nodeId).isAlive())) {
+        return missing;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private boolean isUp(int nodeId) {
+    try {
+      HttpURLConnection request =
+          (HttpURLConnection)
+              URI.create("http://127.0.0.1:" + getPorts(nodeId).getHttpPort() + "/health")
+                  .toURL()
+                  .openConnection(java.net.Proxy.NO_PROXY);
+      request.setConnectTimeout(HEALTH_TIMEOUT_MILLISECONDS);
+      request.setReadTimeout(HEALTH_TIMEOUT_MILLISECONDS);
+      int status = request.getResponseCode();
+      request.disconnect();
+      return status == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    proxy.close();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Runs the history check outside JUnit: for many faults on local clusters, or against a cluster
+ * whose faults others inject.
+ */
+@Command(name = "check-history", mixinStandardHelpOptions = true, showDefaultValues = true)
+public final class HistoryMain implements Callable<Integer> {
+  @Mixin private ConnectionOptions externalCluster = new ConnectionOptions();
+
+  @Option(
+      names = "--duration",
+      description =
+          "Runs only the clients, for this many seconds, against --hosts. Errors are counted but not judged.")
+  private int durationSeconds;
+
+  @Option(names = "--faults", description = "The total number of faults on local clusters.")
+  private int faultCount = 1000;
+
+  @Option(
+      names = "--faults-per-cluster",
+      description =
+          "After this many faults, the history is checked and a new cluster starts with the next seed.")
+  private int faultsPerCluster = 36;
+
+  @Option(names = "--kinds", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
+  private List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Option(names = "--nodes", description = "The node count of a local cluster, at least 3.")
+  private int nodeCount = 3;
+
+  @Option(names = "--seed", description = "The first seed.")
+  private long firstSeed = 1;
+
+  @Option(
+      names = "--port",
+      description = "The first port of a local cluster. Default: a free range.")
+  private @Nullable Integer firstPort;
+
+  @Option(
+      names = "--directory",
+      description = "Keeps the logs of each local cluster with a violation.")
+  private Path directory = Path.of("target", "history");
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new HistoryMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    if (durationSeconds > 0) {
+      History history = new History();
+      Set<Integer> nodeIds =
+          IntStream.rangeClosed(1, externalCluster.getHostCount())
+              .boxed()
+              .collect(Collectors.toSet());
+      try (Workload workload = new Workload(externalCluster, history, firstSeed)) {
+        history.faults.add(
+            new History.Fault("external faults", System.nanoTime(), Long.MAX_VALUE, nodeIds));
+        Thread.sleep(Duration.ofSeconds(durationSeconds));
+        workload.finishRun();
+      }
+      return reportViolations("external cluster", history) == 0 ? 0 : 1;
+    }
+    int injectedCount = 0;
+    int violationCount = 0;
+    for (long seed = firstSeed; injectedCount < faultCount; seed++) {
+      Path clusterDirectory =
+          Files.createTempDirectory(Files.createDirectories(directory), "seed-" + seed + "-");
+      History history =
+          recordHistory(
+              clusterDirectory,
+              nodeCount,
+              firstPort != null ? firstPort : TestCluster.findFreePorts(),
+              seed,
+              kinds,
+              Math.min(faultsPerCluster, faultCount - injectedCount));
+      int newViolationCount = reportViolations(clusterDirectory.toString(), history);
+      if (newViolationCount == 0) {
+        CommandResult.run(Map.of(), List.of("rm", "-rf", clusterDirectory.toString()))
+            .getCheckedOutput();
+      }
+      injectedCount += history.faults.size();
+      violationCount += newViolationCount;
+      System.out.println("total: " + injectedCount + " faults, " + violationCount + " violations");
+    }
+    return violationCount == 0 ? 0 : 1;
+  }
+
+  private static int reportViolations(String label, History history) {
+    List<Violation> violations = HistoryChecker.findViolations(history);
+    System.out.println(label + ": " + HistorySummary.formatSummary(history, violations));
+    return violations.size();
+  }
+
+  /** Starts a local cluster and runs the workload on it while faults are injected. */
+  static History recordHistory(
+      Path clusterDirectory,
+      int nodeCount,
+      int firstPort,
+      long seed,
+      List<FaultKind> kinds,
+      int faultCount)
+      throws Exception {
+    History history = new History();
+    try (FaultyCluster cluster = new FaultyCluster(clusterDirectory, nodeCount, firstPort)) {
+      assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
+          .as("the nodes that did not start; see the logs in %s", clusterDirectory)
+          .isEmpty();
+      try (Workload workload = new Workload(cluster.createConnectionOptions(), history, seed)) {
+        if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
+          workload.finishRun();
+        }
+      }
+    }
+    return history;
+  }
+}

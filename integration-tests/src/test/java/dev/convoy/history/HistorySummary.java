@@ -1,0 +1,78 @@
+package dev.convoy.history;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Formats the counts and violations of a history. */
+final class HistorySummary {
+  private static final int MAX_LISTED_VIOLATION_COUNT = 4;
+
+  private HistorySummary() {}
+
+  static String formatSummary(History history, List<Violation> violations) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        history.faults.size()
+            + " faults, "
+            + history.reads.size()
+            + " reads, writes "
+            + countBy(history.writes, History.Write::outcome)
+            + ", errors "
+            + countBy(history.failures, History.Failure::sqlState)
+            + ", violations "
+            + countBy(violations, Violation::promise));
+    history.faults.stream()
+        .filter(fault -> fault.affectedNodeIds().size() == 1)
+        .max(Comparator.comparing(fault -> findLongestWriteGap(history, fault)))
+        .ifPresent(
+            fault ->
+                lines.add(
+                    "longest time without a multi-shard commit during a fault of one node: "
+                        + findLongestWriteGap(history, fault).toMillis()
+                        + " ms, "
+                        + fault.description()));
+    violations.stream()
+        .collect(Collectors.groupingBy(Violation::promise, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (promise, group) -> {
+              lines.add(promise + " (" + promise.getDescription() + ")");
+              // Spread over the run, since neighbors usually have one cause.
+              IntStream.range(0, MAX_LISTED_VIOLATION_COUNT)
+                  .map(index -> index * group.size() / MAX_LISTED_VIOLATION_COUNT)
+                  .distinct()
+                  .forEach(index -> lines.add("  " + group.get(index).evidence()));
+            });
+    return String.join("\n", lines);
+  }
+
+  private static <T, K extends Comparable<K>> Map<K, Long> countBy(
+      Collection<T> items, Function<T, K> key) {
+    return items.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
+  }
+
+  private static Duration findLongestWriteGap(History history, History.Fault fault) {
+    long[] times =
+        history.writes.stream()
+            .filter(
+                write ->
+                    write.outcome() == History.Outcome.COMMITTED
+                        && WriteKind.fromWriteId(write.writeId()) == WriteKind.INSERT)
+            .mapToLong(write -> write.span().endTime())
+            .sorted()
+            .toArray();
+    return Duration.ofNanos(
+        IntStream.range(1, times.length)
+            .filter(index -> times[index] > fault.startTime() && times[index - 1] < fault.endTime())
+            .mapToLong(index -> times[index] - Math.max(times[index - 1], fault.startTime()))
+            .max()
+            .orElse(0));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.convoy.history;
+
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.RecordCodec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiPredicate;
+
+/**
+ * Forwards the connections between nodes, and can hold the bytes from one node to another, as a
+ * network that drops packets does to TCP. Nodes listen on 127.0.0.1 and know each other by the same
+ * ports on {@link #ADDRESS}.
+ */
+final class PartitionProxy implements AutoCloseable {
+  static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.0.2");
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** The bytes of a frame between its length and its payload. */
+  private static final int FRAME_HEADER_SIZE = 13;
+
+  /**
+   * The leading fields of a connection's first frame. The codec identifies a record by its simple
+   * name.
+   */
+  public record Hello(int protocolVersion, String clusterName, int senderId) {}
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private volatile BiPredicate<Integer, Integer> isBlocked = (_, _) -> false;
+
+  /** Starts forwarding to the cluster port of a node. */
+  void addNode(int nodeId, int port) throws IOException {
+    ServerSocket listener = new ServerSocket(port, 128, ADDRESS);
+    sockets.add(listener);
+    var _ =
+        executor.submit(
+            () -> {
+              while (true) {
+                Socket caller = listener.accept();
+                var _ = executor.submit(() -> forwardConnection(caller, nodeId, port));
+              }
+            });
+  }
+
+  /** Holds the bytes from the first node id to the second wherever {@code predicate} is true. */
+  void blockLinks(BiPredicate<Integer, Integer> predicate) {
+    isBlocked = predicate;
+  }
+
+  /** Delivers the held bytes, late. */
+  void healLinks() {
+    isBlocked = (_, _) -> false;
+  }
+
+  private boolean forwardConnection(Socket caller, int calleeId, int port)
+      throws IOException, InterruptedException {
+    Socket callee = new Socket();
+    sockets.addAll(List.of(caller, callee));
+    try (caller;
+        callee) {
+      byte[] length = caller.getInputStream().readNBytes(Integer.BYTES);
+      byte[] hello = caller.getInputStream().readNBytes(new ByteReader(length).readInt());
+      int callerId =
+          RecordCodec.read(
+                  new ByteReader(Arrays.copyOfRange(hello, FRAME_HEADER_SIZE, hello.length)),
+                  Hello.class)
+              .senderId();
+      waitForLink(callerId, calleeId);
+      callee.connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));
+      caller.setTcpNoDelay(true);
+      callee.setTcpNoDelay(true);
+      callee
+          .getOutputStream()
+          .write(ByteBuffer.allocate(Integer.BYTES + hello.length).put(length).put(hello).array());
+      var _ = executor.submit(() -> copyBytes(callee, calleeId, caller, callerId));
+      return copyBytes(caller, callerId, callee, calleeId);
+    } finally {
+      sockets.remove(caller);
+      sockets.remove(callee);
+    }
+  }
+
+  private boolean copyBytes(Socket source, int sourceId, Socket target, int targetId)
+      throws IOException, InterruptedException {
+    try {
+      byte[] buffer = new byte[64 * 1024];
+      for (int count = source.getInputStream().read(buffer);
+          count >= 0;
+          count = source.getInputStream().read(buffer)) {
+        waitForLink(sourceId, targetId);
+        target.getOutputStream().write(buffer, 0, count);
+      }
+      return true;
+    } finally {
+      // The end of a connection does not cross a blocked link either.
+      waitForLink(sourceId, targetId);
+      target.close();
+    }
+  }
+
+  private void waitForLink(int sourceId, int targetId) throws InterruptedException {
+    while (isBlocked.test(sourceId, targetId)) {
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    healLinks();
+    for (Closeable socket : sockets) {
+      socket.close();
+    }
+    executor.shutdownNow();
+  }
+}

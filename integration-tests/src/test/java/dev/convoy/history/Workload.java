@@ -1,0 +1,118 @@
+package dev.convoy.history;
+
+import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Writers and readers on every node, which run from construction until {@link #finishRun}. */
+final class Workload implements AutoCloseable {
+  private static final int WRITER_COUNT = 10;
+  private static final int READER_COUNT = 5;
+  private static final int MAX_PAUSE_MILLISECONDS = 160;
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
+
+  /**
+   * Most reads cover this many writes on either side of the newest; one in {@link
+   * #FULL_READ_PERIOD} covers all.
+   */
+  private static final int READ_RADIUS = 200;
+
+  private static final int FULL_READ_PERIOD = 40;
+
+  private final ConnectionOptions cluster;
+  private final History history;
+  private final SplittableRandom random;
+  private final AtomicInteger nextWriteId = new AtomicInteger();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<Future<?>> clients = new ArrayList<>();
+  private volatile boolean isRunning = true;
+
+  Workload(ConnectionOptions cluster, History history, long seed) throws SQLException {
+    this.cluster = cluster;
+    this.history = history;
+    random = new SplittableRandom(seed);
+    try (Connection connection = cluster.openConnection(0, Duration.ofMinutes(2))) {
+      for (String sql : WorkloadSql.createSetup()) {
+        Sql.executeStatement(connection, sql);
+      }
+    }
+    for (int index = 0; index < WRITER_COUNT + READER_COUNT; index++) {
+      int nodeId = index % cluster.getHostCount() + 1;
+      boolean isWriter = index < WRITER_COUNT;
+      SplittableRandom clientRandom = random.split();
+      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom)));
+    }
+  }
+
+  private boolean runClient(int nodeId, boolean isWriter, SplittableRandom clientRandom)
+      throws InterruptedException {
+    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
+      while (isRunning) {
+        if (!client.ensureConnected()) {
+          Thread.sleep(RECONNECT_DELAY);
+        } else if (isWriter) {
+          int writeId =
+              nextWriteId.getAndUpdate(id -> Math.min(id + 1, WorkloadSql.MAX_WRITE_COUNT));
+          if (writeId < WorkloadSql.MAX_WRITE_COUNT) {
+            client.executeWrite(writeId);
+          }
+        } else {
+          int cycleLength = WriteKind.CYCLE.size();
+          client.executeRead(
+              clientRandom.nextInt(FULL_READ_PERIOD) == 0
+                  ? 0
+                  : Math.max(0, nextWriteId.get() - READ_RADIUS) / cycleLength * cycleLength,
+              getLastReadId());
+        }
+        Thread.sleep(clientRandom.nextInt(MAX_PAUSE_MILLISECONDS));
+      }
+    }
+    return true;
+  }
+
+  private int getLastReadId() {
+    return Math.min(nextWriteId.get() + READ_RADIUS, WorkloadSql.MAX_WRITE_COUNT - 1);
+  }
+
+  /**
+   * Stops the clients, checks that no row is locked, and reads every write through every node. No
+   * fault may be active.
+   */
+  void finishRun() throws InterruptedException, ExecutionException {
+    isRunning = false;
+    for (Future<?> client : clients) {
+      client.get();
+    }
+    for (int nodeId = 1; nodeId <= cluster.getHostCount(); nodeId++) {
+      try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
+        if (!client.ensureConnected()
+            || (nodeId == 1 && !client.executeAll(WorkloadSql.createLockProbes()))
+            || !client.executeRead(0, getLastReadId())) {
+          history.violations.add(
+              new Violation(
+                  Promise.RECOVERY,
+                  "the final statements failed on node "
+                      + nodeId
+                      + ": "
+                      + List.copyOf(history.failures).getLast()));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    isRunning = false;
+    executor.close();
+  }
+}

@@ -1,0 +1,311 @@
+package dev.convoy.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.Sql;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** One client of one node, which records each of its operations. */
+final class WorkloadClient implements AutoCloseable {
+  static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(20);
+  private static final List<String> STRATEGIES =
+      List.of("auto", "unnest", "magic_set", "batched_apply");
+  private static final int INVARIANT_COUNT = 3;
+
+  private record Counters(long snapshotVersion, long commitVersion) {}
+
+  private final ConnectionOptions cluster;
+  private final int nodeId;
+  private final History history;
+  private final SplittableRandom random;
+  private @Nullable Connection connection;
+
+  /** Whether the running write has sent the statement that commits it. */
+  private boolean isCommitSent;
+
+  WorkloadClient(ConnectionOptions cluster, int nodeId, History history, SplittableRandom random) {
+    this.cluster = cluster;
+    this.nodeId = nodeId;
+    this.history = history;
+    this.random = random;
+  }
+
+  /** Returns whether the client has a connection, which it opens if necessary. */
+  boolean ensureConnected() {
+    long startTime = System.nanoTime();
+    try {
+      if (connection == null) {
+        connection = cluster.openConnection(nodeId - 1, STATEMENT_TIMEOUT.plusSeconds(10));
+        executeStatement("SET statement_timeout = " + STATEMENT_TIMEOUT.toMillis());
+      }
+      return true;
+    } catch (SQLException failure) {
+      recordFailure(startTime, "connect", failure);
+      return false;
+    }
+  }
+
+  private void executeStatement(String sql) throws SQLException {
+    Sql.executeStatement(requireNonNull(connection), sql);
+  }
+
+  private History.Span createSpan(long startTime) {
+    return new History.Span(nodeId, startTime, System.nanoTime());
+  }
+
+  /** Records {@code failure} and closes the connection, which also ends an open transaction. */
+  private void recordFailure(long startTime, String operation, SQLException failure) {
+    history.failures.add(
+        new History.Failure(
+            createSpan(startTime),
+            operation,
+            String.valueOf(failure.getSQLState()),
+            String.valueOf(failure.getMessage())));
+    close();
+  }
+
+  private void reportViolation(Promise promise, long startTime, String evidence) {
+    history.violations.add(
+        new Violation(promise, evidence + " " + history.formatSpan(createSpan(startTime))));
+  }
+
+  void executeWrite(int writeId) {
+    WriteKind kind = WriteKind.fromWriteId(writeId);
+    long startTime = System.nanoTime();
+    try {
+      sendWrite(writeId, kind, startTime);
+    } catch (SQLException failure) {
+      // Class 08 is a lost connection or an unknown outcome, and 57P01 a node that shuts down.
+      boolean isUnknown =
+          isCommitSent && String.valueOf(failure.getSQLState()).matches("08.*|57P01");
+      history.writes.add(
+          new History.Write(
+              writeId,
+              createSpan(startTime),
+              isUnknown ? History.Outcome.UNKNOWN : History.Outcome.FAILED,
+              History.UNKNOWN_VERSION));
+      recordFailure(startTime, kind + " " + writeId, failure);
+      return;
+    }
+    History.Span span = createSpan(startTime);
+    history.writes.add(
+        isCommitSent
+            ? new History.Write(
+                writeId, span, History.Outcome.COMMITTED, readCounters(true).commitVersion())
+            : new History.Write(writeId, span, History.Outcome.FAILED, History.UNKNOWN_VERSION));
+  }
+
+  private void sendWrite(int writeId, WriteKind kind, long startTime) throws SQLException {
+    isCommitSent = true;
+    switch (kind) {
+      case INSERT -> executeStatement(WorkloadSql.createInsert(writeId));
+      case COPY -> copyEntries(writeId);
+      case REPLICATED_INSERT ->
+          executeStatement("INSERT INTO history_markers VALUES (" + writeId + ")");
+      case UPDATE ->
+          executeStatement(
+              "UPDATE history_counters SET update_count = update_count + 1 WHERE write_id = "
+                  + writeId);
+      case DELETE -> executeStatement("DELETE FROM history_tokens WHERE write_id = " + writeId);
+      case APPEND -> executeStatement(WorkloadSql.createAppend(writeId, random));
+      case TRANSFER, SAVEPOINT_TRANSFER, ROLLED_BACK_TRANSFER ->
+          sendTransfer(writeId, kind, startTime);
+    }
+  }
+
+  private void copyEntries(int writeId) throws SQLException {
+    try {
+      requireNonNull(connection)
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(
+              "COPY history_entries FROM STDIN",
+              new StringReader(WorkloadSql.createCopyData(writeId)));
+    } catch (IOException failure) {
+      throw new SQLException(failure.toString(), "08006", failure);
+    }
+  }
+
+  private void sendTransfer(int writeId, WriteKind kind, long startTime) throws SQLException {
+    isCommitSent = false;
+    List<String> statements =
+        new ArrayList<>(
+            List.of(random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ"));
+    if (kind == WriteKind.SAVEPOINT_TRANSFER) {
+      statements.add("SAVEPOINT attempt");
+      statements.addAll(WorkloadSql.createTransfer(writeId, random).subList(0, 2));
+      statements.add("ROLLBACK TO attempt");
+    }
+    statements.addAll(WorkloadSql.createTransfer(writeId, random));
+    for (String sql : statements) {
+      executeStatement(sql);
+    }
+    String ownView =
+        Sql.queryText(
+            requireNonNull(connection),
+            "SELECT count(*), (SELECT sum(balance) FROM history_accounts) FROM history_entries WHERE write_id = "
+                + writeId);
+    if (!ownView.equals("2|0;")) {
+      reportViolation(
+          Promise.TRANSACTION_ISOLATION,
+          startTime,
+          kind + " " + writeId + " expected its 2 entries and a sum of 0, got " + ownView);
+    }
+    isCommitSent = kind != WriteKind.ROLLED_BACK_TRANSFER;
+    executeStatement(isCommitSent ? "COMMIT" : "ROLLBACK");
+  }
+
+  /** Returns the versions of the previous statement, or unknown ones if the node fails first. */
+  private Counters readCounters(boolean isCommit) {
+    long startTime = System.nanoTime();
+    try (Statement statement = requireNonNull(connection).createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT snapshot_version, commit_version, round_trip_count, round_trip_bound * attempt_count FROM convoy.last_query")) {
+      row.next();
+      if (row.getLong(isCommit ? 2 : 1) == History.UNKNOWN_VERSION) {
+        reportViolation(
+            Promise.VERSION_VISIBILITY,
+            startTime,
+            "convoy.last_query has no version after a " + (isCommit ? "commit" : "read"));
+      }
+      if (!isCommit && row.getLong(3) > row.getLong(4)) {
+        reportViolation(
+            Promise.BOUNDED_ROUND_TRIPS,
+            startTime,
+            row.getLong(3) + " round trips exceed the bound of " + row.getLong(4));
+      }
+      return new Counters(row.getLong(1), row.getLong(2));
+    } catch (SQLException failure) {
+      recordFailure(startTime, "read of convoy.last_query", failure);
+      return new Counters(History.UNKNOWN_VERSION, History.UNKNOWN_VERSION);
+    }
+  }
+
+  /**
+   * Reads the traces of the writes from {@code firstId} through {@code lastId}, and returns whether
+   * that succeeded.
+   */
+  boolean executeRead(int firstId, int lastId) {
+    long startTime = System.nanoTime();
+    try {
+      executeStatement(
+          "SET convoy.subquery_strategy = " + STRATEGIES.get(random.nextInt(STRATEGIES.size())));
+      boolean isRepeated = random.nextInt(10) == 0;
+      if (isRepeated) {
+        executeStatement("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      }
+      History.Read read = readTraces(firstId, lastId, startTime);
+      history.reads.add(read);
+      if (isRepeated && connection != null) {
+        History.Read repeated = readTraces(firstId, lastId, startTime);
+        if (!repeated.traceCounts().equals(read.traceCounts())) {
+          reportViolation(
+              Promise.TRANSACTION_ISOLATION,
+              startTime,
+              "two reads of one transaction differ, at versions "
+                  + read.snapshotVersion()
+                  + " and "
+                  + repeated.snapshotVersion());
+        }
+        if (connection != null) {
+          executeStatement("COMMIT");
+        }
+      }
+      return true;
+    } catch (SQLException failure) {
+      recordFailure(startTime, "read", failure);
+      return false;
+    }
+  }
+
+  private History.Read readTraces(int firstId, int lastId, long startTime) throws SQLException {
+    int[] traceCounts = new int[lastId - firstId + 1];
+    List<List<Integer>> appendOrders = new ArrayList<>();
+    int invariantCount = 0;
+    boolean streamsRows = traceCounts.length < 1000 && random.nextInt(4) == 0;
+    try (Statement statement = requireNonNull(connection).createStatement();
+        ResultSet rows =
+            statement.executeQuery(WorkloadSql.createRead(firstId, lastId, streamsRows))) {
+      while (rows.next()) {
+        switch (rows.getInt(1)) {
+          case WorkloadSql.APPEND_ROW ->
+              appendOrders.add(
+                  Pattern.compile(" ")
+                      .splitAsStream(rows.getString(3))
+                      .filter(id -> !id.isEmpty())
+                      .map(Integer::valueOf)
+                      .toList());
+          case WorkloadSql.INVARIANT_ROW -> {
+            invariantCount++;
+            if (!"0".equals(rows.getString(2))) {
+              reportViolation(
+                  Promise.CORRECT_ANSWER,
+                  startTime,
+                  rows.getString(3) + " is " + rows.getString(2));
+            }
+          }
+          default -> traceCounts[rows.getInt(1) - firstId] += rows.getInt(2);
+        }
+      }
+    }
+    History.Span span = createSpan(startTime);
+    if (invariantCount != INVARIANT_COUNT) {
+      reportViolation(
+          Promise.CORRECT_ANSWER,
+          startTime,
+          "a read returned " + invariantCount + " of its " + INVARIANT_COUNT + " aggregate rows");
+    }
+    appendOrders.stream()
+        .flatMap(List::stream)
+        .filter(id -> id >= firstId && id <= lastId)
+        .forEach(id -> traceCounts[id - firstId]++);
+    return new History.Read(
+        span,
+        readCounters(false).snapshotVersion(),
+        firstId,
+        Arrays.stream(traceCounts).boxed().toList(),
+        appendOrders);
+  }
+
+  /** Returns whether all {@code statements} succeeded. */
+  boolean executeAll(List<String> statements) {
+    long startTime = System.nanoTime();
+    try {
+      for (String sql : statements) {
+        executeStatement(sql);
+      }
+      return true;
+    } catch (SQLException failure) {
+      recordFailure(startTime, "lock probe", failure);
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (connection != null) {
+        connection.close();
+      }
+    } catch (SQLException _) {
+      // The connection is already broken.
+    } finally {
+      connection = null;
+    }
+  }
+}
