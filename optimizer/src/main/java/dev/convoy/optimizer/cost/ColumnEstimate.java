@@ -79,6 +79,17 @@ public record ColumnEstimate(
             .toList();
   }
 
+  /**
+   * Returns the distance between the least and the greatest position; not finite if it is unknown.
+   */
+  public double getSpan() {
+    List<Object> bounds = statistics == null ? List.of() : statistics.histogramBounds();
+    return bounds.isEmpty()
+        ? maximum - minimum
+        : Math.min(maximum, Histogram.getPosition(bounds.getLast()))
+            - Math.max(minimum, Histogram.getPosition(bounds.getFirst()));
+  }
+
   public boolean isClustered() {
     return statistics != null && statistics.isClustered();
   }

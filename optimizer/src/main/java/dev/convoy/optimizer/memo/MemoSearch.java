@@ -57,6 +57,7 @@ public final class MemoSearch {
           new PushAggregateBelowJoin(),
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),
+          new SplitFrequentRangeKeys(),
           new SummarizeMarkNulls());
 
   private final Memo memo;

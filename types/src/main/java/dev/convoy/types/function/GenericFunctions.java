@@ -12,10 +12,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.NumberTemplate;
+import dev.convoy.types.vector.LongVector;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -74,6 +76,7 @@ final class GenericFunctions {
             types.size() != 1
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
+    table.defineTemplate("position_bucket", GenericFunctions::createPositionBucket);
     table
         .define(
             "check_limit",
@@ -108,6 +111,43 @@ final class GenericFunctions {
                                   requireNonNull(call.getValue(0)), type, NUMERIC, true, call)))
           .markFailing();
     }
+  }
+
+  /**
+   * {@code position_bucket(x, width, modulus)} divides the stored long of x, rounding down.
+   * Long.MAX_VALUE means no modulus.
+   */
+  private static @Nullable Overload createPositionBucket(List<SqlType> types) {
+    if (types.size() != 3 || types.getFirst().getPhysicalType() != PhysicalType.LONG) {
+      return null;
+    }
+    return new Overload(
+            BIGINT,
+            List.of(types.getFirst(), BIGINT, BIGINT),
+            call ->
+                computeBucket(
+                    LongVector.toLong(call.getType(0), requireNonNull(call.getValue(0))),
+                    call.getLong(1),
+                    call.getLong(2)))
+        .withFastPath(
+            constants ->
+                !constants.hasValue(1) || !constants.hasValue(2)
+                    ? null
+                    : (arguments, result) -> {
+                      long width = constants.getLong(1);
+                      long modulus = constants.getLong(2);
+                      long[] positions = ((LongVector) arguments[0].flatten()).getValues();
+                      long[] buckets = ((LongVector) result).getValues();
+                      for (int row = 0; row < result.getRowCount(); row++) {
+                        buckets[row] = computeBucket(positions[row], width, modulus);
+                      }
+                      return true;
+                    });
+  }
+
+  private static long computeBucket(long position, long width, long modulus) {
+    long bucket = Math.floorDiv(position, Math.max(1, width));
+    return modulus == Long.MAX_VALUE ? bucket : Math.floorMod(bucket, Math.max(1, modulus));
   }
 
   private static long checkRowCount(long count, String clause, SqlState negativeState) {
