@@ -9,6 +9,7 @@ import dev.convoy.storage.segment.DistinctSketch;
 import dev.convoy.storage.segment.RowSorter;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
  */
 public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sample) {
   private static final int MAX_MERGED_SAMPLE_SIZE = 16_384;
+  private static final int MAX_SAMPLE_BYTE_COUNT = 128 * 1024;
   private static final int BUCKET_COUNT = 100;
   private static final int MAX_FREQUENT_VALUE_COUNT = 32;
   // Fewer occurrences in a sample say little about a value's frequency.
@@ -137,7 +139,24 @@ public record TableSummary(long rowCount, List<ColumnSummary> columns, byte[] sa
         averageByteCount,
         bounds,
         findFrequentValues(sample, rows, minOccurrenceCount, distinctCount),
-        isClustered);
+        isClustered,
+        encodeSample(sample));
+  }
+
+  /**
+   * Returns evenly spaced rows of {@code sample} as one batch, or nothing if they are too large to
+   * replicate.
+   */
+  private static byte[] encodeSample(FlatVector sample) {
+    int rowCount = Math.min(sample.getRowCount(), Batch.MAX_ROW_COUNT);
+    Batch source = new Batch(sample.getRowCount(), sample);
+    BatchBuilder thinned = new BatchBuilder(List.of(sample.getType()));
+    for (int row = 0; row < rowCount; row++) {
+      thinned.appendRow(source, row * sample.getRowCount() / rowCount);
+    }
+    ByteWriter encoded = new ByteWriter();
+    BatchCodec.write(thinned.toBatch(), encoded);
+    return encoded.getSize() > MAX_SAMPLE_BYTE_COUNT ? new byte[0] : encoded.toByteArray();
   }
 
   private static boolean isLong(Object value) {

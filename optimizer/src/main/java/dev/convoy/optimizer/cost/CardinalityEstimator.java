@@ -32,6 +32,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,9 +46,11 @@ public final class CardinalityEstimator {
   private static final double SET_FUNCTION_ROW_COUNT = 10;
 
   private final Catalog catalog;
+  private final PlanProperties properties;
   private final int workerCount;
 
-  public CardinalityEstimator(Catalog catalog, int workerCount) {
+  public CardinalityEstimator(Catalog catalog, PlanProperties properties, int workerCount) {
+    this.properties = properties;
     this.catalog = catalog;
     this.workerCount = workerCount;
   }
@@ -64,7 +67,7 @@ public final class CardinalityEstimator {
           FilterEstimator.estimateFilter(
               inputs.getFirst(), Expressions.getConjuncts(filter.predicate()));
       case Project project -> estimateProject(inputs.getFirst(), project.assignments());
-      case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1));
+      case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1), properties);
       case Choice choice -> renameColumns(inputs.getLast(), choice.columns(), choice.columns());
       case Aggregate aggregate ->
           estimateAggregate(aggregate, inputs.getFirst(), aggregate.isPartial() ? workerCount : 1);
@@ -119,7 +122,7 @@ public final class CardinalityEstimator {
           estimate.withDistinctCount(
               isUnique ? rowCount : Math.min(rowCount, estimate.distinctCount())));
     }
-    return new RelationEstimate(rowCount, columns);
+    return new RelationEstimate(rowCount, columns, true);
   }
 
   public static RelationEstimate estimateProject(
@@ -140,8 +143,8 @@ public final class CardinalityEstimator {
     double rowCount =
         aggregate.keys().isEmpty()
             ? partitionCount
-            : countPartitionGroups(input, aggregate.keys(), partitionCount);
-    double groupCount = input.getDistinctCount(aggregate.keys());
+            : input.getGroupCount(aggregate.keys(), partitionCount);
+    double groupCount = input.getGroupCount(aggregate.keys(), 1);
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
     for (Column key : aggregate.keys()) {
       ColumnEstimate estimate = input.getColumn(key);
@@ -172,8 +175,23 @@ public final class CardinalityEstimator {
    */
   public static RelationEstimate estimateTop(
       RelationEstimate input, List<Column> keys, double count, int partitionCount) {
-    return input.withRowCount(
-        Math.min(input.rowCount(), count * countPartitionGroups(input, keys, partitionCount)));
+    // Keeping n rows per key is like keeping one in each of n times as many partitions.
+    double rowCount =
+        keys.isEmpty()
+            ? count * partitionCount
+            : input.getGroupCount(
+                keys, (int) Math.clamp(count * partitionCount, 1, Integer.MAX_VALUE));
+    RelationEstimate sample = input.withRowCount(Math.min(input.rowCount(), rowCount));
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(sample.columns());
+    double maxFrequency = count * partitionCount / sample.rowCount();
+    if (keys.size() == 1) {
+      ColumnEstimate key = input.getColumn(keys.getFirst());
+      columns.put(
+          keys.getFirst(),
+          key.withMaxFrequency(Math.min(key.maxFrequency(), maxFrequency))
+              .withNullFraction(Math.min(key.nullFraction(), maxFrequency)));
+    }
+    return new RelationEstimate(sample.rowCount(), columns);
   }
 
   /**
@@ -184,14 +202,6 @@ public final class CardinalityEstimator {
     return expression instanceof Constant constant && constant.value() instanceof Long value
         ? (double) Math.max(0, value)
         : defaultValue;
-  }
-
-  private static double countPartitionGroups(
-      RelationEstimate input, List<Column> keys, int partitionCount) {
-    double groupCount = input.getDistinctCount(keys);
-    double partitionGroupCount =
-        groupCount * (1 - Math.pow(1 - 1.0 / partitionCount, input.rowCount() / groupCount));
-    return Math.min(input.rowCount(), partitionGroupCount * partitionCount);
   }
 
   /** Appends computed columns about whose values nothing is known. */

@@ -90,6 +90,11 @@ public record ColumnEstimate(
             - Math.max(minimum, Histogram.getPosition(bounds.getFirst()));
   }
 
+  /** Returns whether one value is far more frequent than the mean. */
+  boolean isSkewed() {
+    return maxFrequency * distinctCount > 50;
+  }
+
   public boolean isClustered() {
     return statistics != null && statistics.isClustered();
   }

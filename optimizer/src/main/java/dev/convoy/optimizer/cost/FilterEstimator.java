@@ -20,6 +20,7 @@ import dev.convoy.types.BoxedValues;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,11 @@ public final class FilterEstimator {
   private FilterEstimator(RelationEstimate input, List<Expression> conjuncts) {
     this.input = input;
     for (Expression conjunct : conjuncts) {
-      selectivity *= Math.clamp(applyConjunct(conjunct), 0, 1);
+      OptionalDouble sampled =
+          isDescribedByStatistics(conjunct)
+              ? OptionalDouble.empty()
+              : SampleEstimator.estimateSelectivity(input, conjunct);
+      selectivity *= Math.clamp(sampled.orElseGet(() -> applyConjunct(conjunct)), 0, 1);
     }
     restricted.forEach((column, estimate) -> selectivity *= applyRange(column, estimate));
   }
@@ -64,6 +69,17 @@ public final class FilterEstimator {
 
   public static double estimateSelectivity(RelationEstimate input, List<Expression> conjuncts) {
     return conjuncts.isEmpty() ? 1 : new FilterEstimator(input, conjuncts).selectivity;
+  }
+
+  private static boolean isDescribedByStatistics(Expression conjunct) {
+    return switch (conjunct) {
+      case Comparison(var operator, Column _, Constant value) ->
+          operator == ComparisonOperator.EQUAL || value.value() instanceof Number;
+      case Comparison(var operator, Constant value, Column column) ->
+          isDescribedByStatistics(new Comparison(operator, column, value));
+      case InList(Column _, _), IsNull(Column _), Not(IsNull(Column _)) -> true;
+      default -> false;
+    };
   }
 
   private double estimateOperand(Expression predicate) {

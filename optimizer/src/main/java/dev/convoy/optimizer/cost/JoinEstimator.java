@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ public final class JoinEstimator {
 
   private JoinEstimator() {}
 
-  static RelationEstimate estimateJoin(Join join, RelationEstimate left, RelationEstimate right) {
+  static RelationEstimate estimateJoin(
+      Join join, RelationEstimate left, RelationEstimate right, PlanProperties properties) {
     List<Column> leftKeys = new ArrayList<>();
     List<Column> rightKeys = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
@@ -39,6 +41,15 @@ public final class JoinEstimator {
       }
     }
     double pairCount = estimatePairCount(left, leftKeys, right, rightKeys);
+    if (pairCount > left.rowCount()
+        && leftKeys.size() > 1
+        && properties.hasAtMostOneMatch(join.right(), join.condition())) {
+      pairCount = left.rowCount();
+    } else if (pairCount > right.rowCount()
+        && rightKeys.size() > 1
+        && properties.hasAtMostOneMatch(join.left(), join.condition())) {
+      pairCount = right.rowCount();
+    }
     double residualFraction =
         residual.isEmpty()
             ? 1

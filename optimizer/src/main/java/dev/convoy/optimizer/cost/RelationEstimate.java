@@ -8,13 +8,23 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** The estimated size of a relation. {@code columns} has exactly its output columns. */
-public record RelationEstimate(double rowCount, Map<Column, ColumnEstimate> columns) {
+/**
+ * The estimated size of a relation. {@code columns} has exactly its output columns. {@code isTable}
+ * says that it is a whole table, so that the samples of its columns describe it.
+ */
+public record RelationEstimate(
+    double rowCount, Map<Column, ColumnEstimate> columns, boolean isTable) {
   /** Keeps products of many estimates finite. */
   private static final double MAX_ROW_COUNT = 1e24;
 
+  private static final double INDEPENDENT_VALUE_COUNT = 10;
+
   public RelationEstimate {
     rowCount = Math.clamp(rowCount, 1, MAX_ROW_COUNT);
+  }
+
+  public RelationEstimate(double rowCount, Map<Column, ColumnEstimate> columns) {
+    this(rowCount, columns, false);
   }
 
   public boolean containsColumn(Column column) {
@@ -57,7 +67,32 @@ public record RelationEstimate(double rowCount, Map<Column, ColumnEstimate> colu
       product = Math.min(product * count, MAX_ROW_COUNT);
       maximum = Math.max(maximum, count);
     }
-    return Math.min(rowCount, Math.max(maximum, countDistinctDraws(product, rowCount)));
+    return Math.min(rowCount, Math.max(maximum, countDistinctDraws(product, rowCount, false)));
+  }
+
+  /**
+   * Returns the number of groups that GROUP BY {@code keys} forms, summed over {@code
+   * partitionCount} random partitions.
+   */
+  public double getGroupCount(Collection<Column> keys, int partitionCount) {
+    double[] counts =
+        keys.stream().mapToDouble(key -> getColumn(key).distinctCount()).sorted().toArray();
+    double maximum = counts.length == 0 ? 1 : counts[counts.length - 1];
+    double combinationCount = maximum;
+    for (int index = 0; index < counts.length - 1; index++) {
+      // Keys that are grouped together are usually correlated, unless they have few values.
+      combinationCount =
+          Math.min(
+              MAX_ROW_COUNT,
+              combinationCount
+                  * Math.max(
+                      Math.min(counts[index], INDEPENDENT_VALUE_COUNT), Math.sqrt(counts[index])));
+    }
+    boolean isSkewed = keys.stream().anyMatch(key -> getColumn(key).isSkewed());
+    double groupCount =
+        Math.min(
+            rowCount, Math.max(maximum, countDistinctDraws(combinationCount, rowCount, isSkewed)));
+    return partitionCount * countSampledValues(groupCount, 1.0 / partitionCount, isSkewed);
   }
 
   /**
@@ -81,22 +116,40 @@ public record RelationEstimate(double rowCount, Map<Column, ColumnEstimate> colu
     if (newRowCount >= rowCount) {
       return newRowCount == rowCount ? this : new RelationEstimate(newRowCount, columns);
     }
-    double logOfDropped = Math.log1p(-newRowCount / rowCount);
     Map<Column, ColumnEstimate> sampled = new LinkedHashMap<>();
     columns.forEach(
-        (column, estimate) -> {
-          double count = estimate.distinctCount();
-          double survivorCount = count * -Math.expm1(logOfDropped * rowCount / count);
-          sampled.put(column, estimate.withDistinctCount(Math.min(survivorCount, newRowCount)));
-        });
+        (column, estimate) ->
+            sampled.put(
+                column,
+                estimate.withDistinctCount(
+                    countSampledValues(
+                        estimate.distinctCount(), newRowCount / rowCount, estimate.isSkewed()))));
     return new RelationEstimate(newRowCount, sampled);
   }
 
   /**
-   * Returns the expected number of distinct values in {@code drawCount} uniform draws from {@code
-   * valueCount}.
+   * Returns how many of this relation's {@code valueCount} values occur in a random {@code
+   * fraction} of its rows.
    */
-  static double countDistinctDraws(double valueCount, double drawCount) {
-    return valueCount * -Math.expm1(-drawCount / valueCount);
+  private double countSampledValues(double valueCount, double fraction, boolean isSkewed) {
+    double survivorCount =
+        isSkewed
+            ? valueCount
+                * countDistinctDraws(valueCount, rowCount * fraction, true)
+                / countDistinctDraws(valueCount, rowCount, true)
+            : valueCount * (1 - Math.pow(1 - fraction, rowCount / valueCount));
+    return Math.min(survivorCount, rowCount * fraction);
+  }
+
+  /**
+   * Returns the expected number of distinct values in {@code drawCount} draws from {@code
+   * valueCount}: uniform ones, or with frequencies that follow Zipf's law.
+   */
+  private static double countDistinctDraws(double valueCount, double drawCount, boolean isSkewed) {
+    if (!isSkewed) {
+      return valueCount * -Math.expm1(-drawCount / valueCount);
+    }
+    double topCount = drawCount / Math.log(Math.E + valueCount);
+    return topCount * Math.log1p(valueCount / topCount);
   }
 }

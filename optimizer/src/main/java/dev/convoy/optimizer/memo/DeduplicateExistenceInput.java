@@ -35,7 +35,7 @@ final class DeduplicateExistenceInput implements ExplorationRule {
         NodeExpressions.getReadColumns(join).stream().filter(right::containsColumn).toList();
     if (!keys.stream().allMatch(key -> key.type().isEqualityIdentity())
         || !memo.isPromising(
-            right.getDistinctCount(keys) <= MAX_DISTINCT_FRACTION * right.rowCount())) {
+            right.getGroupCount(keys, 1) <= MAX_DISTINCT_FRACTION * right.rowCount())) {
       return List.of();
     }
     if (keys.isEmpty()) {

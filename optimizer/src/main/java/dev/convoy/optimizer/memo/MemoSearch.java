@@ -70,7 +70,8 @@ public final class MemoSearch {
     memo =
         new Memo(
             context,
-            new CardinalityEstimator(catalog, context.model().getWorkerCount()),
+            new CardinalityEstimator(
+                catalog, context.properties(), context.model().getWorkerCount()),
             settings.taskBudget());
     forcedStrategy = settings.strategy();
   }

@@ -70,7 +70,7 @@ final class PushAggregateBelowJoin implements ExplorationRule {
         || !arguments.stream().allMatch(estimate::containsColumn)
         || !keys.stream().allMatch(key -> key.type().isEqualityIdentity())
         || !memo.isPromising(
-            estimate.getDistinctCount(keys) <= MAX_GROUP_FRACTION * estimate.rowCount())) {
+            estimate.getGroupCount(keys, 1) <= MAX_GROUP_FRACTION * estimate.rowCount())) {
       return;
     }
     AggregateSplit split =

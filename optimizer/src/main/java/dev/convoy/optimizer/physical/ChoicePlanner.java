@@ -18,7 +18,8 @@ public final class ChoicePlanner {
       List<Map.Entry<String, PlanSet>> forms,
       RelationEstimate estimate,
       PlanSet output) {
-    for (Map.Entry<String, PlanSet> chosen : forms) {
+    // Among forms of equal cost, the one listed last wins.
+    for (Map.Entry<String, PlanSet> chosen : forms.reversed()) {
       List<OptimizedPlan.CostedForm> costs =
           forms.stream()
               .map(

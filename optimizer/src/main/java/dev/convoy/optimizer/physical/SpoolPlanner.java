@@ -3,8 +3,10 @@ package dev.convoy.optimizer.physical;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -29,7 +31,7 @@ public final class SpoolPlanner {
   public static boolean isRescanCheaper(PlanSet producer, int readerCount) {
     Candidate cheapest = producer.getCheapest();
     return (producer.hasReplicatedCandidate() && cheapest.getCost() < MAX_REPLICATED_COST)
-        || cheapest.getCost() * (readerCount * RESCAN_DISCOUNT - 1)
+        || cheapest.getCost() * (readerCount * (isPlainScan(cheapest) ? RESCAN_DISCOUNT : 1) - 1)
             < getCopyCost(cheapest, producer.model) * (2 + readerCount);
   }
 
@@ -62,6 +64,12 @@ public final class SpoolPlanner {
                 index ->
                     new Assignment(scan.columns().get(index), scan.producerColumns().get(index)))
             .toList());
+  }
+
+  private static boolean isPlainScan(Candidate candidate) {
+    return candidate.node instanceof Scan
+        || ((candidate.node instanceof Project || candidate.node instanceof Filter)
+            && isPlainScan(candidate.inputs.getFirst()));
   }
 
   private static double getCopyCost(Candidate source, CostModel model) {

@@ -9,6 +9,8 @@ import java.util.List;
  *     maximum; may be empty
  * @param isClustered whether block ranges of this column are narrow, so that a range filter skips
  *     most blocks
+ * @param sample an encoded batch of this column in randomly chosen rows, the same rows for all
+ *     columns; may be empty
  */
 public record ColumnStatistics(
     double distinctCount,
@@ -16,7 +18,25 @@ public record ColumnStatistics(
     double averageByteCount,
     List<Object> histogramBounds,
     List<FrequentValue> frequentValues,
-    boolean isClustered) {
+    boolean isClustered,
+    byte[] sample) {
+  public ColumnStatistics(
+      double distinctCount,
+      double nullFraction,
+      double averageByteCount,
+      List<Object> histogramBounds,
+      List<FrequentValue> frequentValues,
+      boolean isClustered) {
+    this(
+        distinctCount,
+        nullFraction,
+        averageByteCount,
+        histogramBounds,
+        frequentValues,
+        isClustered,
+        new byte[0]);
+  }
+
   /** A value and the fraction of all rows that hold it. */
   public record FrequentValue(Object value, double fraction) {}
 }

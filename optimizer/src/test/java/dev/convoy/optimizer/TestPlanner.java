@@ -1,0 +1,86 @@
+package dev.convoy.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Plans SQL against a {@link StatisticsCatalog}, and verifies each plan. */
+record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
+  /** Plans for five million shipments a day on 64 nodes with one worker each. */
+  static TestPlanner createForCluster() {
+    return new TestPlanner(
+        new StatisticsCatalog(5_000_000),
+        new OptimizerSettings(
+            SubqueryStrategy.AUTO, 64, 64, 64, OptimizerSettings.DEFAULT_TASK_BUDGET));
+  }
+
+  TestPlanner withSearch(SubqueryStrategy strategy, int taskBudget, long costNoiseSeed) {
+    return new TestPlanner(
+        catalog,
+        new OptimizerSettings(
+            strategy,
+            settings.shardCount(),
+            settings.workerCount(),
+            settings.nodeCount(),
+            taskBudget,
+            costNoiseSeed));
+  }
+
+  OptimizedPlan planQuery(String sql) {
+    BoundQuery query = (BoundQuery) catalog.bindStatement(sql);
+    OptimizedPlan plan =
+        Optimizer.optimize(query.plan(), query.ids(), catalog, settings, EvaluationContext.DEFAULT);
+    PhysicalPlanVerifier.verifyPlan(plan.plan());
+    assertThat(plan.plan().root().getOutputColumns()).isEqualTo(query.plan().getOutputColumns());
+    return plan;
+  }
+
+  String explainQuery(String sql) {
+    return String.join("\n", PlanExplainer.explainPlan(planQuery(sql), true, List.of()));
+  }
+
+  /** Returns the nodes of {@code plan} in pre-order. */
+  static List<PlanNode> listNodes(OptimizedPlan plan) {
+    List<PlanNode> nodes = new ArrayList<>();
+    collectNodes(plan.plan().root(), nodes);
+    return nodes;
+  }
+
+  /** Returns the estimated row count of the largest exchange. */
+  static double getMaxExchangedRowCount(OptimizedPlan plan) {
+    List<PlanNode> nodes = listNodes(plan);
+    return IntStream.range(0, nodes.size())
+        .filter(index -> nodes.get(index) instanceof Exchange)
+        .mapToDouble(plan.estimatedRowCounts()::get)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns a query with {@code depth} nested EXISTS, each of which reads its parent and the
+   * outermost table.
+   */
+  static String createNestedQuery(int depth) {
+    StringBuilder sql =
+        new StringBuilder(
+            "SELECT count(*) FROM shipments s0 WHERE s0.ship_date = DATE '2026-12-28'");
+    for (int level = 1; level <= depth; level++) {
+      sql.append(
+          " AND EXISTS (SELECT 1 FROM shipments s%1$d WHERE s%1$d.customer_id = s%2$d.customer_id AND s%1$d.lane_id = s0.lane_id"
+              .formatted(level, level - 1));
+    }
+    return sql + ")".repeat(depth);
+  }
+
+  private static void collectNodes(PlanNode node, List<PlanNode> nodes) {
+    nodes.add(node);
+    node.getInputs().forEach(input -> collectNodes(input, nodes));
+  }
+}
