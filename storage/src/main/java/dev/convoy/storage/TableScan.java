@@ -78,7 +78,7 @@ final class TableScan implements BatchSource {
     do {
       selectBatch();
       if (batchSelection.getRowCount() > 0) {
-        return scanner.readColumns(outputIndexes, batchSelection);
+        return scanner.readOutput(batchSelection);
       }
     } while (openNextSegment());
     contents.pin().close();
@@ -108,15 +108,14 @@ final class TableScan implements BatchSource {
   }
 
   private boolean openNextSegment() {
-    while (findCandidates()) {
-      StoredSegment stored = candidates.remove();
-      if (scanner.openSegment(stored)) {
-        nextBlock = 0;
-        blockCount = stored.segment().getBlockCount();
-        return true;
-      }
+    if (!findCandidates()) {
+      return false;
     }
-    return false;
+    StoredSegment stored = candidates.remove();
+    scanner.openSegment(stored);
+    nextBlock = 0;
+    blockCount = stored.segment().getBlockCount();
+    return true;
   }
 
   /** Tops up {@code candidates}, and returns whether there is one. */

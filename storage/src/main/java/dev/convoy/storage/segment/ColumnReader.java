@@ -6,6 +6,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
@@ -58,6 +59,19 @@ public final class ColumnReader {
     decodedBlock = -1;
     dictionary = null;
     pattern = null;
+  }
+
+  /** Reads {@code selection} from each of {@code readers}. */
+  public static Batch readBatch(ColumnReader[] readers, RowSelection selection) {
+    Vector[] vectors = new Vector[readers.length];
+    for (int i = 0; i < vectors.length; i++) {
+      vectors[i] = readers[i].read(selection);
+    }
+    return new Batch(selection.getRowCount(), vectors);
+  }
+
+  public int getStoredOrdinal() {
+    return storedOrdinal;
   }
 
   public ColumnHeader getHeader() {
@@ -151,12 +165,12 @@ public final class ColumnReader {
    * Returns the codes of {@code selection}, valid until the next read. The format must have codes.
    */
   public LongVector readCodes(RowSelection selection) {
-    if (selection.isWholeBlock()) {
+    if (selection.isDense()) {
       int block = selection.getBlock(0);
       if (decodedBlock != block) {
         decodeCodes(block, loadBlock(block));
       }
-      return blockCodes;
+      return selection.removeGaps(blockCodes, selectedCodes);
     }
     selectedCodes.clear();
     for (int piece = 0; piece < selection.getPieceCount(); piece++) {
@@ -276,8 +290,8 @@ public final class ColumnReader {
   }
 
   private FlatVector readUncoded(RowSelection selection) {
-    if (selection.isWholeBlock()) {
-      return decodeValues(selection.getBlock(0));
+    if (selection.isDense()) {
+      return selection.removeGaps(decodeValues(selection.getBlock(0)), values);
     }
     values.clear();
     for (int piece = 0; piece < selection.getPieceCount(); piece++) {

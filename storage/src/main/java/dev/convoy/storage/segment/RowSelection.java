@@ -1,26 +1,36 @@
 package dev.convoy.storage.segment;
 
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
 import java.util.Arrays;
 
-/** At most one batch of rows of a segment, as <em>pieces</em> that each lie in one block. */
+/**
+ * At most one batch of rows of a segment, as <em>pieces</em> that each lie in one block. A
+ * <em>dense</em> selection is one block without a few <em>gaps</em>, and is read by copying ranges.
+ */
 public final class RowSelection {
+  // With more gaps, gathering rows is faster than copying ranges.
+  private static final int MAX_GAP_COUNT = 64;
+
+  private final int[] gaps = new int[MAX_GAP_COUNT];
   private int[] rows = new int[0];
   private int[] blocks = new int[4];
   private int[] pieceEnds = new int[4];
   private int pieceCount;
-  private boolean isWholeBlock;
+  private boolean isDense;
+  private int gapCount;
 
   public void clear() {
     pieceCount = 0;
-    isWholeBlock = false;
+    isDense = false;
   }
 
   public void selectBlock(int block, int blockRowCount) {
     pieceCount = 1;
     blocks[0] = block;
     pieceEnds[0] = blockRowCount;
-    isWholeBlock = true;
+    isDense = true;
+    gapCount = 0;
   }
 
   /**
@@ -31,16 +41,17 @@ public final class RowSelection {
     if (count == getRowCount()) {
       return;
     }
-    if (isWholeBlock) {
+    if (isWholeBlock()) {
       reserveRows(count);
       System.arraycopy(indexes, 0, rows, 0, count);
     } else {
+      int[] current = getRows();
       for (int i = 0; i < count; i++) {
-        rows[i] = rows[indexes[i]];
+        current[i] = current[indexes[i]];
       }
     }
     pieceEnds[0] = count;
-    isWholeBlock = false;
+    isDense = false;
   }
 
   /**
@@ -48,34 +59,31 @@ public final class RowSelection {
    * has one piece.
    */
   public void removeRows(int[] removedRows, int count) {
-    if (count == 0) {
+    if (isWholeBlock() && count <= MAX_GAP_COUNT) {
+      System.arraycopy(removedRows, 0, gaps, 0, count);
+      gapCount = count;
+      pieceEnds[0] -= count;
       return;
     }
     int[] current = getRows();
-    int rowCount = getRowCount();
-    int source = 0;
-    int target = 0;
-    for (int i = 0; i <= count; i++) {
-      int end =
-          i == count
-              ? rowCount
-              : isWholeBlock
-                  ? removedRows[i]
-                  : Arrays.binarySearch(current, source, rowCount, removedRows[i]);
-      if (end >= 0) {
-        System.arraycopy(current, source, current, target, end - source);
-        target += end - source;
-        source = end + 1;
+    int retainedCount = 0;
+    for (int i = 0, next = 0; i < pieceEnds[0]; i++) {
+      while (next < count && removedRows[next] < current[i]) {
+        next++;
+      }
+      if (next == count || removedRows[next] != current[i]) {
+        current[retainedCount++] = current[i];
       }
     }
-    pieceEnds[0] = target;
-    isWholeBlock = false;
+    pieceEnds[0] = retainedCount;
+    isDense = false;
   }
 
   /** Appends {@code piece}, a selection with one piece. */
   public void append(RowSelection piece) {
-    if (pieceCount == 0 && piece.isWholeBlock) {
-      selectBlock(piece.blocks[0], piece.getRowCount());
+    if (pieceCount == 0 && piece.isDense) {
+      selectBlock(piece.blocks[0], piece.getRowCount() + piece.gapCount);
+      removeRows(piece.gaps, piece.gapCount);
       return;
     }
     int start = getRowCount();
@@ -88,35 +96,58 @@ public final class RowSelection {
     }
     blocks[pieceCount] = piece.blocks[0];
     pieceEnds[pieceCount++] = start + count;
-    isWholeBlock = false;
+    isDense = false;
   }
 
   public int getRowCount() {
     return getPieceStart(pieceCount);
   }
 
-  public boolean isWholeBlock() {
-    return isWholeBlock;
+  boolean isWholeBlock() {
+    return isDense && gapCount == 0;
   }
 
-  public int getPieceCount() {
+  boolean isDense() {
+    return isDense;
+  }
+
+  int getPieceCount() {
     return pieceCount;
   }
 
-  public int getBlock(int piece) {
+  int getBlock(int piece) {
     return blocks[piece];
   }
 
-  public int getPieceStart(int piece) {
+  int getPieceStart(int piece) {
     return piece == 0 ? 0 : pieceEnds[piece - 1];
   }
 
+  /**
+   * Returns the rows of this dense selection from {@code block}: that vector itself, or {@code
+   * scratch}.
+   */
+  <V extends FlatVector> V removeGaps(V block, V scratch) {
+    if (gapCount == 0) {
+      return block;
+    }
+    scratch.clear();
+    for (int i = 0, start = 0; i <= gapCount; i++) {
+      int end = i == gapCount ? block.getRowCount() : gaps[i];
+      scratch.appendRange(block, start, end - start);
+      start = end + 1;
+    }
+    return scratch;
+  }
+
   /** Returns each row's index in its block. */
-  public int[] getRows() {
-    if (isWholeBlock) {
+  int[] getRows() {
+    if (isDense) {
       reserveRows(pieceEnds[0]);
-      for (int row = 0; row < pieceEnds[0]; row++) {
-        rows[row] = row;
+      for (int i = 0, index = 0; i <= gapCount; i++) {
+        for (int end = i == gapCount ? pieceEnds[0] : gaps[i] - i; index < end; index++) {
+          rows[index] = index + i;
+        }
       }
     }
     return rows;
