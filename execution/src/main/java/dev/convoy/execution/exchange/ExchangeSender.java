@@ -12,6 +12,7 @@ import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.EncodedBatchBuilder;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
@@ -136,8 +137,8 @@ final class ExchangeSender {
     int spreadPosition = senderIndex;
     int[] keyIndexes = ColumnLayout.getIndexes(fragment.exchange().getOutputColumns(), keys);
     int[] bucketReceivers = layout.getBucketReceivers(fragment.target());
-    BatchBuilder[] builders = new BatchBuilder[receivers.length];
-    Arrays.setAll(builders, _ -> new BatchBuilder(types));
+    EncodedBatchBuilder[] builders = new EncodedBatchBuilder[receivers.length];
+    Arrays.setAll(builders, _ -> new EncodedBatchBuilder(types));
     VectorHasher hasher = new VectorHasher();
     RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
     long[] hashes = new long[Batch.MAX_ROW_COUNT];
@@ -169,17 +170,17 @@ final class ExchangeSender {
     }
   }
 
-  private BatchBuilder appendPartition(
+  private EncodedBatchBuilder appendPartition(
       Batch batch,
       RowPartitioner partitioner,
       int partition,
       int receiverIndex,
-      BatchBuilder builder) {
+      EncodedBatchBuilder builder) {
     int count = partitioner.getRowCount(partition);
     if (count == 0) {
       return builder;
     }
-    BatchBuilder target =
+    EncodedBatchBuilder target =
         builder.getRowCount() + count > Batch.MAX_ROW_COUNT
             ? sendRows(receiverIndex, builder)
             : builder;
@@ -187,7 +188,7 @@ final class ExchangeSender {
     return target;
   }
 
-  private BatchBuilder sendRows(int receiverIndex, BatchBuilder builder) {
+  private EncodedBatchBuilder sendRows(int receiverIndex, EncodedBatchBuilder builder) {
     return requireNonNull(streams.get(layout.getNodeId(receiverIndex)))
         .sendRows(receiverIndex, builder, types, task);
   }

@@ -8,7 +8,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.EncodedBatchBuilder;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,7 @@ final class OutboundStream {
   private final @Nullable InboundStream localEnd;
   private final MessageStream<StreamMessage> messages;
   private final ByteWriter buffer = new ByteWriter();
-  private final Queue<BatchBuilder> recycledBuilders = new ConcurrentLinkedQueue<>();
+  private final Queue<EncodedBatchBuilder> recycledBuilders = new ConcurrentLinkedQueue<>();
   private int frameCount;
   private long sentBytes;
   private volatile boolean isEnded;
@@ -61,8 +61,8 @@ final class OutboundStream {
   }
 
   /** Sends the rows of {@code builder}, and returns an empty builder to use instead. */
-  BatchBuilder sendRows(
-      int receiverIndex, BatchBuilder builder, List<SqlType> types, TaskContext task) {
+  EncodedBatchBuilder sendRows(
+      int receiverIndex, EncodedBatchBuilder builder, List<SqlType> types, TaskContext task) {
     if (localEnd == null) {
       encodeBatch(receiverIndex, builder.toBatch(), buffer);
       sendFullFrame(task);
@@ -70,9 +70,9 @@ final class OutboundStream {
       return builder;
     }
     handOver(receiverIndex, builder.toBatch(), () -> recycledBuilders.add(builder), task);
-    BatchBuilder recycled = recycledBuilders.poll();
+    EncodedBatchBuilder recycled = recycledBuilders.poll();
     if (recycled == null) {
-      return new BatchBuilder(types);
+      return new EncodedBatchBuilder(types);
     }
     recycled.clear();
     return recycled;

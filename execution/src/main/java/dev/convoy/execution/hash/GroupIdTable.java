@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +136,24 @@ public final class GroupIdTable {
         + (packer == null ? 0 : packer.getRetainedBytes());
   }
 
+  private static boolean isConstant(Batch keys) {
+    for (int key = 0; key < keys.getColumnCount(); key++) {
+      if (!(keys.getVector(key) instanceof ConstantVector)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Batch getFirstRow(Batch constantKeys) {
+    Vector[] singleRows = new Vector[constantKeys.getColumnCount()];
+    Arrays.setAll(
+        singleRows,
+        key ->
+            new ConstantVector(((ConstantVector) constantKeys.getVector(key)).getSingleRow(), 1));
+    return new Batch(1, singleRows);
+  }
+
   /** Looks up keys with its own scratch memory. */
   public final class Finder {
     private final KeyScratch scratch = new KeyScratch();
@@ -145,6 +165,9 @@ public final class GroupIdTable {
       int rowCount = keys.getRowCount();
       if (getGroupCount() == 0) {
         Arrays.fill(groupIds, 0, rowCount, NOT_FOUND);
+      } else if (rowCount > 1 && isConstant(keys)) {
+        findGroups(getFirstRow(keys), groupIds);
+        Arrays.fill(groupIds, 1, rowCount, groupIds[0]);
       } else if (packer == null) {
         requireNonNull(wideIndex).findKeys(keys, scratch, groupIds);
       } else {

@@ -1,15 +1,15 @@
 package dev.convoy.execution.hash;
 
-import java.util.Arrays;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.Vector;
 
 /**
  * Numbers the distinct values of a key column that is not stored as longs, NULL included. A small
@@ -45,9 +45,10 @@ final class ValueCodes {
       cache.rowCodes = new long[rowCount];
     }
     long[] rowCodes = cache.rowCodes;
-    if (vector instanceof DictionaryVector encoded && encoded.getDictionary().getRowCount() <= MAX_CACHED_DICTIONARY_SIZE) {
+    if (vector instanceof DictionaryVector encoded && isWorthCaching(encoded, cache)) {
       // An entry that was not found may have been inserted since.
-      if (cache.dictionary != encoded.getDictionary() || (!cache.isComplete && (isInsert || cache.codeCount != getCodeCount()))) {
+      if (cache.dictionary != encoded.getDictionary()
+          || (!cache.isComplete && (isInsert || cache.codeCount != getCodeCount()))) {
         lookUpEntries(encoded.getDictionary(), cache, isInsert);
         cache.dictionary = encoded.getDictionary();
       }
@@ -69,6 +70,18 @@ final class ValueCodes {
     return rowCodes;
   }
 
+  /** A dictionary with more entries than the batch has rows must be seen twice in succession. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isWorthCaching(DictionaryVector encoded, Cache cache) {
+    FlatVector dictionary = encoded.getDictionary();
+    boolean isRepeated = cache.lastSeenDictionary == dictionary;
+    cache.lastSeenDictionary = dictionary;
+    return dictionary.getRowCount()
+        <= (isRepeated
+            ? MAX_CACHED_DICTIONARY_SIZE
+            : Math.min(MAX_CACHED_DICTIONARY_SIZE, encoded.getRowCount()));
+  }
+
   private void lookUpEntries(Vector entries, Cache cache, boolean isInsert) {
     int entryCount = entries.getRowCount();
     if (cache.entryCodes.length < entryCount) {
@@ -76,7 +89,8 @@ final class ValueCodes {
       cache.newRows = new int[entryCount];
     }
     if (isInsert) {
-      index.insertKeys(new Batch(entryCount, entries), cache.scratch, cache.entryCodes, cache.newRows);
+      index.insertKeys(
+          new Batch(entryCount, entries), cache.scratch, cache.entryCodes, cache.newRows);
     } else {
       index.findKeys(new Batch(entryCount, entries), cache.scratch, cache.entryCodes);
     }
@@ -89,6 +103,7 @@ final class ValueCodes {
   static final class Cache {
     private final KeyScratch scratch = new KeyScratch();
     private @Nullable FlatVector dictionary;
+    private @Nullable FlatVector lastSeenDictionary;
     private boolean isComplete;
     private int codeCount;
     private int[] entryCodes = new int[0];

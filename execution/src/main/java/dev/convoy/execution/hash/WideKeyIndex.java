@@ -150,7 +150,7 @@ final class WideKeyIndex {
       return longs.getValues()[storageRow] == ((LongVector) other).getValues()[otherRow];
     }
     if (storage instanceof TextVector text) {
-      return text.compareRows(storageRow, other, otherRow) == 0;
+      return text.equalsRow(storageRow, (TextVector) other, otherRow);
     }
     return storage.compareRows(storageRow, other, otherRow) == 0;
   }

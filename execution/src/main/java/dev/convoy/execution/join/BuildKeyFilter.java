@@ -68,7 +68,8 @@ final class BuildKeyFilter implements KeyFilter {
     if (bloomFilter != null) {
       count = bloomFilter.retainRows(keys, rows, count);
     }
-    return keys.mayHaveNulls() ? removeNullRows(keys, rows, count) : count;
+    boolean[] nulls = keys.mayHaveNulls() ? keys.flatten().getNulls() : null;
+    return nulls == null ? count : removeNullRows(nulls, rows, count);
   }
 
   private static int selectAllRows(int rowCount, int[] rows) {
@@ -78,12 +79,12 @@ final class BuildKeyFilter implements KeyFilter {
     return rowCount;
   }
 
-  private static int removeNullRows(Vector keys, int[] rows, int count) {
+  private static int removeNullRows(boolean[] nulls, int[] rows, int count) {
     int newCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       rows[newCount] = row;
-      newCount += keys.isNull(row) ? 0 : 1;
+      newCount += nulls[row] ? 0 : 1;
     }
     return newCount;
   }

@@ -10,12 +10,11 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.RowSelector;
-import dev.convoy.types.vector.Vector;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,29 +85,27 @@ final class BuildTable {
     keyChains = keyIndex.createChains();
     if (layout.hasHashedTest()) {
       valueChains = valueIndex.createChains();
-      Batch groupKeys = valueIndex.getTable().getGroupKeys();
-      List<Vector> nullableOperands =
-          IntStream.range(layout.build().keys().size(), groupKeys.getColumnCount())
-              .mapToObj(groupKeys::getVector)
-              .filter(Vector::mayHaveNulls)
-              .toList();
-      if (!nullableOperands.isEmpty()) {
-        nullOperandChains =
-            keyIndex.createChains(row -> hasNull(nullableOperands, valueIndex.getGroupId(row)));
-      }
+      nullOperandChains = createNullOperandChains();
     }
     if (layout.returnsPairs() && layout.tracksProbeRows()) {
       payload.appendValues(Collections.nCopies(payloadIndexes.length, null));
     }
   }
 
-  private static boolean hasNull(List<Vector> vectors, int row) {
-    for (Vector vector : vectors) {
-      if (vector.isNull(row)) {
-        return true;
+  private @Nullable RowChains createNullOperandChains() {
+    Batch groupKeys = valueIndex.getTable().getGroupKeys();
+    BitSet nullGroups = new BitSet();
+    for (int column = layout.build().keys().size(); column < groupKeys.getColumnCount(); column++) {
+      boolean[] nulls = groupKeys.getVector(column).flatten().getNulls();
+      for (int groupId = 0; nulls != null && groupId < groupKeys.getRowCount(); groupId++) {
+        if (nulls[groupId]) {
+          nullGroups.set(groupId);
+        }
       }
     }
-    return false;
+    return nullGroups.isEmpty()
+        ? null
+        : keyIndex.createChains(row -> nullGroups.get(valueIndex.getGroupId(row)));
   }
 
   /** Creates the node's runtime filters. The table must hold the whole build side. */

@@ -112,8 +112,7 @@ final class ExistenceMatcher {
       matchInRounds(probe, chains, groupIds, states, finalState, evaluatesTest);
     } else {
       for (int row = 0; row < rowCount; row++) {
-        states[row] =
-            (byte) Math.max(states[row], finalState & ~(chains.getFirstRow(groupIds[row]) >> 31));
+        states[row] |= (byte) (finalState & ~(chains.getFirstRow(groupIds[row]) >> 31));
       }
     }
   }
@@ -172,7 +171,7 @@ final class ExistenceMatcher {
       return;
     }
     for (int i = 0; i < pairs.count; i++) {
-      states[leftRows[i]] = (byte) Math.max(states[leftRows[i]], finalState);
+      states[leftRows[i]] |= finalState;
     }
   }
 }

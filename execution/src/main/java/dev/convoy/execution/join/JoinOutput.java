@@ -1,16 +1,16 @@
 package dev.convoy.execution.join;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKind;
-import java.util.List;
-import dev.convoy.types.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the output batches of a join. */
 final class JoinOutput {
@@ -25,13 +25,19 @@ final class JoinOutput {
     HashJoin node = layout.node();
     kind = node.kind();
     projection = new PairProjection(layout, node.columns());
-    List<Column> columns = node.mark() == null ? projection.getColumns() : PlanNode.concatenate(projection.getColumns(), List.of(node.mark().output()));
+    List<Column> columns =
+        node.mark() == null
+            ? projection.getColumns()
+            : PlanNode.concatenate(projection.getColumns(), List.of(node.mark().output()));
     outputIndexes = ColumnLayout.getIndexes(columns, node.columns());
   }
 
   /** Returns {@code count} pairs. Null {@code probeRows} stands for all probe rows. */
-  Batch createPairs(Batch probe, int @Nullable [] probeRows, BuildTable table, int[] buildRows, int count) {
-    return projection.gatherPairs(probe, probeRows, table.getPayload(), buildRows, count).selectColumns(outputIndexes);
+  Batch createPairs(
+      Batch probe, int @Nullable [] probeRows, BuildTable table, int[] buildRows, int count) {
+    return projection
+        .gatherPairs(probe, probeRows, table.getPayload(), buildRows, count)
+        .selectColumns(outputIndexes);
   }
 
   /** Returns the probe rows that the join returns without a partner, or null if there is none. */
@@ -41,22 +47,28 @@ final class JoinOutput {
       return null;
     }
     Arrays.fill(nullRows, 0, count, table.getRowCount());
-    return appendMarks(projection.gatherPairs(probe, rows, table.getPayload(), nullRows, count), states, 0);
+    return appendMarks(
+        projection.gatherPairs(probe, rows, table.getPayload(), nullRows, count), states, 0);
   }
 
-  /** Returns those of the build rows {@code [start, end)} that the join returns without a partner. */
+  /**
+   * Returns those of the build rows {@code [start, end)} that the join returns without a partner.
+   */
   @Nullable Batch createBuildRows(BuildTable table, byte[] states, int start, int end) {
     int count = selectRows(states, start, end);
-    return count == 0 ? null : appendMarks(projection.gatherBuildRows(table.getPayload(), rows, count), states, start);
+    return count == 0
+        ? null
+        : appendMarks(projection.gatherBuildRows(table.getPayload(), rows, count), states, start);
   }
 
   private int selectRows(byte[] states, int start, int end) {
     // Bit s is set if a row in state s is returned.
-    int selectedStates = switch (kind) {
-      case MARK -> -1;
-      case SEMI -> 1 << MatchState.TRUE;
-      case INNER, LEFT, FULL, SINGLE, ANTI -> 1 << MatchState.FALSE;
-    };
+    int selectedStates =
+        switch (kind) {
+          case MARK -> -1;
+          case SEMI -> 1 << MatchState.TRUE;
+          case INNER, LEFT, FULL, SINGLE, ANTI -> 1 << MatchState.FALSE;
+        };
     int count = 0;
     for (int row = start; row < end; row++) {
       rows[count] = row;
@@ -75,9 +87,9 @@ final class JoinOutput {
     int seenStates = 0;
     for (int i = 0; i < count; i++) {
       values[i] = states[start + i] >> 1;
-      seenStates |= states[start + i];
+      seenStates |= 1 << states[start + i];
     }
-    if ((seenStates & MatchState.NULL) != 0) {
+    if ((seenStates & (1 << MatchState.NULL)) != 0) {
       boolean[] nulls = marks.getWritableNulls();
       for (int i = 0; i < count; i++) {
         nulls[i] = states[start + i] == MatchState.NULL;

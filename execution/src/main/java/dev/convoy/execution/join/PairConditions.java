@@ -1,16 +1,17 @@
 package dev.convoy.execution.join;
 
-import dev.convoy.types.vector.Batch;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.CompiledFilter;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Evaluates the residual and the mark test on candidate pairs. */
 final class PairConditions {
@@ -24,8 +25,14 @@ final class PairConditions {
     Expression predicate = layout.node().residual();
     residualProjection = new PairProjection(layout, Expressions.getColumns(predicate));
     testProjection = new PairProjection(layout, Expressions.getColumns(layout.pairTest()));
-    residual = layout.hasResidual() ? ExpressionCompiler.compileFilter(predicate, residualProjection.getColumns(), context) : null;
-    test = layout.pairTest().equals(Constant.TRUE) ? null : ExpressionCompiler.compile(layout.pairTest(), testProjection.getColumns(), context);
+    residual =
+        layout.hasResidual()
+            ? ExpressionCompiler.compileFilter(predicate, residualProjection.getColumns(), context)
+            : null;
+    test =
+        layout.pairTest().equals(Constant.TRUE)
+            ? null
+            : ExpressionCompiler.compile(layout.pairTest(), testProjection.getColumns(), context);
   }
 
   boolean hasTest() {
@@ -35,7 +42,9 @@ final class PairConditions {
   /** Removes the pairs for which the residual is not true. */
   void applyResidual(Batch probe, Batch buildPayload, RowPairs pairs) {
     if (residual != null && pairs.count > 0) {
-      Batch batch = residualProjection.gatherPairs(probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
+      Batch batch =
+          residualProjection.gatherPairs(
+              probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
       pairs.retainPairs(selectedIndexes, residual.selectRows(batch, selectedIndexes));
     }
   }
@@ -45,12 +54,14 @@ final class PairConditions {
     if (pairs.count == 0) {
       return;
     }
-    Batch batch = testProjection.gatherPairs(probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
+    Batch batch =
+        testProjection.gatherPairs(
+            probe, pairs.probeRows, buildPayload, pairs.buildRows, pairs.count);
     LongVector results = (LongVector) requireNonNull(test).evaluate(batch).flatten();
     long[] values = results.getValues();
     for (int i = 0; i < pairs.count; i++) {
       long state = results.isNull(i) ? MatchState.NULL : values[i] * MatchState.TRUE;
-      states[rows[i]] = (byte) Math.max(states[rows[i]], state);
+      states[rows[i]] |= (byte) state;
     }
   }
 }

@@ -21,7 +21,7 @@ final class PairScanner {
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       matchedRows[count] = row;
-      count += ~newGroupIds[row] >>> 31;
+      count += ~newChains.getFirstRow(newGroupIds[row]) >>> 31;
     }
     matchedCount = count;
   }
@@ -47,8 +47,8 @@ final class PairScanner {
   }
 
   /**
-   * As {@link #readPairs}, but unlinks the build rows whose state has reached {@code finalState}. So
-   * a frequent key costs time only for its undecided rows.
+   * As {@link #readPairs}, but unlinks the build rows whose state has reached {@code finalState}.
+   * So a frequent key costs time only for its undecided rows.
    */
   boolean readUndecidedPairs(RowPairs pairs, byte[] buildStates, byte finalState) {
     int count = 0;

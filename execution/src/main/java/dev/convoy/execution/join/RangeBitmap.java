@@ -10,6 +10,7 @@ final class RangeBitmap {
   private static final int ALWAYS_EXACT_BIT_COUNT = 1 << 20;
   private static final int MAX_BITS_PER_KEY = 128;
   private static final int MAX_BIT_COUNT = 1 << 27;
+  private static final int MAX_FLAG_COUNT = 1 << 15;
 
   private final long minimum;
   private final long maximum;
@@ -17,6 +18,8 @@ final class RangeBitmap {
   private final int bitCount;
   // Bit bitCount is never set. Values outside the range are clamped to it.
   private final long[] words;
+  // The bits as bytes, which are faster to test, if they fit the first-level cache.
+  private final byte[] flags;
 
   RangeBitmap(LongVector keys) {
     long[] values = keys.getValues();
@@ -51,6 +54,10 @@ final class RangeBitmap {
         words[bit >>> 6] |= 1L << bit;
       }
     }
+    flags = new byte[bitCount < MAX_FLAG_COUNT ? bitCount + 1 : 0];
+    for (int bit = 0; bit < flags.length; bit++) {
+      flags[bit] = (byte) ((words[bit >>> 6] >>> bit) & 1);
+    }
   }
 
   boolean isExact() {
@@ -75,15 +82,34 @@ final class RangeBitmap {
 
   /** Writes the rows whose value may be a key to {@code rows}, and returns their count. */
   int selectRows(long[] values, int rowCount, int[] rows) {
-    long[] words = this.words;
     long minimum = this.minimum;
     int shift = this.shift;
     long bitCount = this.bitCount;
-    int count = 0;
+    // This loop is vectorized. It stores each row's bit index where the next loop reads it first.
     for (int row = 0; row < rowCount; row++) {
       long offset = (values[row] - minimum) >>> shift;
       long insideMask = ((offset - bitCount) & ~offset) >> 63;
-      int bit = (int) (bitCount + ((offset - bitCount) & insideMask));
+      rows[row] = (int) (bitCount + ((offset - bitCount) & insideMask));
+    }
+    return flags.length > 0
+        ? selectByFlags(flags, rowCount, rows)
+        : selectByBits(words, rowCount, rows);
+  }
+
+  private static int selectByFlags(byte[] flags, int rowCount, int[] rows) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int bit = rows[row];
+      rows[count] = row;
+      count += flags[bit];
+    }
+    return count;
+  }
+
+  private static int selectByBits(long[] words, int rowCount, int[] rows) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int bit = rows[row];
       rows[count] = row;
       count += (int) (words[bit >>> 6] >>> bit) & 1;
     }

@@ -11,6 +11,7 @@ final class RowChains {
   /** Group {@code i} holds only row {@code i}. */
   static final RowChains IDENTITY = new RowChains(null, null);
 
+  // Indexed by group id + 1, so that a missing group needs no branch.
   private final int @Nullable [] firstRows;
   private final int @Nullable [] nextRows;
 
@@ -19,15 +20,17 @@ final class RowChains {
     this.nextRows = nextRows;
   }
 
-  /** Links the rows that {@code isIncluded} accepts; row {@code i} is in group {@code groupIds[i]}. */
+  /**
+   * Links the rows that {@code isIncluded} accepts; row {@code i} is in group {@code groupIds[i]}.
+   */
   static RowChains create(int[] groupIds, int rowCount, int groupCount, IntPredicate isIncluded) {
-    int[] firstRows = new int[groupCount];
+    int[] firstRows = new int[groupCount + 1];
     int[] nextRows = new int[rowCount];
     Arrays.fill(firstRows, END);
     for (int row = rowCount - 1; row >= 0; row--) {
       if (isIncluded.test(row)) {
-        nextRows[row] = firstRows[groupIds[row]];
-        firstRows[groupIds[row]] = row;
+        nextRows[row] = firstRows[groupIds[row] + 1];
+        firstRows[groupIds[row] + 1] = row;
       }
     }
     return new RowChains(firstRows, nextRows);
@@ -39,7 +42,7 @@ final class RowChains {
 
   /** Returns END for an empty group and for {@link GroupIdTable#NOT_FOUND}. */
   int getFirstRow(int groupId) {
-    return firstRows == null || groupId < 0 ? groupId : firstRows[groupId];
+    return firstRows == null ? groupId : firstRows[groupId + 1];
   }
 
   int getNextRow(int row) {
@@ -52,7 +55,7 @@ final class RowChains {
       return;
     }
     if (previousRow == END) {
-      firstRows[groupId] = nextRows[row];
+      firstRows[groupId + 1] = nextRows[row];
     } else {
       nextRows[previousRow] = nextRows[row];
     }

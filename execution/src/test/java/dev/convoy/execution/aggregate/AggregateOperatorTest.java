@@ -108,7 +108,7 @@ class AggregateOperatorTest {
     List<List<Object>> rows = new ArrayList<>();
     Long key = null;
     for (int row = 0; row < rowCount; row++) {
-      if (row > rowCount / 10 || random.nextInt(30) == 0) {
+      if (row > rowCount / 10 || random.nextInt(row < rowCount / 20 ? 500 : 20) == 0) {
         key = random.nextInt(50) == 0 ? null : Long.valueOf(random.nextInt(keyCount));
       }
       Long value = random.nextInt(10) == 0 ? null : Long.valueOf(random.nextInt(40));

@@ -4,6 +4,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExactSumAccumulator implements Accumulator {
   private static final int REMAINDER_BYTES = 104;
+  private static final int LONG_RUN_LENGTH = 128;
+  // A batch of values with this many digits cannot overflow a long.
+  private static final int MAX_SMALL_PRECISION = 15;
+  private static final boolean[] NO_NULLS = new boolean[Batch.MAX_ROW_COUNT];
   // A prefix sum over a batch holds a count in its low bits, and above them a sum of small values.
   private static final int COUNT_BITS =
       Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT);
@@ -35,6 +40,7 @@ public final class ExactSumAccumulator implements Accumulator {
   private final Result result;
   private final boolean hasScalePerRow;
   private final int typeScale;
+  private final boolean hasSmallType;
   // The scaled sum of group g at 2 * g and its count of values at 2 * g + 1, in one cache line.
   private long[] states = new long[0];
   private byte[] scales = new byte[0];
@@ -46,6 +52,10 @@ public final class ExactSumAccumulator implements Accumulator {
     this.result = result;
     this.hasScalePerRow = argumentType.getPhysicalType() == PhysicalType.NUMERIC;
     this.typeScale = argumentType.scale();
+    this.hasSmallType =
+        !hasScalePerRow
+            && argumentType.kind() != TypeKind.BIGINT
+            && argumentType.precision() <= MAX_SMALL_PRECISION;
   }
 
   @Override
@@ -76,6 +86,19 @@ public final class ExactSumAccumulator implements Accumulator {
    */
   @Override
   public void addRuns(Batch arguments, GroupRuns runs) {
+    if (hasSmallType
+        && runs.getRunCount() * LONG_RUN_LENGTH <= arguments.getRowCount()
+        && arguments.getVector(0) instanceof LongVector longs) {
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        addLongRun(
+            runs.getGroupIds()[run],
+            longs.getValues(),
+            longs.getNulls(),
+            runs.getStarts()[run],
+            runs.getStarts()[run + 1]);
+      }
+      return;
+    }
     if (!(arguments.getVector(0) instanceof LongVector vector)
         || !computePrefixSums(vector.getValues(), vector.getNulls(), arguments.getRowCount())) {
       addRows(arguments, runs.getRowGroupIds());
@@ -87,6 +110,28 @@ public final class ExactSumAccumulator implements Accumulator {
       long difference = prefixSums[starts[run + 1]] - prefixSums[starts[run]];
       addScaled(groupIds[run], difference >> COUNT_BITS, difference & ((1 << COUNT_BITS) - 1));
     }
+  }
+
+  /** Sums all rows in a vectorized loop, then takes back the NULL ones. The sum cannot overflow. */
+  private void addLongRun(
+      int groupId, long[] values, boolean @Nullable [] nulls, int start, int end) {
+    long sum = 0;
+    for (int row = start; row < end; row++) {
+      sum += values[row];
+    }
+    int count = end - start;
+    for (int row = start; nulls != null && row < end; row++) {
+      if (!nulls[row]) {
+        int offset = Arrays.mismatch(nulls, row, end, NO_NULLS, row, end);
+        if (offset < 0) {
+          break;
+        }
+        row += offset;
+      }
+      sum -= values[row];
+      count--;
+    }
+    addScaled(groupId, sum, count);
   }
 
   /** Returns false if a value is not small. */

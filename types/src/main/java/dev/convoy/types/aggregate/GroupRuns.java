@@ -7,6 +7,8 @@ import java.util.Arrays;
  * The rows of one batch as <em>runs</em> of consecutive rows that belong to one group. Reusable.
  */
 public final class GroupRuns {
+  private static final int LONG_RUN_LENGTH = 32;
+
   private final int[] starts = new int[Batch.MAX_ROW_COUNT + 1];
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final int[] rowGroupIds = new int[Batch.MAX_ROW_COUNT];
@@ -19,6 +21,9 @@ public final class GroupRuns {
 
   /** Starts a run at each change of {@code keys[0, rowCount)}. */
   public void findRuns(long[] keys, int rowCount) {
+    if (runCount * LONG_RUN_LENGTH < rowCount && tryFindLongRuns(keys, rowCount)) {
+      return;
+    }
     int[] starts = this.starts;
     int count = 1;
     for (int row = 1; row < rowCount; row++) {
@@ -27,6 +32,24 @@ public final class GroupRuns {
       count += (int) ((difference | -difference) >>> 63);
     }
     setRunCount(count, rowCount);
+  }
+
+  /**
+   * Finds each boundary with one vectorized search. Returns false if the runs are too short for
+   * that.
+   */
+  private boolean tryFindLongRuns(long[] keys, int rowCount) {
+    int count = 1;
+    for (int start = 0; count * LONG_RUN_LENGTH <= rowCount; ) {
+      int offset = Arrays.mismatch(keys, start, rowCount - 1, keys, start + 1, rowCount);
+      if (offset < 0) {
+        setRunCount(count, rowCount);
+        return true;
+      }
+      start += offset + 1;
+      starts[count++] = start;
+    }
+    return false;
   }
 
   private void setRunCount(int count, int rowCount) {

@@ -21,15 +21,18 @@ final class LongReductionAccumulator implements Accumulator {
 
   private final Operation operation;
   private final long identity;
+  // A minimum is held as the maximum of the inverted values, so that one loop computes both.
+  private final long inversion;
   private long[] states = new long[0];
+  // Need not be set for a group whose state differs from the identity.
   private boolean[] hasValue = new boolean[0];
 
   LongReductionAccumulator(Operation operation) {
     this.operation = operation;
+    this.inversion = operation == Operation.MIN ? -1 : 0;
     this.identity =
         switch (operation) {
-          case MIN -> Long.MAX_VALUE;
-          case MAX -> Long.MIN_VALUE;
+          case MIN, MAX -> Long.MIN_VALUE;
           case AND -> -1;
           case OR, XOR -> 0;
         };
@@ -52,8 +55,7 @@ final class LongReductionAccumulator implements Accumulator {
     boolean[] nulls = vector.getNulls();
     int rowCount = arguments.getRowCount();
     switch (operation) {
-      case MIN -> addMinimums(values, nulls, groupIds, rowCount);
-      case MAX -> addMaximums(values, nulls, groupIds, rowCount);
+      case MIN, MAX -> addExtremes(values, nulls, groupIds, rowCount);
       case AND, OR, XOR -> {
         for (int row = 0; row < rowCount; row++) {
           if (nulls == null || !nulls[row]) {
@@ -64,26 +66,18 @@ final class LongReductionAccumulator implements Accumulator {
     }
   }
 
-  private void addMinimums(
+  private void addExtremes(
       long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
     long[] states = this.states;
+    long inversion = this.inversion;
     for (int row = 0; row < rowCount; row++) {
-      int groupId = groupIds[row];
-      if (values[row] <= states[groupId] && (nulls == null || !nulls[row])) {
-        states[groupId] = values[row];
-        hasValue[groupId] = true;
-      }
-    }
-  }
-
-  private void addMaximums(
-      long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
-    long[] states = this.states;
-    for (int row = 0; row < rowCount; row++) {
-      int groupId = groupIds[row];
-      if (values[row] >= states[groupId] && (nulls == null || !nulls[row])) {
-        states[groupId] = values[row];
-        hasValue[groupId] = true;
+      if (nulls == null || !nulls[row]) {
+        int groupId = groupIds[row];
+        long value = values[row] ^ inversion;
+        states[groupId] = Math.max(states[groupId], value);
+        if (value == Long.MIN_VALUE) {
+          hasValue[groupId] = true;
+        }
       }
     }
   }
@@ -105,24 +99,28 @@ final class LongReductionAccumulator implements Accumulator {
 
   private void addRunExtreme(
       int groupId, long[] values, boolean @Nullable [] nulls, int start, int end) {
-    // Inverting the bits reverses the order, so one loop finds minimums too.
-    long inversion = operation == Operation.MIN ? -1 : 0;
-    long maximum = states[groupId] ^ inversion;
+    long inversion = this.inversion;
+    long maximum = Long.MIN_VALUE;
+    boolean hasRow = false;
     for (int row = start; row < end; row++) {
-      if ((values[row] ^ inversion) >= maximum && (nulls == null || !nulls[row])) {
-        maximum = values[row] ^ inversion;
-        states[groupId] = values[row];
-        hasValue[groupId] = true;
+      if (nulls == null || !nulls[row]) {
+        maximum = Math.max(maximum, values[row] ^ inversion);
+        hasRow = true;
       }
     }
+    states[groupId] = Math.max(states[groupId], maximum);
+    hasValue[groupId] |= hasRow;
+  }
+
+  private boolean isEmpty(int groupId) {
+    return states[groupId] == identity && !hasValue[groupId];
   }
 
   private void addValue(int groupId, long value) {
     long state = states[groupId];
     states[groupId] =
         switch (operation) {
-          case MIN -> Math.min(state, value);
-          case MAX -> Math.max(state, value);
+          case MIN, MAX -> Math.max(state, value);
           case AND -> state & value;
           case OR -> state | value;
           case XOR -> state ^ value;
@@ -133,7 +131,7 @@ final class LongReductionAccumulator implements Accumulator {
   @Override
   public void mergeGroup(int groupId, Accumulator source, int sourceGroupId) {
     LongReductionAccumulator other = (LongReductionAccumulator) source;
-    if (other.hasValue[sourceGroupId]) {
+    if (!other.isEmpty(sourceGroupId)) {
       addValue(groupId, other.states[sourceGroupId]);
     }
   }
@@ -148,9 +146,9 @@ final class LongReductionAccumulator implements Accumulator {
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
     long[] values = ((LongVector) output).getValues();
-    System.arraycopy(states, firstGroupId, values, start, count);
     for (int i = 0; i < count; i++) {
-      if (!hasValue[firstGroupId + i]) {
+      values[start + i] = states[firstGroupId + i] ^ inversion;
+      if (isEmpty(firstGroupId + i)) {
         values[start + i] = 0;
         output.setNull(start + i);
       }

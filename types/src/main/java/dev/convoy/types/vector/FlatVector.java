@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class FlatVector implements Vector
     permits LongVector, DoubleVector, TextVector, NumericVector, ObjectVector {
   private static final boolean[] NO_NULLS = new boolean[0];
+  private static final int MAX_DOUBLED_CAPACITY = 1 << 18;
 
   final SqlType type;
   int rowCount;
@@ -112,14 +113,23 @@ public abstract sealed class FlatVector implements Vector
   public final int extend(int count) {
     int start = rowCount;
     rowCount = Math.addExact(start, count);
-    if (rowCount > capacity) {
-      capacity = Math.max(rowCount, Math.max(4, capacity + (capacity >> 1)));
+    reserveRows(rowCount);
+    return start;
+  }
+
+  /** Makes room for {@code totalCount} rows. Arrays may be replaced. */
+  public final void reserveRows(int totalCount) {
+    if (totalCount > capacity) {
+      // Small vectors double, which halves the copying; large ones keep less slack.
+      capacity =
+          Math.max(
+              totalCount,
+              Math.max(4, capacity + (capacity < MAX_DOUBLED_CAPACITY ? capacity : capacity >> 1)));
       growValues(capacity);
       if (hasNulls) {
         nulls = Arrays.copyOf(nulls, Math.max(capacity, nulls.length));
       }
     }
-    return start;
   }
 
   public final void appendNull() {

@@ -50,6 +50,10 @@ public final class NumericVector extends FlatVector {
       scales[row] = (byte) value.scale();
       return;
     }
+    setWide(row, value);
+  }
+
+  private void setWide(int row, BigDecimal value) {
     if (wideValues.length < scales.length) {
       wideValues = Arrays.copyOf(wideValues, scales.length);
     }
@@ -105,7 +109,7 @@ public final class NumericVector extends FlatVector {
 
   private void copyRow(NumericVector source, int sourceRow, int row) {
     if (source.scales[sourceRow] == WIDE) {
-      setDecimal(row, source.wideValues[sourceRow]);
+      setWide(row, source.wideValues[sourceRow]);
     } else {
       unscaled[row] = source.unscaled[sourceRow];
       scales[row] = source.scales[sourceRow];

@@ -3,6 +3,9 @@ package dev.convoy.types.vector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -10,6 +13,10 @@ import java.util.Arrays;
  * NULL rows too.
  */
 public final class TextVector extends FlatVector {
+  private static final int SHORT_LENGTH = 2 * Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private byte[] bytes = new byte[0];
   private int[] offsets = new int[1];
 
@@ -59,6 +66,24 @@ public final class TextVector extends FlatVector {
         text.offsets[otherRow + 1]);
   }
 
+  /** Returns whether two non-NULL rows are equal. */
+  public boolean equalsRow(int row, TextVector other, int otherRow) {
+    int start = offsets[row];
+    int otherStart = other.offsets[otherRow];
+    int length = offsets[row + 1] - start;
+    if (length != other.offsets[otherRow + 1] - otherStart) {
+      return false;
+    }
+    if (length < Long.BYTES || length > SHORT_LENGTH) {
+      return Arrays.equals(
+          bytes, start, start + length, other.bytes, otherStart, otherStart + length);
+    }
+    int last = length - Long.BYTES;
+    return (long) LONGS.get(bytes, start) == (long) LONGS.get(other.bytes, otherStart)
+        && (long) LONGS.get(bytes, start + last)
+            == (long) LONGS.get(other.bytes, otherStart + last);
+  }
+
   @Override
   Object box(int row) {
     return getString(row);
@@ -95,10 +120,29 @@ public final class TextVector extends FlatVector {
   @Override
   void copySelected(FlatVector source, int[] rows, int offset, int start, int count) {
     TextVector text = (TextVector) source;
+    int[] sourceOffsets = text.offsets;
+    int[] targetOffsets = offsets;
+    int end = targetOffsets[start];
     for (int i = 0; i < count; i++) {
       int row = rows[offset + i];
-      storeBytes(
-          start + i, text.bytes, text.offsets[row], text.offsets[row + 1] - text.offsets[row]);
+      end = Math.addExact(end, sourceOffsets[row + 1] - sourceOffsets[row]);
+      targetOffsets[start + i + 1] = end;
+    }
+    byte[] output = reserveBytes(end);
+    byte[] input = text.bytes;
+    for (int i = 0; i < count; i++) {
+      int from = sourceOffsets[rows[offset + i]];
+      int to = targetOffsets[start + i];
+      int length = targetOffsets[start + i + 1] - to;
+      // Two word copies beat a call. The next rows overwrite the excess.
+      if (length <= SHORT_LENGTH
+          && from <= input.length - SHORT_LENGTH
+          && to <= output.length - SHORT_LENGTH) {
+        LONGS.set(output, to, (long) LONGS.get(input, from));
+        LONGS.set(output, to + Long.BYTES, (long) LONGS.get(input, from + Long.BYTES));
+      } else {
+        System.arraycopy(input, from, output, to, length);
+      }
     }
   }
 
