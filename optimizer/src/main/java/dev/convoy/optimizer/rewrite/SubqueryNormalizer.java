@@ -2,8 +2,8 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -28,6 +28,7 @@ import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 
 /** Rewrites each Apply into the shape that has the most forms. The result still has Apply nodes. */
@@ -91,10 +92,23 @@ final class SubqueryNormalizer {
               mark,
               apply.guard()));
     }
+    boolean testsExistence =
+        mark != null || apply.kind() == JoinKind.SEMI || apply.kind() == JoinKind.ANTI;
+    if (testsExistence
+        && apply.right() instanceof Project project
+        && NodeExpressions.getExpressions(project).stream().allMatch(Predicates::isPure)
+        && readsOuterColumn(project)) {
+      Map<Column, Expression> definitions = Plans.getDefinitions(project);
+      return simplifyApply(
+          (Apply)
+              NodeExpressions.mapExpressions(
+                  apply.withInputs(List.of(apply.left(), project.input())),
+                  expression -> Expressions.substitute(expression, definitions)));
+    }
     if (mark != null && !mark.test().equals(Constant.TRUE)) {
       return summarizeQuantifier(apply);
     }
-    if (mark != null || apply.kind() == JoinKind.SEMI || apply.kind() == JoinKind.ANTI) {
+    if (testsExistence) {
       return summarizeExistence(apply);
     }
     if (apply.condition().equals(Constant.TRUE)
@@ -131,11 +145,14 @@ final class SubqueryNormalizer {
     return properties.isCorrelated(project)
         && expressions.stream().noneMatch(Expressions::isVolatile)
         && (Plans.hasExactlyOneRow(project.input())
-            || expressions.stream()
-                .anyMatch(
-                    expression ->
-                        ExpressionFailures.canFail(expression)
-                            || !context.isComputable(expression, project.input())));
+            || PlanProperties.canNodeFail(project)
+            || readsOuterColumn(project));
+  }
+
+  private boolean readsOuterColumn(Project project) {
+    return !properties
+        .getOutputColumns(project.input())
+        .containsAll(NodeExpressions.getReadColumns(project));
   }
 
   /** Evaluates the select list above the Apply, for the outer rows that have a match. */
@@ -157,6 +174,21 @@ final class SubqueryNormalizer {
    */
   private PlanNode summarizeQuantifier(Apply apply) {
     Mark mark = requireNonNull(apply.mark());
+    if (!context.readsOutput(mark.test(), apply.right())) {
+      Mark exists = new Mark(context.copyColumn(mark.output()), Constant.TRUE);
+      return Plans.appendColumns(
+          simplifyApply(
+              new Apply(
+                  JoinKind.MARK,
+                  apply.left(),
+                  apply.right(),
+                  apply.condition(),
+                  exists,
+                  apply.guard())),
+          List.of(
+              new Assignment(
+                  mark.output(), new Case(List.of(exists.output(), mark.test(), Constant.FALSE)))));
+    }
     Comparison test =
         Correlation.findOrientedComparison(mark.test(), properties.getOutputColumns(apply.right()));
     if (test == null || Predicates.isEquality(test.operator())) {
