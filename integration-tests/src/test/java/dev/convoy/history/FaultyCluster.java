@@ -132,6 +132,13 @@ final class FaultyCluster implements AutoCloseable {
     CommandResult.run(Map.of(), List.of(command)).getCheckedOutput();
   }
 
+  /** Deletes everything but the logs from the directory of a closed cluster. */
+  static void deleteDisks(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      paths.filter(Files::isDirectory).forEach(disk -> runCommand("rm", "-rf", disk.toString()));
+    }
+  }
+
   void eraseDisk(int nodeId) {
     runCommand("rm", "-rf", getDataDirectory(nodeId).toString());
   }

@@ -3,13 +3,11 @@ package dev.convoy.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -59,7 +57,7 @@ public final class HistoryMain implements Callable<Integer> {
 
   @Option(
       names = "--directory",
-      description = "Keeps the logs of each local cluster with a violation.")
+      description = "Keeps the logs of each local cluster, and its disks after a violation.")
   private Path directory = Path.of("target", "history");
 
   public static void main(String[] arguments) {
@@ -100,8 +98,7 @@ public final class HistoryMain implements Callable<Integer> {
               Math.min(faultsPerCluster, faultCount - injectedCount));
       int newViolationCount = reportViolations(clusterDirectory.toString(), history);
       if (newViolationCount == 0) {
-        CommandResult.run(Map.of(), List.of("rm", "-rf", clusterDirectory.toString()))
-            .getCheckedOutput();
+        FaultyCluster.deleteDisks(clusterDirectory);
       }
       injectedCount += history.faults.size();
       violationCount += newViolationCount;

@@ -309,6 +309,7 @@ final class QueryBuilder {
                   : buildTableReference(join.tableReference()),
               terms.buildOptionalTerm(join.expression()),
               Lexemes.getNames(join.identifierList()),
+              Lexemes.findName(join.identifier()),
               join.NATURAL() != null,
               null);
     }
@@ -345,6 +346,7 @@ final class QueryBuilder {
             join.right(),
             join.condition(),
             join.usingColumns(),
+            join.usingAlias(),
             join.isNatural(),
             alias);
   }

@@ -43,12 +43,14 @@ final class SyntaxErrors {
           Map.entry("INTO", "SELECT INTO"),
           Map.entry("ROWS FROM", "ROWS FROM"),
           Map.entry("CONFLICT ON", "ON CONFLICT ON CONSTRAINT"),
+          Map.entry("] [", "a multidimensional array"),
+          Map.entry(". *", "expansion of a composite value"),
+          Map.entry("MERGE", "MERGE"),
+          Map.entry("DEFERRABLE", "a DEFERRABLE constraint"),
           Map.entry("[ [", "a multidimensional array"),
           Map.entry("= >", "a named argument"),
           Map.entry("CURSOR WITH", "a cursor WITH HOLD"),
-          Map.entry("SCROLL", "a SCROLL cursor"),
-          Map.entry("OWNER", "ALTER TABLE OWNER TO"),
-          Map.entry("TYPE", "ALTER COLUMN TYPE"));
+          Map.entry("SCROLL", "a SCROLL cursor"));
 
   private SyntaxErrors() {}
 
@@ -83,6 +85,11 @@ final class SyntaxErrors {
                 getWord(tokens.get(index - 1)) + " " + word, UNSUPPORTED_CLAUSES.get(word));
     if (clause != null) {
       return SqlException.createUnsupported(clause);
+    }
+    if (command.startsWith("ALTER TABLE ")
+        && word.matches(
+            "SET|RESET|OWNER|TYPE|DATA|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|REPLICA|VALIDATE|CASCADE")) {
+      return SqlException.createUnsupported("ALTER TABLE ... " + word);
     }
     return new SqlException(
         SqlState.SYNTAX_ERROR,

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -18,6 +19,7 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,15 @@ final class BindingContext {
 
   /** The user tables and views that the statement reads, directly or through views. */
   final Set<String> dependencies = new LinkedHashSet<>();
+
+  /**
+   * The result column name of each bound scalar subquery, which its syntax does not show if it
+   * selects {@code *}.
+   */
+  final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
+
+  /** How many rows have been turned into text so far. */
+  int printedRowCount;
 
   private int queryDepth;
   private int queryCount;

@@ -11,12 +11,18 @@ final class Block {
   final WindowCalls windows;
   final SetCalls setCalls;
 
+  /** The set-returning calls in GROUP BY, which are expanded below the aggregation. */
+  final SetCalls groupingSetCalls;
+
   Clause clause = Clause.FROM;
 
   /**
    * Whether the arguments of an aggregate are being bound, which read input rows instead of groups.
    */
   boolean isInAggregate;
+
+  /** Whether the FROM clause can extend a row with NULLs. */
+  boolean hasOuterJoin;
 
   /**
    * The order of the FROM clause, if that is a single ordered query. Results and order-sensitive
@@ -30,5 +36,6 @@ final class Block {
     grouping = new Grouping(context);
     windows = new WindowCalls(context);
     setCalls = new SetCalls(context);
+    groupingSetCalls = new SetCalls(context);
   }
 }

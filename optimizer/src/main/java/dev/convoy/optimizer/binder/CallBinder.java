@@ -18,6 +18,7 @@ import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -107,7 +108,7 @@ final class CallBinder {
     return context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);
   }
 
-  private Expression expandFunction(String name, SqlFunction function, List<Expression> arguments) {
+  Expression expandFunction(String name, SqlFunction function, List<Expression> arguments) {
     List<Expression> values = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
       values.add(
@@ -126,7 +127,9 @@ final class CallBinder {
 
   private Expression bindSetCall(String name, List<Expression> arguments) {
     Block block = scope.block();
-    if (block.clause != Clause.SELECT && block.clause != Clause.FROM) {
+    if (block.clause != Clause.SELECT
+        && block.clause != Clause.FROM
+        && block.clause != Clause.GROUP_BY) {
       throw block.clause.createMisplacedCall(SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
     }
     if (block.isInAggregate) {
@@ -135,10 +138,11 @@ final class CallBinder {
           "aggregate function calls cannot contain set-returning function calls");
     }
     FunctionSignature signature = SetFunctions.resolve(name, getTypes(arguments));
-    return block.setCalls.addCall(
-        name,
-        coerceArguments(context, arguments, signature.argumentTypes()),
-        signature.resultType());
+    return (block.clause == Clause.GROUP_BY ? block.groupingSetCalls : block.setCalls)
+        .addCall(
+            name,
+            coerceArguments(context, arguments, signature.argumentTypes()),
+            signature.resultType());
   }
 
   static List<SqlType> getTypes(List<Expression> values) {
@@ -178,6 +182,13 @@ final class CallBinder {
                     List.of(filter))
                 .flatMap(List::stream)
                 .toList());
+    if (call.isWithinGroup()
+        && !owner.equals(
+            scope.findOwner(Stream.concat(arguments.stream(), orderValues.stream()).toList()))) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
+    }
     AggregateSignature signature =
         AggregateRegistry.resolve(name, getTypes(arguments), getTypes(orderValues));
     List<Expression> typedArguments =
@@ -210,7 +221,14 @@ final class CallBinder {
   }
 
   private Expression bindGroupingCall(Term.FunctionCall call) {
-    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    List<Expression> arguments =
+        call.arguments().stream()
+            .map(
+                term ->
+                    Objects.<Expression>requireNonNullElseGet(
+                        scope.block().grouping.findKeyBySyntax(term),
+                        () -> expressions.bindTerm(term)))
+            .toList();
     Block owner = findAggregateOwner(arguments);
     Column output = owner.grouping.addGroupingCall(arguments);
     context.owners.put(output, owner);

@@ -3,11 +3,12 @@ package dev.convoy.optimizer.binder;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's names for result columns without an alias. */
 final class ColumnNames {
-  private static final String ANONYMOUS = "?column?";
+  static final String ANONYMOUS = "?column?";
 
   private ColumnNames() {}
 
@@ -28,7 +29,12 @@ final class ColumnNames {
     return switch (term) {
       case Term.Name name -> name.parts().getLast();
       case Term.FieldSelection selection -> selection.field();
-      case Term.FunctionCall call -> call.name();
+      case Term.FunctionCall call ->
+          call.name().equals("array_slice")
+              ? findSpecificName(call.arguments().getFirst())
+              : call.name();
+      case Term.Row _ -> "row";
+      case Term.Star(List<String> qualifier) when !qualifier.isEmpty() -> qualifier.getLast();
       case Term.Subscript subscript -> findSpecificName(subscript.array());
       case Term.TypeCast cast -> findSpecificName(cast.operand());
       case Term.CaseWhen caseWhen -> findSpecificName(caseWhen.otherwise());

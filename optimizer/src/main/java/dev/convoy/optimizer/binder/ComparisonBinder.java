@@ -170,13 +170,7 @@ final class ComparisonBinder {
   }
 
   Expression bindNullTest(Term.NullTest test) {
-    Term operand =
-        test.operand() instanceof Term.Name(List<String> parts)
-                && parts.size() == 1
-                && scope.findColumn(parts.getFirst()) == null
-                && scope.findTable(parts.getFirst()) != null
-            ? new Term.Star(parts)
-            : test.operand();
+    Term operand = CompositeValues.resolveWholeRow(scope, test.operand());
     // An untyped parameter stays untyped here, so that "$1 IS NULL OR x = $1" takes the type of x.
     return Expressions.createConjunction(
         bindRow(operand).stream()

@@ -92,8 +92,9 @@ final class ExpressionBinder {
               : scope.arguments().get(number - 1);
       case Term.Name(List<String> parts) -> scope.resolveColumn(parts);
       case Term.Star _, Term.Row _ ->
-          throw SqlException.createUnsupported("a row value outside a comparison");
-      case Term.FieldSelection selection -> bindFieldSelection(selection);
+          throw SqlException.createUnsupported("a row value that is neither compared nor printed");
+      case Term.FieldSelection selection ->
+          new CompositeValues(scope, this).bindFieldSelection(selection);
       case Term.Operator(String symbol, List<Term> operands) ->
           operands.size() == 2
               ? comparisons.bindInfix(symbol, operands.getFirst(), operands.getLast())
@@ -118,11 +119,7 @@ final class ExpressionBinder {
       case Term.Exists(Query query) ->
           context.deferredValues.addMarkSubquery(
               QueryBinder.bindExistenceTest(scope, query), Constant.TRUE);
-      case Term.Subquery(Query query) ->
-          context
-              .deferredValues
-              .addSingleRowSubquery(bindOneColumn(query).createUnorderedPlan(context))
-              .getFirst();
+      case Term.Subquery(Query query) -> bindScalarSubquery(query, QueryBinder.Usage.COMPUTED);
       case Term.ArraySubquery(Query query) -> bindArraySubquery(query);
       case Term.ArrayConstructor(List<Term> elements) -> {
         if (elements.isEmpty()) {
@@ -169,16 +166,17 @@ final class ExpressionBinder {
     return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
   }
 
-  private Expression bindFieldSelection(Term.FieldSelection selection) {
-    return switch (selection.value()) {
-      case Term.Name(List<String> parts) when scope.findTable(parts.getLast()) != null ->
-          scope.resolveColumn(List.of(parts.getLast(), selection.field()));
-      default -> throw SqlException.createUnsupported("field selection from a composite value");
-    };
+  Column bindScalarSubquery(Query query, QueryBinder.Usage usage) {
+    Relation relation = bindOneColumn(query, usage);
+    context.subqueryNames.put(query, relation.names().getFirst());
+    return context
+        .deferredValues
+        .addSingleRowSubquery(relation.createUnorderedPlan(context))
+        .getFirst();
   }
 
-  private Relation bindOneColumn(Query query) {
-    Relation relation = QueryBinder.bindQuery(scope, query);
+  private Relation bindOneColumn(Query query, QueryBinder.Usage usage) {
+    Relation relation = QueryBinder.bindQuery(scope, query, usage);
     if (relation.values().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
@@ -186,7 +184,7 @@ final class ExpressionBinder {
   }
 
   private Expression bindArraySubquery(Query query) {
-    Relation relation = bindOneColumn(query).projectValues(context);
+    Relation relation = bindOneColumn(query, QueryBinder.Usage.COMPUTED).projectValues(context);
     List<SqlType> orderTypes = relation.order().stream().map(key -> key.column().type()).toList();
     SqlType arrayType =
         AggregateRegistry.resolve(
@@ -240,7 +238,10 @@ final class ExpressionBinder {
           ? new Constant(type, List.of())
           : context.coerce(context.factory.createCall("array", values), type);
     }
-    Expression value = bindTerm(operand);
+    Expression value =
+        TypeCoercion.isString(type)
+            ? new CompositeValues(scope, this).bindPrinted(operand)
+            : bindTerm(operand);
     if (TypeResolver.isObjectName(typeName)) {
       return new CallBinder(scope, this)
           .bindScalarCall(

@@ -180,6 +180,7 @@ final class FromBinder {
   }
 
   private Source bindJoin(FromItem.Joined join, Scope lateralScope) {
+    scope.block().hasOuterJoin |= join.type() != FromItem.JoinType.INNER;
     Source left = bindItem(join.left(), lateralScope);
     Source right = bindItem(join.right(), lateralScope.nestNamespace(left.namespace()));
     Namespace namespace = left.namespace().concatenate(right.namespace());
@@ -199,7 +200,7 @@ final class FromBinder {
                         .bindCondition("JOIN/ON", join.condition())),
                 namespace,
                 List.of())
-            : bindUsingJoin(planner, join.type(), usingNames, left.namespace(), right.namespace());
+            : bindUsingJoin(planner, join, usingNames, left.namespace(), right.namespace());
     if (join.alias() == null) {
       return source;
     }
@@ -228,10 +229,11 @@ final class FromBinder {
 
   private Source bindUsingJoin(
       JoinPlanner planner,
-      FromItem.JoinType type,
+      FromItem.Joined join,
       List<String> names,
       Namespace left,
       Namespace right) {
+    FromItem.JoinType type = join.type();
     DefinitionBinder.rejectDuplicateNames(names);
     List<Expression> equalities = new ArrayList<>();
     List<Expression> mergedValues = new ArrayList<>();
@@ -252,10 +254,10 @@ final class FromBinder {
     PlanBuilder builder =
         new PlanBuilder(
             context, planner.createJoin(type, Expressions.createConjunction(equalities)));
-    Namespace both = left.concatenate(right);
-    List<Namespace.Field> fields =
-        new ArrayList<>(
-            Namespace.createTable(null, names, builder.computeColumns(mergedValues)).fields());
+    Namespace merged =
+        Namespace.createTable(join.usingAlias(), names, builder.computeColumns(mergedValues));
+    Namespace both = left.concatenate(right).concatenate(merged);
+    List<Namespace.Field> fields = new ArrayList<>(merged.fields());
     both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);
     return new Source(
         builder.getPlan(), new Namespace(List.copyOf(fields), both.tables()), List.of());

@@ -46,11 +46,12 @@ final class Grouping {
   private final Map<Column, Expression> keyExpressions = new HashMap<>();
 
   /**
-   * Keys with subqueries, which bind to new columns each time and so are recognized by their
-   * syntax.
+   * Keys with subqueries or set-returning calls, which bind to new columns each time and so are
+   * recognized by their syntax.
    */
   private final Map<Term, Column> keysBySyntax = new HashMap<>();
 
+  private final Map<Column, Column> copiedKeys = new LinkedHashMap<>();
   private final Set<Column> keys = new LinkedHashSet<>();
   private final Map<Column, List<Column>> primaryKeys = new HashMap<>();
   private final Map<Column, Invocation> aggregates = new LinkedHashMap<>();
@@ -83,6 +84,17 @@ final class Grouping {
     hasGroupingClause = true;
   }
 
+  Column addKeyCopy(Column key) {
+    Column copy = context.ids.createColumn(key.name(), key.type());
+    copiedKeys.put(copy, key);
+    keys.add(copy);
+    return copy;
+  }
+
+  /**
+   * Returns the column of the key {@code value}. Repetitions of {@code term}, if that is not null,
+   * become this column too.
+   */
   Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
     Column key = term == null ? null : findKeyBySyntax(term);
     if (key == null) {
@@ -94,7 +106,7 @@ final class Grouping {
       if (!key.equals(value)) {
         keyExpressions.put(key, value);
       }
-      if (term != null && context.deferredValues.containsDeferredValue(value)) {
+      if (term != null) {
         keysBySyntax.put(term, key);
       }
     }
@@ -177,6 +189,7 @@ final class Grouping {
     checkGroupedColumns(builder, readers);
     computedKeys.forEach(
         (value, key) -> builder.defineColumn(key, builder.prepareExpression(value)));
+    copiedKeys.forEach(builder::defineColumn);
     List<AggregateCall> calls = new ArrayList<>();
     aggregates.forEach((output, invocation) -> calls.add(computeCall(builder, output, invocation)));
     if (sets.size() > 1) {

@@ -16,13 +16,20 @@ import java.util.stream.IntStream;
 
 /** Binds a query: its WITH clause, and a body of any kind. */
 final class QueryBinder {
+  /** What the consumer of a query does with its rows. */
+  enum Usage {
+    COMPUTED,
+    PRINTED,
+    EXISTENCE_TEST
+  }
+
   private QueryBinder() {}
 
   static Relation bindQuery(Scope outerScope, Query query) {
-    return bindQuery(outerScope, query, false);
+    return bindQuery(outerScope, query, Usage.COMPUTED);
   }
 
-  private static Relation bindQuery(Scope outerScope, Query query, boolean isExistenceTest) {
+  static Relation bindQuery(Scope outerScope, Query query, Usage usage) {
     return outerScope
         .context()
         .bindNested(
@@ -32,7 +39,7 @@ final class QueryBinder {
               Relation relation =
                   switch (query.body()) {
                     case Query.Select select ->
-                        SelectBinder.bindSelect(scope, select, query, isExistenceTest);
+                        SelectBinder.bindSelect(scope, select, query, usage);
                     case Query.ValueRows values ->
                         SelectBinder.orderRelation(scope, bindValues(scope, values), query);
                     case Query.SetOperation operation ->
@@ -47,7 +54,7 @@ final class QueryBinder {
 
   /** Returns a plan that has a row if and only if {@code query} has one. */
   static PlanNode bindExistenceTest(Scope outerScope, Query query) {
-    return bindQuery(outerScope, query, true).plan();
+    return bindQuery(outerScope, query, Usage.EXISTENCE_TEST).plan();
   }
 
   private static Relation bindValues(Scope scope, Query.ValueRows values) {

@@ -51,7 +51,7 @@ final class SelectBinder {
    * cannot make the result empty.
    */
   static Relation bindSelect(
-      Scope scope, Query.Select select, Query query, boolean isExistenceTest) {
+      Scope scope, Query.Select select, Query query, QueryBinder.Usage usage) {
     if (select.from().isEmpty()
         && select.items().stream().anyMatch(item -> item.term().equals(new Term.Star(List.of())))) {
       throw new SqlException(
@@ -61,7 +61,7 @@ final class SelectBinder {
     scope.block().inputOrder = source.order();
     scope.block().namedWindows = select.windows();
     return new SelectBinder(scope.withNamespace(source.namespace()), source.plan(), select.items())
-        .bindClauses(select, query, isExistenceTest);
+        .bindClauses(select, query, usage);
   }
 
   /** Applies the ORDER BY and LIMIT of {@code query} to its bound body. */
@@ -77,10 +77,10 @@ final class SelectBinder {
             scope.withNamespace(Namespace.createTable(null, body.names(), body.getColumns())),
             body.plan(),
             allColumns)
-        .bindClauses(select, query, false);
+        .bindClauses(select, query, QueryBinder.Usage.COMPUTED);
   }
 
-  private Relation bindClauses(Query.Select select, Query query, boolean isExistenceTest) {
+  private Relation bindClauses(Query.Select select, Query query, QueryBinder.Usage usage) {
     builder.addFilter(scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where()));
     if (!select.groupBy().isEmpty() || select.having() != null) {
       block.clause = Clause.GROUP_BY;
@@ -90,7 +90,8 @@ final class SelectBinder {
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
     block.clause = Clause.SELECT;
-    int itemCount = items.bindValues().size();
+    int itemCount =
+        items.bindValues(usage != QueryBinder.Usage.COMPUTED && !select.isDistinct()).size();
     List<Integer> orderIndexes =
         query.orderBy().stream().map(item -> items.bindSortKey("ORDER BY", item.term())).toList();
     List<Integer> distinctOnIndexes =
@@ -100,6 +101,7 @@ final class SelectBinder {
     Expression offset = bindRowCount("OFFSET", query.offset());
 
     if (block.grouping.isAggregated()) {
+      block.groupingSetCalls.addToPlan(builder, null);
       block.grouping.addToPlan(
           builder,
           Stream.of(values, List.of(having), block.windows.getInputs(), block.setCalls.getInputs())
@@ -111,11 +113,22 @@ final class SelectBinder {
         count instanceof Constant(_, Object limit)
             && (limit == null || (Long) limit > 0)
             && offset.equals(NO_LIMIT);
-    if (isExistenceTest && keepsFirstRow && block.setCalls.isEmpty()) {
+    if (usage == QueryBinder.Usage.EXISTENCE_TEST && keepsFirstRow && block.setCalls.isEmpty()) {
       return new Relation(builder.getPlan(), List.of(), List.of(), List.of());
     }
     block.windows.addToPlan(builder);
-    block.setCalls.addToPlan(builder, null);
+    // As in PostgreSQL, DISTINCT ON chooses its rows before their sets are expanded, unless a key
+    // reads a set.
+    boolean expandsAfterDistinct =
+        !distinctOnIndexes.isEmpty()
+            && !orderIndexes.isEmpty()
+            && !block.setCalls.isReadBy(
+                Stream.concat(orderIndexes.stream(), distinctOnIndexes.stream())
+                    .map(values::get)
+                    .toList());
+    if (!expandsAfterDistinct) {
+      block.setCalls.addToPlan(builder, null);
+    }
     List<SortKey> order = new ArrayList<>();
     for (int position = 0; position < orderIndexes.size(); position++) {
       SortItem item = query.orderBy().get(position);
@@ -138,6 +151,9 @@ final class SelectBinder {
           IntStream.range(0, itemCount).mapToObj(index -> computeValue(values, index)).toList());
     } else if (order.isEmpty() && !block.grouping.isAggregated()) {
       order.addAll(block.inputOrder);
+    }
+    if (expandsAfterDistinct) {
+      block.setCalls.addToPlan(builder, null);
     }
     addLimit(List.copyOf(order), count, offset, query.withTies());
     // The remaining items are evaluated above the limit, so that their subqueries run only for the

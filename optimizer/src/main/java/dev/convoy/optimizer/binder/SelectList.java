@@ -2,6 +2,7 @@ package dev.convoy.optimizer.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Column;
@@ -9,7 +10,11 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +34,15 @@ final class SelectList {
   /** Null until the item is bound. */
   private final List<@Nullable Expression> values = new ArrayList<>();
 
+  private final Set<Integer> printedRowIndexes = new HashSet<>();
+  private final Map<Column, Integer> keyItemIndexes = new HashMap<>();
+
   SelectList(Scope scope, List<SelectItem> items) {
     this.scope = scope;
-    for (SelectItem item : items) {
+    for (SelectItem item :
+        items.stream()
+            .flatMap(composite -> CompositeValues.splitItem(composite).stream())
+            .toList()) {
       if (item.term() instanceof Term.Star(List<String> qualifier)) {
         scope.resolveTable(qualifier).forEach(field -> addItem(field.name(), null, field.column()));
       } else {
@@ -52,14 +63,34 @@ final class SelectList {
   }
 
   List<String> getNames() {
-    return List.copyOf(names);
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            index ->
+                names.get(index).equals(ColumnNames.ANONYMOUS)
+                        && terms.get(index) instanceof Term.Subquery(Query query)
+                    ? scope.context().subqueryNames.getOrDefault(query, ColumnNames.ANONYMOUS)
+                    : names.get(index))
+        .toList();
   }
 
   /**
    * Binds the items that are not yet bound, in the block's current clause, and returns the values
    * of all.
    */
-  List<Expression> bindValues() {
+  List<Expression> bindValues(boolean isPrinted) {
+    for (int index = 0; isPrinted && index < names.size(); index++) {
+      if (values.get(index) == null) {
+        int rowCount = scope.context().printedRowCount;
+        values.set(
+            index,
+            new CompositeValues(scope, new ExpressionBinder(scope))
+                .bindPrinted(requireNonNull(terms.get(index))));
+        if (scope.context().printedRowCount > rowCount
+            && !(terms.get(index) instanceof Term.TypeCast)) {
+          printedRowIndexes.add(index);
+        }
+      }
+    }
     return IntStream.range(0, names.size()).mapToObj(this::bindValue).toList();
   }
 
@@ -74,19 +105,31 @@ final class SelectList {
 
   /** Binds a GROUP BY key. A bare name means an input column if there is one, else an item. */
   Column bindGroupingKey(Term term, PlanBuilder input) {
-    Grouping grouping = scope.block().grouping;
+
     boolean isInputColumn =
         term instanceof Term.Name(List<String> parts)
             && Namespace.findColumn(scope.namespace().fields(), parts.getFirst()) != null;
     int index = isInputColumn ? -1 : findItem("GROUP BY", term);
     if (index < 0) {
-      return grouping.addKey(
+      return addKey(
           term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input);
     }
     Expression value = scope.context().resolveUnknown(bindValue(index));
-    Column key = grouping.addKey(terms.get(index), value, input);
+    Column key = addKey(terms.get(index), value, input);
+    if (keyItemIndexes.getOrDefault(key, index) != index) {
+      // Two items with one value are two keys, since a grouping set may contain only one of them.
+      key = scope.block().grouping.addKeyCopy(key);
+    }
+    keyItemIndexes.put(key, index);
     values.set(index, key);
     return key;
+  }
+
+  private Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
+    boolean isMatchedBySyntax =
+        scope.context().deferredValues.containsDeferredValue(value)
+            || scope.block().groupingSetCalls.isReadBy(List.of(value));
+    return scope.block().grouping.addKey(isMatchedBySyntax ? term : null, value, input);
   }
 
   /**
@@ -106,6 +149,9 @@ final class SelectList {
         values.add(value);
         index = values.size() - 1;
       }
+    }
+    if (printedRowIndexes.contains(index)) {
+      throw SqlException.createUnsupported(clause + " of a row value");
     }
     return index;
   }

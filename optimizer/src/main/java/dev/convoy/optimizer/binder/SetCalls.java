@@ -44,12 +44,16 @@ final class SetCalls {
    * is expanded.
    */
   Expression rejectCallsIn(String construct, Expression expression) {
-    if (!calls.isEmpty() && readsAny(List.of(expression), calls)) {
+    if (isReadBy(List.of(expression))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "set-returning functions are not allowed in " + construct);
     }
     return expression;
+  }
+
+  boolean isReadBy(List<Expression> expressions) {
+    return !calls.isEmpty() && readsAny(expressions, calls);
   }
 
   private boolean readsAny(List<Expression> expressions, List<SetFunctionCall> candidates) {

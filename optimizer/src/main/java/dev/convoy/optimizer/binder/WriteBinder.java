@@ -366,7 +366,7 @@ final class WriteBinder {
             values.stream()
                 .map(value -> value instanceof Column column ? column.name() : "shard_key")
                 .toList());
-    items.bindValues().forEach(value -> values.add(builder.prepareExpression(value)));
+    items.bindValues(true).forEach(value -> values.add(builder.prepareExpression(value)));
     names.addAll(items.getNames());
     Relation rows =
         new Relation(

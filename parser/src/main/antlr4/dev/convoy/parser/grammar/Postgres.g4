@@ -169,7 +169,7 @@ tableReference: tablePrimary join*;
 join
     : CROSS JOIN tablePrimary
     | NATURAL joinType? JOIN tablePrimary
-    | joinType? JOIN tableReference (ON expression | USING identifierList)
+    | joinType? JOIN tableReference (ON expression | USING identifierList (AS identifier)?)
     ;
 
 joinType: INNER | (LEFT | RIGHT | FULL) OUTER?;

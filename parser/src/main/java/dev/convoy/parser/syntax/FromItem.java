@@ -25,6 +25,7 @@ public sealed interface FromItem {
       FromItem right,
       @Nullable Term condition,
       List<String> usingColumns,
+      @Nullable String usingAlias,
       boolean isNatural,
       @Nullable Alias alias)
       implements FromItem {}

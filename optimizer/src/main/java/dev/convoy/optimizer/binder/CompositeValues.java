@@ -1,0 +1,144 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Query;
+import dev.convoy.parser.syntax.SelectItem;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The uses of composite values that need no composite type: printing a row, and selecting a field.
+ * A row becomes text only where nothing compares or sorts it, because the order of the text is not
+ * the order of the row.
+ */
+final class CompositeValues {
+  private static final String FIELD_TEXT_SQL =
+      """
+      CASE WHEN $2 THEN '' WHEN $1 = '' OR $1 ~ '[(),"\\\\[:space:]]'
+      THEN '"' || replace(replace($1, '\\', '\\\\'), '"', '""') || '"' ELSE $1 END""";
+  private static final SqlFunction FIELD_TEXT =
+      new SqlFunction(List.of(SqlType.TEXT, SqlType.BOOLEAN), FIELD_TEXT_SQL);
+
+  /**
+   * Returns the elements {@code x} and positions {@code n} of an array. JDBC drivers read index
+   * columns with it.
+   */
+  private static final String EXPAND_ARRAY = "_pg_expandarray";
+
+  private final Scope scope;
+  private final BindingContext context;
+  private final ExpressionBinder expressions;
+
+  CompositeValues(Scope scope, ExpressionBinder expressions) {
+    this.scope = scope;
+    this.context = scope.context();
+    this.expressions = expressions;
+  }
+
+  /** Returns {@code table.*} for a name that is a table and not a column, else {@code term}. */
+  static Term resolveWholeRow(Scope scope, Term term) {
+    return term instanceof Term.Name(List<String> parts)
+            && parts.size() == 1
+            && scope.findColumn(parts.getFirst()) == null
+            && scope.findTable(parts.getFirst()) != null
+        ? new Term.Star(parts)
+        : term;
+  }
+
+  /** Binds a term whose value is only printed, so that it may be a row. */
+  Expression bindPrinted(Term term) {
+    return switch (resolveWholeRow(scope, term)) {
+      case Term.Row(List<Term> fields) ->
+          formatRow(
+              fields.stream()
+                  .flatMap(
+                      field ->
+                          field instanceof Term.Star star
+                              ? getFields(star).stream()
+                              : Stream.of(bindPrinted(field)))
+                  .toList());
+      case Term.Star star -> {
+        List<Expression> fields = getFields(star);
+        if (scope.findOwner(fields).hasOuterJoin) {
+          throw SqlException.createUnsupported("a whole-row reference above an outer join");
+        }
+        yield formatRow(fields);
+      }
+      case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
+          expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
+      default -> expressions.bindTerm(term);
+    };
+  }
+
+  private List<Expression> getFields(Term.Star star) {
+    return scope.resolveTable(star.qualifier()).stream()
+        .<Expression>map(Namespace.Field::column)
+        .toList();
+  }
+
+  private Expression formatRow(List<Expression> fields) {
+    context.printedRowCount++;
+    List<Expression> parts = new ArrayList<>(List.of(new Constant(SqlType.TEXT, "(")));
+    for (Expression field : fields) {
+      if (parts.size() > 1) {
+        parts.add(new Constant(SqlType.TEXT, ","));
+      }
+      Expression value = context.deferredValues.shareValue(context.resolveUnknown(field));
+      // Unlike a cast, concat prints a boolean as t or f.
+      parts.add(
+          new CallBinder(scope, expressions)
+              .expandFunction(
+                  "ROW",
+                  FIELD_TEXT,
+                  List.of(
+                      context.factory.createCall("concat", List.of(value)), new IsNull(value))));
+    }
+    parts.add(new Constant(SqlType.TEXT, ")"));
+    return context.factory.createCall("concat", parts);
+  }
+
+  /**
+   * Returns {@code item}, or for a composite function one item per field, named {@code item.field}.
+   */
+  static List<SelectItem> splitItem(SelectItem item) {
+    return item.term() instanceof Term.FunctionCall call && call.name().equals(EXPAND_ARRAY)
+        ? Stream.of("x", "n")
+            .map(
+                field ->
+                    new SelectItem(
+                        new Term.FieldSelection(call, field),
+                        ColumnNames.getName(item) + "." + field))
+            .toList()
+        : List.of(item);
+  }
+
+  Expression bindFieldSelection(Term.FieldSelection selection) {
+    String field = selection.field();
+    return switch (resolveWholeRow(scope, selection.value())) {
+      case Term.Star(List<String> qualifier) ->
+          scope.resolveColumn(List.of(qualifier.getLast(), field));
+      case Term.Name(List<String> parts) ->
+          scope.resolveColumn(
+              Stream.concat(
+                      parts.stream().limit(parts.size() - 1L),
+                      Stream.of(parts.getLast() + "." + field))
+                  .toList());
+      case Term.FunctionCall call when call.name().equals(EXPAND_ARRAY) && field.equals("x") ->
+          expressions.bindTerm(new Term.FunctionCall("unnest", call.arguments()));
+      case Term.FunctionCall call when call.name().equals(EXPAND_ARRAY) && field.equals("n") ->
+          expressions.bindTerm(
+              new Term.FunctionCall(
+                  "generate_series",
+                  List.of(
+                      new Term.NumberLiteral("1"),
+                      new Term.FunctionCall("cardinality", call.arguments()))));
+      default -> throw SqlException.createUnsupported("field selection from a composite value");
+    };
+  }
+}
