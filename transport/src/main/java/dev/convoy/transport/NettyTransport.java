@@ -11,10 +11,10 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,7 +36,10 @@ final class NettyTransport implements Transport, Connection.Listener {
   private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
   private final TrafficCounters totals = new TrafficCounters();
   private final AtomicLong nextRequestId = new AtomicLong();
+  private final Set<Deadline> deadlines = ConcurrentHashMap.newKeySet();
   private final Sockets sockets;
+
+  private record Deadline(CompletableFuture<?> response, long nanos) {}
 
   NettyTransport(TransportConfiguration configuration) {
     this.configuration = configuration;
@@ -44,7 +47,18 @@ final class NettyTransport implements Transport, Connection.Listener {
         new Sockets(
             configuration,
             () -> new Connection(this, Connection.UNKNOWN_PEER, TrafficClass.CONTROL));
-    sockets.schedule(() -> peers.values().forEach(Peer::checkLiveness), Peer.TICK_MILLIS);
+    sockets.schedule(this::tick, Peer.TICK_MILLIS);
+  }
+
+  /** Also expires requests: a timer per request would wake a thread twice for each. */
+  private void tick() {
+    peers.values().forEach(Peer::checkLiveness);
+    long now = System.nanoTime();
+    for (Deadline deadline : deadlines) {
+      if (now - deadline.nanos() >= 0) {
+        deadline.response().completeExceptionally(new TimeoutException());
+      }
+    }
   }
 
   @Override
@@ -101,8 +115,10 @@ final class NettyTransport implements Transport, Connection.Listener {
       @Nullable TrafficCounters counters) {
     count(counters, TrafficCounters::roundTrips, 1);
     CompletableFuture<?> response = sendRequest(nodeId, endpoint, request, counters);
-    if (timeout != null) {
-      var _ = response.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    if (timeout != null && !response.isDone()) {
+      Deadline deadline = new Deadline(response, System.nanoTime() + timeout.toNanos());
+      deadlines.add(deadline);
+      var _ = response.whenComplete((_, _) -> deadlines.remove(deadline));
     }
     CompletableFuture<R> result = new CompletableFuture<>();
     var _ =
@@ -178,6 +194,8 @@ final class NettyTransport implements Transport, Connection.Listener {
   public void close() {
     List.copyOf(peers.keySet()).forEach(this::removePeer);
     sockets.close();
+    deadlines.forEach(
+        deadline -> deadline.response().completeExceptionally(new TimeoutException()));
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -106,7 +105,7 @@ final class CatalogState {
 
   ViewUpdate.CatalogUpdate createUpdate(long knownIndex, long knownVersion) {
     Map<Long, Long> versions = new HashMap<>();
-    Map<Long, TableStatistics> statistics = new HashMap<>();
+    Map<Long, EncodedStatistics> statistics = new HashMap<>();
     tables.forEach(
         (tableId, table) -> {
           if (table.version() > knownVersion) {

@@ -1,14 +1,18 @@
 package dev.convoy.cluster.metadata;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.storage.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's immutable copy of the metadata at one version. */
@@ -53,10 +57,13 @@ public record ClusterView(
     }
     ViewUpdate.CatalogUpdate changes = update.catalog();
     Schema schema = changes.schema();
+    // Decoded on first use, and not on the event loop that runs this.
+    Map<Long, Supplier<TableStatistics>> statistics =
+        Maps.transformValues(changes.statistics(), encoded -> Suppliers.memoize(encoded::decode));
     SchemaCatalog newCatalog =
         new SchemaCatalog(
             schema == null ? catalog.schema() : schema,
-            merge(catalog.statistics(), changes.statistics(), schema));
+            merge(catalog.statistics(), statistics, schema));
     return new ClusterView(
         update.index(),
         update.version(),

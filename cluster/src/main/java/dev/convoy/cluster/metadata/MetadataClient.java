@@ -42,7 +42,14 @@ public final class MetadataClient {
 
   /** Makes a linearizable read. */
   public CompletableFuture<ViewUpdate> read(ViewUpdate.Request request) {
-    return call(MetadataProtocol.READ, request, TIMEOUT);
+    return leaders
+        .read(
+            Topology.METADATA_GROUP_ID,
+            MetadataProtocol.READ,
+            request,
+            TIMEOUT,
+            MetadataProtocol.ClaimedUpdate::claim)
+        .thenApply(MetadataProtocol.ClaimedUpdate::update);
   }
 
   public CompletableFuture<Heartbeat.Reply> sendHeartbeat(Heartbeat heartbeat) {

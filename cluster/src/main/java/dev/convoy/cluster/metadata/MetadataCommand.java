@@ -3,7 +3,6 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
-import dev.convoy.plan.catalog.TableStatistics;
 import java.util.List;
 
 /** An entry of the metadata log. Applying one a second time does no harm. */
@@ -31,7 +30,7 @@ public sealed interface MetadataCommand {
   record AllocateTableId() implements MetadataCommand {}
 
   /** {@code statistics} describe the table at {@code version}. */
-  record SetStatistics(long tableId, long version, TableStatistics statistics)
+  record SetStatistics(long tableId, long version, EncodedStatistics statistics)
       implements MetadataCommand {}
 
   /** Takes effect only if the topology still has {@code expectedVersion}. */

@@ -65,8 +65,9 @@ final class MetadataLeader {
     return replica.propose(RecordCodec.encode(command), MetadataReply.class);
   }
 
-  CompletableFuture<ViewUpdate> read(ViewUpdate.Request request) {
-    return replica.confirmLeadership().thenApply(_ -> state.createUpdate(request));
+  MetadataProtocol.ClaimedUpdate read(ViewUpdate.Request request) {
+    return new MetadataProtocol.ClaimedUpdate(
+        replica.claimLeadership(), state.createUpdate(request));
   }
 
   CompletableFuture<MetadataProtocol.Finished> findFinished(MetadataProtocol.Pending pending) {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -12,9 +13,9 @@ final class MetadataProtocol {
   static final Endpoint<MetadataCommand, MetadataReply> EXECUTE =
       new Endpoint<>(
           "metadata.execute", TrafficClass.CONTROL, MetadataCommand.class, MetadataReply.class);
-  static final Endpoint<ViewUpdate.Request, ViewUpdate> READ =
+  static final Endpoint<ViewUpdate.Request, ClaimedUpdate> READ =
       new Endpoint<>(
-          "metadata.read", TrafficClass.CONTROL, ViewUpdate.Request.class, ViewUpdate.class);
+          "metadata.read", TrafficClass.CONTROL, ViewUpdate.Request.class, ClaimedUpdate.class);
   static final Endpoint<Heartbeat, Heartbeat.Reply> HEARTBEAT =
       new Endpoint<>(
           "metadata.heartbeat", TrafficClass.CONTROL, Heartbeat.class, Heartbeat.Reply.class);
@@ -32,4 +33,6 @@ final class MetadataProtocol {
   record Finished(List<TransactionId> transactions) {}
 
   record StatusRequest() {}
+
+  record ClaimedUpdate(LeaderClaim claim, ViewUpdate update) {}
 }

@@ -36,7 +36,9 @@ public final class MetadataService {
     this.initialTopology = initialTopology;
     transport.registerHandler(
         MetadataProtocol.EXECUTE, (_, command) -> getLeader().execute(command));
-    transport.registerHandler(MetadataProtocol.READ, (_, request) -> getLeader().read(request));
+    transport.registerHandler(
+        MetadataProtocol.READ,
+        (_, request) -> CompletableFuture.completedFuture(getLeader().read(request)));
     transport.registerHandler(
         MetadataProtocol.FIND_FINISHED, (_, pending) -> getLeader().findFinished(pending));
     transport.registerHandler(

@@ -1,7 +1,5 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.plan.catalog.TableStatistics;
-
 /**
  * What the commit log knows of one table's rows.
  *
@@ -13,9 +11,9 @@ record TableState(
     long version,
     long rowCount,
     long changedRowCount,
-    TableStatistics statistics,
+    EncodedStatistics statistics,
     long statisticsIndex) {
-  static final TableState EMPTY = new TableState(0, 0, 0, TableStatistics.UNKNOWN, 0);
+  static final TableState EMPTY = new TableState(0, 0, 0, EncodedStatistics.EMPTY, 0);
 
   /** The relative change at which estimates are worth invalidating cached plans for. */
   private static final double STALE_FRACTION = 0.1;
@@ -35,20 +33,16 @@ record TableState(
         commitVersion,
         newRowCount,
         newChangedRowCount,
-        new TableStatistics((double) newRowCount, statistics.columns()),
+        statistics.withRowCount(newRowCount),
         index);
   }
 
   /** Rows that {@code newStatistics} has not seen still count as changed. */
-  TableState withStatistics(TableStatistics newStatistics, long analyzedVersion, long index) {
+  TableState withStatistics(EncodedStatistics newStatistics, long analyzedVersion, long index) {
     long unseenRowCount =
-        analyzedVersion >= version ? 0 : Math.abs(rowCount - (long) newStatistics.rowCount());
+        analyzedVersion >= version ? 0 : Math.abs(rowCount - newStatistics.rowCount());
     return new TableState(
-        version,
-        rowCount,
-        unseenRowCount,
-        new TableStatistics((double) rowCount, newStatistics.columns()),
-        index);
+        version, rowCount, unseenRowCount, newStatistics.withRowCount(rowCount), index);
   }
 
   boolean hasStaleStatistics() {

@@ -3,7 +3,6 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.Schema;
-import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.storage.Outcome;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ public record ViewUpdate(
       long catalogVersion,
       @Nullable Schema schema,
       Map<Long, Long> tableVersions,
-      Map<Long, TableStatistics> statistics) {}
+      Map<Long, EncodedStatistics> statistics) {}
 
   public record ShardUpdate(
       int shardId, LogPosition position, long resolvedVersion, List<Outcome> newOutcomes) {}

@@ -3,6 +3,7 @@ package dev.convoy.cluster.node;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.metadata.EncodedStatistics;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.raft.Futures;
@@ -59,7 +60,9 @@ final class StatisticsCollector {
     TableStatistics statistics =
         TableSummary.merge(table, Futures.await(Futures.collectAll(summaries)));
     Futures.await(
-        metadata.execute(new MetadataCommand.SetStatistics(tableId, view.version(), statistics)));
+        metadata.execute(
+            new MetadataCommand.SetStatistics(
+                tableId, view.version(), EncodedStatistics.encode(statistics))));
   }
 
   /** Call from one thread. {@code versions} has the version of each stale table, by table id. */

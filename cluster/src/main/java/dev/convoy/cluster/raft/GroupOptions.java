@@ -33,11 +33,6 @@ final class GroupOptions extends NodeOptions {
     setFilterBeforeCopyRemote(true);
     setSnapshotIntervalSecs(0);
     setDisableCli(true);
-    setSharedElectionTimer(true);
-    setSharedVoteTimer(true);
-    setSharedStepDownTimer(true);
-    setSharedSnapshotTimer(true);
-    setSharedTimerPool(true);
     setRpcInstallSnapshotTimeout(Math.toIntExact(TimeUnit.HOURS.toMillis(1)));
     // Our service factory ignores these, but JRaft requires them.
     setLogUri("log");

@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a group. It tries the members in turn while they answer 57P03 or
@@ -38,10 +40,17 @@ public final class LeaderClient {
   /** Fails with 57P03, naming the group, if no leader has answered within {@code timeout}. */
   public <Q, R> CompletableFuture<R> call(
       int groupId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-    Call<Q, R> call = new Call<>(groupId, endpoint, request, timeout);
-    List<Integer> nodeIds = candidateIds.apply(groupId);
-    call.sendTo(leaderIds.getOrDefault(groupId, nodeIds.getFirst()));
-    return call.result;
+    return new Call<>(groupId, endpoint, request, timeout, null).start();
+  }
+
+  /** As {@link #call}, but accepts a reply only if a quorum confirms the claim in it. */
+  public <Q, R> CompletableFuture<R> read(
+      int groupId,
+      Endpoint<Q, R> endpoint,
+      Q request,
+      Duration timeout,
+      Function<R, LeaderClaim> claimOfReply) {
+    return new Call<>(groupId, endpoint, request, timeout, claimOfReply).start();
   }
 
   /** Probes the nodes that owe a reply, so that a paused one fails within a second. Call often. */
@@ -68,11 +77,18 @@ public final class LeaderClient {
     private final Endpoint<Q, R> endpoint;
     private final Q request;
     private final Duration timeout;
+    private final @Nullable Function<R, LeaderClaim> claimOfReply;
     private final long deadlineNanos;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private int attemptCount;
 
-    Call(int groupId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+    Call(
+        int groupId,
+        Endpoint<Q, R> endpoint,
+        Q request,
+        Duration timeout,
+        @Nullable Function<R, LeaderClaim> claimOfReply) {
+      this.claimOfReply = claimOfReply;
       this.groupId = groupId;
       this.endpoint = endpoint;
       this.request = request;
@@ -80,30 +96,47 @@ public final class LeaderClient {
       deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    void sendTo(int nodeId) {
+    CompletableFuture<R> start() {
+      sendTo(leaderIds.getOrDefault(groupId, candidateIds.apply(groupId).getFirst()));
+      return result;
+    }
+
+    private void sendTo(int nodeId) {
       AtomicInteger pendingCount = pendingCounts.computeIfAbsent(nodeId, _ -> new AtomicInteger());
       pendingCount.incrementAndGet();
-      CompletableFuture<R> attempt =
-          transport.isReachable(nodeId)
-              ? transport.call(
-                  nodeId,
-                  endpoint,
-                  request,
-                  Duration.ofNanos(
-                      Math.clamp(deadlineNanos - System.nanoTime(), 1, ATTEMPT_TIMEOUT_NANOS)))
-              : CompletableFuture.failedFuture(
-                  Futures.createUnavailable("node " + nodeId + " is unreachable"));
       var _ =
-          attempt.whenComplete(
-              (reply, failure) -> {
-                pendingCount.decrementAndGet();
-                if (failure == null) {
-                  leaderIds.put(groupId, nodeId);
-                  result.complete(reply);
-                } else {
-                  retryAfter(nodeId, SqlException.from(failure));
-                }
-              });
+          attempt(nodeId)
+              .whenComplete(
+                  (reply, failure) -> {
+                    pendingCount.decrementAndGet();
+                    if (failure == null) {
+                      leaderIds.put(groupId, nodeId);
+                      result.complete(reply);
+                    } else {
+                      retryAfter(nodeId, SqlException.from(failure));
+                    }
+                  });
+    }
+
+    private CompletableFuture<R> attempt(int nodeId) {
+      if (!transport.isReachable(nodeId)) {
+        return CompletableFuture.failedFuture(
+            Futures.createUnavailable("node " + nodeId + " is unreachable"));
+      }
+      CompletableFuture<R> reply =
+          transport.call(
+              nodeId,
+              endpoint,
+              request,
+              Duration.ofNanos(
+                  Math.clamp(deadlineNanos - System.nanoTime(), 1, ATTEMPT_TIMEOUT_NANOS)));
+      if (claimOfReply == null || reply.isCompletedExceptionally()) {
+        return reply;
+      }
+      ClaimCheck check =
+          new ClaimCheck(transport, groupId, nodeId, candidateIds.apply(groupId), attemptCount > 0);
+      return reply.thenCompose(
+          value -> check.confirm(claimOfReply.apply(value)).thenApply(_ -> value));
     }
 
     private void retryAfter(int failedNodeId, SqlException failure) {

@@ -28,4 +28,8 @@ final class PeerIds {
   static List<Integer> listMembers(ConfigurationEntry entry) {
     return entry.listPeers().stream().map(PeerIds::toNodeId).sorted().toList();
   }
+
+  static List<Integer> listNodeIds(Configuration configuration) {
+    return configuration.getPeers().stream().map(PeerIds::toNodeId).toList();
+  }
 }

@@ -48,6 +48,11 @@ public final class RaftHost implements AutoCloseable {
     transport.registerHandler(RaftProtocol.CONTROL_CALL, this::handleCall);
     transport.registerHandler(RaftProtocol.BULK_CALL, this::handleCall);
     transport.registerHandler(
+        RaftProtocol.GET_TERM,
+        (_, poll) ->
+            CompletableFuture.completedFuture(
+                new RaftProtocol.Term(getReplica(poll.groupId()).getRunning().getTerm())));
+    transport.registerHandler(
         RaftProtocol.POLL, (_, poll) -> runAsync(() -> getStatus(poll.groupId())));
     transport.registerHandler(
         RaftProtocol.FETCH,

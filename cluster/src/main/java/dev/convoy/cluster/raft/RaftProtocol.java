@@ -20,6 +20,12 @@ final class RaftProtocol {
   static final Endpoint<Fetch, FetchReply> FETCH =
       new Endpoint<>("raft.fetch", TrafficClass.BULK, Fetch.class, FetchReply.class);
 
+  static final Endpoint<Poll, Term> GET_TERM =
+      new Endpoint<>("raft.getTerm", TrafficClass.CONTROL, Poll.class, Term.class);
+
+  /** Larger calls travel on the bulk connections. */
+  static final int MAX_CONTROL_BYTES = 64 << 10;
+
   private RaftProtocol() {}
 
   /** The JRaft requests that we carry. Its administrative requests are not among them. */
@@ -64,7 +70,8 @@ final class RaftProtocol {
     }
   }
 
-  record Call(int groupId, Kind kind, byte[] body) {
+  /** {@code term} is that of an append, else 0. */
+  record Call(int groupId, Kind kind, long term, byte[] body) {
     Message parseRequest() {
       return parse(kind.request, body);
     }
@@ -81,6 +88,8 @@ final class RaftProtocol {
   }
 
   record Poll(int groupId) {}
+
+  record Term(long term) {}
 
   /** Asks for the entries that follow {@code previous}. */
   record Fetch(int groupId, LogPosition previous) {}

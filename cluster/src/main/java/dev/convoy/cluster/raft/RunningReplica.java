@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
-import com.google.common.util.concurrent.MoreExecutors;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +34,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final S state;
   private final JRaftNode node;
   private final StateApplier applier;
-  private final Executor appendExecutor;
+  private final OrderedExecutor appendExecutor;
   private final AtomicLong proposedBytes = new AtomicLong();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private volatile boolean isCurrent;
@@ -49,7 +49,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.state = state;
     node = new JRaftNode(options);
     applier = new StateApplier(node, state, host.getExecutor(), failureListener);
-    appendExecutor = MoreExecutors.newSequentialExecutor(host.getExecutor());
+    appendExecutor = new OrderedExecutor(host.getExecutor());
   }
 
   void start() throws IOException {
@@ -131,13 +131,22 @@ public final class RunningReplica<S extends ReplicatedState> {
         .thenApply(replyType::cast);
   }
 
-  /** Completes once a quorum has confirmed the leader, and the state has every committed entry. */
-  public CompletableFuture<Void> confirmLeadership() {
-    // JRaft asks only the new members of a joint configuration, which is not a quorum.
-    if (!node.isLeader(false) || !node.getLastConfiguration().isStable()) {
-      return fail("does not lead");
+  /**
+   * Returns this replica's claim to lead. If a quorum confirms it, the state has from now on every
+   * entry whose effect anyone has seen: only a leader's state answers clients.
+   */
+  public LeaderClaim claimLeadership() {
+    long term = getLeaderTerm();
+    if (term == 0) {
+      throw createUnavailable("does not lead");
     }
-    return readIndex();
+    ConfigurationEntry configuration = node.getLastConfiguration();
+    return new LeaderClaim(
+        term,
+        Stream.of(configuration.getConf(), configuration.getOldConf())
+            .filter(voters -> !voters.isEmpty())
+            .map(PeerIds::listNodeIds)
+            .toList());
   }
 
   /** Completes once {@code position}, which a leader has acknowledged, is applied here. */
@@ -146,7 +155,7 @@ public final class RunningReplica<S extends ReplicatedState> {
       return CompletableFuture.allOf();
     }
     CompletableFuture<Void> waiter = applier.addWaiter(position);
-    appendExecutor.execute(() -> node.commitThrough(position));
+    node.commitThrough(position);
     return waiter
         .orTimeout(APPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionallyCompose(_ -> fail("lags behind in"));
@@ -168,10 +177,23 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(RaftProtocol.Call call) {
-    // Appends must stay in order; the other requests may block for long.
-    Executor executor =
-        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES ? appendExecutor : host.getExecutor();
-    return CompletableFuture.completedFuture(call).thenComposeAsync(this::dispatch, executor);
+    return CompletableFuture.completedFuture(call)
+        .thenComposeAsync(this::dispatch, selectExecutor(call));
+  }
+
+  /** Appends stay in order. One of the current term only queues its entries, so it cannot block. */
+  private Executor selectExecutor(RaftProtocol.Call call) {
+    if (call.kind() != RaftProtocol.Kind.APPEND_ENTRIES) {
+      return host.getExecutor();
+    }
+    boolean isShort =
+        call.term() == getTerm() && call.body().length <= RaftProtocol.MAX_CONTROL_BYTES;
+    return isShort ? appendExecutor::executeInlineIfIdle : appendExecutor;
+  }
+
+  /** Returns the highest term in which this replica has voted, led or followed. */
+  long getTerm() {
+    return disk.getVotes().getTerm();
   }
 
   private CompletableFuture<RaftProtocol.Reply> dispatch(RaftProtocol.Call call) {
@@ -219,8 +241,7 @@ public final class RunningReplica<S extends ReplicatedState> {
    * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
    */
   private void excludeRetiredMajority() {
-    List<Integer> memberIds =
-        node.getCurrentConf().listPeers().stream().map(PeerIds::toNodeId).toList();
+    List<Integer> memberIds = PeerIds.listNodeIds(node.getCurrentConf());
     List<Integer> survivorIds =
         memberIds.stream().filter(id -> !host.getMembership().isRetired(id)).toList();
     if (survivorIds.contains(host.getLocalNodeId()) && survivorIds.size() <= memberIds.size() / 2) {

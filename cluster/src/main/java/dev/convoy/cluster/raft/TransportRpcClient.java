@@ -8,27 +8,26 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
-import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.Message;
 import dev.convoy.cluster.raft.RaftProtocol.Call;
 import dev.convoy.cluster.raft.RaftProtocol.Kind;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound requests of one replica. */
 final class TransportRpcClient implements RpcClient {
-  private static final int MAX_CONTROL_BYTES = 64 << 10;
 
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
   private @Nullable GroupOptions options;
 
   /** The traffic to one peer. */
-  private record Link(Executor callbackExecutor, AtomicInteger bulkCallCount) {}
+  private record Link(OrderedExecutor callbackExecutor, AtomicInteger bulkCallCount) {}
 
   @Override
   public boolean init(RpcOptions rpcOptions) {
@@ -46,23 +45,25 @@ final class TransportRpcClient implements RpcClient {
     RaftHost host = requireNonNull(options).getHost();
     Message message = (Message) request;
     Kind kind = Kind.classify(message);
-    Call call = new Call(options.getGroupId(), kind, message.toByteArray());
+    AppendEntriesRequest append =
+        message instanceof AppendEntriesRequest entries
+            ? entries
+            : AppendEntriesRequest.getDefaultInstance();
+    Call call = new Call(options.getGroupId(), kind, append.getTerm(), message.toByteArray());
     Link link =
         links.computeIfAbsent(
             endpoint.getPort(),
-            _ ->
-                new Link(
-                    MoreExecutors.newSequentialExecutor(host.getExecutor()), new AtomicInteger()));
+            _ -> new Link(new OrderedExecutor(host.getExecutor()), new AtomicInteger()));
     // Small entries follow large ones on the bulk connection, so that they arrive in order.
-    boolean hasEntries =
-        message instanceof AppendEntriesRequest append && append.getEntriesCount() > 0;
     boolean isBulk =
         kind == Kind.GET_FILE
-            || (hasEntries
-                && (call.body().length > MAX_CONTROL_BYTES || link.bulkCallCount().get() > 0));
+            || (append.getEntriesCount() > 0
+                && (call.body().length > RaftProtocol.MAX_CONTROL_BYTES
+                    || link.bulkCallCount().get() > 0));
     if (isBulk) {
       link.bulkCallCount().incrementAndGet();
     }
+    AtomicBoolean hasReturned = new AtomicBoolean();
     var _ =
         host.getTransport()
             .call(
@@ -70,14 +71,25 @@ final class TransportRpcClient implements RpcClient {
                 isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
                 call,
                 Duration.ofMillis(timeoutMillis))
-            .whenCompleteAsync(
-                (reply, failure) -> {
+            .thenApply(reply -> reply.parseResponse(kind))
+            .whenComplete(
+                (response, failure) -> {
                   if (isBulk) {
                     link.bulkCallCount().decrementAndGet();
                   }
-                  callback.complete(failure == null ? reply.parseResponse(kind) : null, failure);
-                },
-                link.callbackExecutor());
+                  Runnable completion = () -> callback.complete(response, failure);
+                  // JRaft holds locks until this method returns. Only a failure makes it wait for
+                  // the disk.
+                  if (hasReturned.get()
+                      && !isBulk
+                      && response instanceof AppendEntriesResponse reply
+                      && reply.getSuccess()) {
+                    link.callbackExecutor().executeInlineIfIdle(completion);
+                  } else {
+                    link.callbackExecutor().execute(completion);
+                  }
+                });
+    hasReturned.set(true);
   }
 
   @Override

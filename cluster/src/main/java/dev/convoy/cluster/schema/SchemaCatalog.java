@@ -7,9 +7,10 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A schema and its statistics, by table id, as the optimizer's catalog. */
-public record SchemaCatalog(Schema schema, Map<Long, TableStatistics> statistics)
+public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> statistics)
     implements Catalog {
   @Override
   public Optional<TableDescriptor> findTable(String schemaName, String name) {
@@ -33,6 +34,6 @@ public record SchemaCatalog(Schema schema, Map<Long, TableStatistics> statistics
 
   @Override
   public TableStatistics getStatistics(long tableId) {
-    return statistics.getOrDefault(tableId, TableStatistics.UNKNOWN);
+    return statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
   }
 }

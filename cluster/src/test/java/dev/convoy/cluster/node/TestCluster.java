@@ -38,7 +38,7 @@ import org.apache.commons.io.FileUtils;
 /** Nodes in one process, with real sockets and disks. Node ids start at 1. */
 final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
-  private static final long MAX_LOG_BYTES = 256 << 10;
+  private static final long MAX_LOG_BYTES = 32 << 10;
   private static final List<NodeRole> ALL_ROLES = List.of(NodeRole.DATA, NodeRole.METADATA);
 
   private final Path directory;

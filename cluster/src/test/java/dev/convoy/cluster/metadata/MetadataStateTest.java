@@ -1,0 +1,147 @@
+package dev.convoy.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.shard.Resolution;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class MetadataStateTest {
+  private static final NodeDescriptor NODE =
+      new NodeDescriptor(1, "host", 1, List.of(NodeRole.values()));
+
+  private final MetadataState state = new MetadataState();
+  private final AtomicLong clockNanos = new AtomicLong();
+  private final GatewayMonitor monitor = new GatewayMonitor(state, clockNanos::get);
+  private long index;
+  private long epoch;
+
+  @BeforeEach
+  void registerGateway() {
+    apply(new MetadataCommand.Initialize(InitialPlacement.createTopology(List.of(NODE), 2, 1)));
+    epoch = register(7);
+  }
+
+  private MetadataReply apply(MetadataCommand command) {
+    return state.apply(RecordCodec.encode(command), new LogPosition(1, ++index));
+  }
+
+  private long register(long nonce) {
+    return ((MetadataReply.Registered) apply(new MetadataCommand.RegisterGateway(NODE, nonce)))
+        .epoch();
+  }
+
+  /** Commits the transaction {@code batchNumber}, prepared on shard 0 at {@code prepareIndex}. */
+  private MetadataReply commit(long batchNumber, long prepareIndex) {
+    CommitRequest request =
+        new CommitRequest(
+            new TransactionId(epoch, batchNumber),
+            List.of(new CommitRequest.Participant(0, new LogPosition(1, prepareIndex))),
+            List.of(),
+            List.of());
+    MetadataReply reply =
+        apply(new MetadataCommand.CommitBatch(epoch, batchNumber, List.of(request)));
+    return reply instanceof MetadataReply.BatchResults(List<MetadataReply> results)
+        ? results.getFirst()
+        : reply;
+  }
+
+  private static ClusterView refresh(ClusterView view, MetadataState source) {
+    return view.applyUpdate(
+        source.createUpdate(new ViewUpdate.Request(view.index(), view.version(), 0)));
+  }
+
+  @Test
+  void answersRetriedCommitWithoutApplyingItTwice() {
+    assertThat(commit(1, 1)).isEqualTo(new MetadataReply.Committed(1));
+    apply(new MetadataCommand.ExpireEpochs(List.of(epoch)));
+    register(8);
+    assertThat(commit(1, 1)).isEqualTo(new MetadataReply.Committed(1));
+    assertThat(state.getVersion()).isOne();
+  }
+
+  @Test
+  void answersUnknownBelowTheFloor() {
+    commit(1, 1);
+    commit(2, 2);
+    assertThat(((MetadataReply.Rejected) commit(1, 1)).state())
+        .isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    register(8);
+    register(9);
+    assertThat(((MetadataReply.Rejected) commit(2, 2)).state())
+        .isEqualTo(SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    assertThat(state.getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void refusesCommitOfEndedEpoch() {
+    assertThat(register(7)).isEqualTo(epoch);
+    assertThat(register(8)).isGreaterThan(epoch);
+    assertThat(commit(1, 1)).isEqualTo(new MetadataReply.EpochEnded());
+    assertThat(monitor.hasFinished(new TransactionId(epoch, 1))).isTrue();
+    assertThat(monitor.hasFinished(new TransactionId(Epochs.createEpoch(99, 1), 1))).isFalse();
+  }
+
+  @Test
+  void requiresPositionsOfAllCommittedPreparesAndOfTheResolution() {
+    commit(1, 9);
+    commit(2, 5);
+    ClusterView view = refresh(ClusterView.EMPTY, state);
+    assertThat(view.getPosition(0).index()).isEqualTo(9);
+    apply(
+        new MetadataCommand.RecordProgress(
+            0, List.of(new MetadataCommand.ShardProgress(0, new LogPosition(1, 12), 1, 0))));
+    commit(3, 10);
+    view = refresh(view, state);
+    assertThat(view).isEqualTo(refresh(ClusterView.EMPTY, state));
+    assertThat(view.getPosition(0).index()).isEqualTo(12);
+    assertThat(view.getResolution(0).outcomes())
+        .extracting(Outcome::version)
+        .containsExactly(2L, 3L);
+    assertThat(view.getResolution(1)).isEqualTo(new Resolution(0, 3, List.of()));
+  }
+
+  @Test
+  void restoresEverythingFromSnapshot(@TempDir Path directory) throws IOException {
+    commit(1, 9);
+    state.capture().writeTo(directory);
+    MetadataState restored = new MetadataState();
+    restored.restore(directory);
+    assertThat(refresh(ClusterView.EMPTY, restored)).isEqualTo(refresh(ClusterView.EMPTY, state));
+    assertThat(restored.listLiveEpochs()).containsExactly(epoch);
+  }
+
+  @Test
+  void keepsOldTransactionAndSnapshotWhileGatewayRenewsItsLease() {
+    commit(1, 1);
+    commit(2, 2);
+    assertThat(monitor.computeHorizon()).isZero();
+    clockNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
+    monitor.recordHeartbeat(new Heartbeat(epoch, NodeState.UP, List.of(), 1, 10, Set.of(4L), 0));
+    assertThat(monitor.computeHorizon()).isOne();
+    assertThat(
+            LongStream.of(3, 4, 10)
+                .mapToObj(sequence -> monitor.hasFinished(new TransactionId(epoch, sequence))))
+        .containsExactly(true, false, false);
+    assertThat(monitor.listExpiredEpochs()).isEmpty();
+    clockNanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+    assertThat(monitor.listExpiredEpochs()).containsExactly(epoch);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.convoy.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PlacementTest {
+  private static List<NodeDescriptor> describeNodes(int firstId, int lastId, NodeRole... roles) {
+    return IntStream.rangeClosed(firstId, lastId)
+        .mapToObj(id -> new NodeDescriptor(id, "host" + id, 1, List.of(roles)))
+        .toList();
+  }
+
+  private static Collection<Long> countByNode(Topology topology, int replicaLimit) {
+    return topology.shards().stream()
+        .flatMap(shard -> shard.nodeIds().stream().limit(replicaLimit))
+        .collect(Collectors.groupingBy(id -> id, Collectors.counting()))
+        .values();
+  }
+
+  /** Completes the planned moves until none is left. */
+  private static Topology converge(Topology start, Set<Integer> lostIds) {
+    Set<Integer> liveIds =
+        start.nodes().stream()
+            .map(NodeDescriptor::nodeId)
+            .filter(id -> !lostIds.contains(id))
+            .collect(Collectors.toSet());
+    Topology topology = RepairPlanner.planRepairs(start, liveIds, lostIds);
+    if (topology.equals(start)) {
+      return topology;
+    }
+    for (int groupId : topology.listGroupIds()) {
+      topology =
+          topology.withGroup(
+              groupId, ReplicaSet.createStable(topology.getGroup(groupId).targetNodeIds()));
+    }
+    return converge(topology, lostIds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 8", "9, 64", "12, 64", "64, 64", "192, 64"})
+  void balancesReplicasAndLeaders(int nodeCount, int shardCount) {
+    List<NodeDescriptor> nodes =
+        Stream.concat(
+                describeNodes(1, 5, NodeRole.METADATA).stream(),
+                describeNodes(6, 5 + nodeCount, NodeRole.DATA).stream())
+            .toList();
+    Topology topology = InitialPlacement.createTopology(nodes, shardCount, 3);
+    assertThat(topology.shards())
+        .allSatisfy(
+            shard ->
+                assertThat(shard.nodeIds())
+                    .hasSize(3)
+                    .doesNotHaveDuplicates()
+                    .allMatch(id -> id > 5));
+    assertThat(countByNode(topology, 3))
+        .hasSize(nodeCount)
+        .allMatch(count -> count <= Math.ceilDiv(3 * shardCount, nodeCount));
+    assertThat(countByNode(topology, 1))
+        .allMatch(count -> count <= Math.ceilDiv(shardCount, nodeCount) + 1);
+    assertThat(topology.metadataGroup().nodeIds()).hasSize(nodes.size() < 10 ? 3 : 5);
+    assertThat(converge(topology, Set.of())).isEqualTo(topology);
+  }
+
+  @Test
+  void spreadsShardsOverAddedNodeAndOffLostNode() {
+    Topology topology =
+        InitialPlacement.createTopology(describeNodes(1, 5, NodeRole.values()), 20, 3);
+    topology = converge(topology.withNode(describeNodes(6, 6, NodeRole.DATA).getFirst()), Set.of());
+    assertThat(countByNode(topology, 3)).hasSize(6).containsOnly(10L);
+    topology = converge(topology, Set.of(1));
+    assertThat(topology.listHostedGroupIds(1)).isEmpty();
+    assertThat(countByNode(topology, 3)).containsOnly(12L);
+    assertThat(topology.metadataGroup().nodeIds()).containsExactly(4, 2, 3);
+  }
+
+  @Test
+  void cancelsMoveToLostNode() {
+    Topology topology =
+        InitialPlacement.createTopology(describeNodes(1, 4, NodeRole.values()), 1, 3)
+            .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
+    assertThat(RepairPlanner.planRepairs(topology, Set.of(1, 2, 3), Set.of(4)).getGroup(0))
+        .isEqualTo(ReplicaSet.createStable(List.of(1, 2, 3)));
+  }
+}

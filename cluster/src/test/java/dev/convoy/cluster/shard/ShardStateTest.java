@@ -1,0 +1,114 @@
+package dev.convoy.cluster.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.PayloadEncoder;
+import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ShardStateTest {
+  private static final TableDescriptor TABLE =
+      new TableDescriptor(
+          1,
+          "public",
+          "t",
+          List.of(new ColumnDescriptor("v", SqlType.BIGINT, true, null)),
+          TableDistribution.SHARDED,
+          0,
+          List.of(),
+          List.of());
+  private static final TransactionId TRANSACTION = new TransactionId(1, 1);
+  private static final Resolution COMMITTED =
+      new Resolution(0, 1, List.of(new Outcome(TRANSACTION, 1)));
+
+  private ShardState state;
+
+  @BeforeEach
+  void createState(@TempDir Path directory) {
+    state = ShardState.createFactory(0, Runnable::run).createState(directory, () -> {});
+  }
+
+  @AfterEach
+  void closeState() {
+    state.close();
+  }
+
+  private ShardReply apply(
+      Resolution resolution, List<TransactionId> finished, ShardCommand... commands) {
+    return state.apply(
+        RecordCodec.encode(new ShardEntry(resolution, finished, List.of(commands))),
+        LogPosition.START);
+  }
+
+  private void prepare() {
+    byte[] payload =
+        PayloadEncoder.encodeRows(
+            TABLE, new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(7L))), 1);
+    apply(
+        Resolution.NONE,
+        List.of(),
+        new ShardCommand.Prepare(TRANSACTION, 1, 1, TABLE, new long[0], 0, payload));
+  }
+
+  private int countRows(Resolution resolution) {
+    int rowCount = 0;
+    try (BatchSource source =
+        state
+            .createReader(new ReadToken(LogPosition.START, resolution, null, 0))
+            .scan(ScanRequest.createUnfiltered(TABLE, List.of(0)))) {
+      for (Batch batch; (batch = source.readBatch()) != null; ) {
+        rowCount += batch.getRowCount();
+      }
+    }
+    return rowCount;
+  }
+
+  @Test
+  void neverCommitsDelayedDuplicateOfResolvedPrepare() {
+    prepare();
+    prepare();
+    assertThat(countRows(COMMITTED)).isOne();
+    apply(COMMITTED, List.of());
+    prepare();
+    assertThat(countRows(COMMITTED)).isOne();
+    apply(COMMITTED, List.of(TRANSACTION));
+    assertThat(countRows(COMMITTED)).isOne();
+    assertThat(state.getStore().getPendingTransactions()).isEmpty();
+  }
+
+  @Test
+  void commitsFinishedTransactionThatTheResolutionNames() {
+    prepare();
+    apply(COMMITTED, List.of(TRANSACTION));
+    assertThat(countRows(new Resolution(1, 1, List.of()))).isOne();
+  }
+
+  @Test
+  void refusesCommitWithoutPrepareAndGapInOutcomes() {
+    Resolution afterGap = new Resolution(5, 6, List.of());
+    assertThat(apply(COMMITTED, List.of())).isInstanceOf(ShardReply.Incomplete.class);
+    assertThat(apply(afterGap, List.of())).isInstanceOf(ShardReply.Incomplete.class);
+    assertThatThrownBy(() -> countRows(afterGap))
+        .hasMessageContaining("shard 0 lacks committed writes");
+    assertThatThrownBy(() -> countRows(COMMITTED)).isInstanceOf(SqlException.class);
+  }
+}
