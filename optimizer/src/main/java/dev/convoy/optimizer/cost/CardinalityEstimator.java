@@ -32,11 +32,11 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
-import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Estimates the output of one operator from the estimates of its inputs. */
 public final class CardinalityEstimator {
@@ -46,11 +46,10 @@ public final class CardinalityEstimator {
   private static final double SET_FUNCTION_ROW_COUNT = 10;
 
   private final Catalog catalog;
-  private final PlanProperties properties;
+
   private final int workerCount;
 
-  public CardinalityEstimator(Catalog catalog, PlanProperties properties, int workerCount) {
-    this.properties = properties;
+  public CardinalityEstimator(Catalog catalog, int workerCount) {
     this.catalog = catalog;
     this.workerCount = workerCount;
   }
@@ -67,7 +66,7 @@ public final class CardinalityEstimator {
           FilterEstimator.estimateFilter(
               inputs.getFirst(), Expressions.getConjuncts(filter.predicate()));
       case Project project -> estimateProject(inputs.getFirst(), project.assignments());
-      case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1), properties);
+      case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1));
       case Choice choice -> renameColumns(inputs.getLast(), choice.columns(), choice.columns());
       case Aggregate aggregate ->
           estimateAggregate(aggregate, inputs.getFirst(), aggregate.isPartial() ? workerCount : 1);
@@ -228,6 +227,11 @@ public final class CardinalityEstimator {
     for (int index = 0; index < union.columns().size(); index++) {
       double distinctCount = 1;
       double maxRepeats = 0;
+      ColumnEstimate first =
+          inputs.getFirst().getColumn(union.inputColumns().getFirst().get(index));
+      boolean hasOneSource = first.statistics() != null;
+      double minimum = first.minimum();
+      double maximum = first.maximum();
       for (int branch = 0; branch < inputs.size(); branch++) {
         ColumnEstimate source =
             inputs.get(branch).getColumn(union.inputColumns().get(branch).get(index));
@@ -235,13 +239,18 @@ public final class CardinalityEstimator {
             source.distinctCount() <= 1 && branch > 0
                 ? distinctCount + 1
                 : Math.max(distinctCount, source.distinctCount());
+        minimum = Math.min(minimum, source.minimum());
+        maximum = Math.max(maximum, source.maximum());
+        hasOneSource &= Objects.equals(source.statistics(), first.statistics());
         maxRepeats = Math.max(maxRepeats, source.maxFrequency() * inputs.get(branch).rowCount());
       }
       Column column = union.columns().get(index);
       columns.put(
           column,
-          ColumnEstimate.createUniform(column.type(), distinctCount)
-              .withMaxFrequency(Math.max(1 / distinctCount, maxRepeats / rowCount)));
+          hasOneSource
+              ? first.withBounds(minimum, maximum).withDistinctCount(distinctCount)
+              : ColumnEstimate.createUniform(column.type(), distinctCount)
+                  .withMaxFrequency(Math.max(1 / distinctCount, maxRepeats / rowCount)));
     }
     return new RelationEstimate(rowCount, columns);
   }

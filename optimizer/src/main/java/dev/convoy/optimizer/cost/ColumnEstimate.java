@@ -24,6 +24,11 @@ public record ColumnEstimate(
     double minimum,
     double maximum,
     @Nullable ColumnStatistics statistics) {
+  /** How many times the mean frequency the most frequent value of a skewed column has. */
+  private static final double MIN_SKEW = 50;
+
+  private static final double MAX_DICTIONARY_SIZE = 64;
+
   static ColumnEstimate createUniform(SqlType type, double distinctCount) {
     double count =
         Math.max(1, type.kind() == TypeKind.BOOLEAN ? Math.min(2, distinctCount) : distinctCount);
@@ -43,10 +48,7 @@ public record ColumnEstimate(
     for (ColumnStatistics.FrequentValue value : statistics.frequentValues()) {
       maxFrequency = Math.max(maxFrequency, value.fraction());
     }
-    double byteCount =
-        type.getPhysicalType() == PhysicalType.TEXT
-            ? statistics.averageByteCount() + 1
-            : getDefaultByteCount(type);
+    double byteCount = estimateByteCount(type, statistics);
     return new ColumnEstimate(
         count,
         statistics.nullFraction(),
@@ -57,7 +59,25 @@ public record ColumnEstimate(
         statistics);
   }
 
-  /** Returns the bytes of one value in an exchange, which bit-packs integers. */
+  /**
+   * Returns the bytes of one value in an exchange, which bit-packs integers and keeps small
+   * dictionaries.
+   */
+  private static double estimateByteCount(SqlType type, ColumnStatistics statistics) {
+    if (type.getPhysicalType() == PhysicalType.TEXT) {
+      return statistics.distinctCount() <= MAX_DICTIONARY_SIZE
+          ? 2
+          : statistics.averageByteCount() + 1;
+    }
+    List<Object> bounds = statistics.histogramBounds();
+    if (!bounds.isEmpty()
+        && bounds.getFirst() instanceof Long minimum
+        && bounds.getLast() instanceof Long maximum) {
+      return Math.max(1, (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum)) / 8.0);
+    }
+    return getDefaultByteCount(type);
+  }
+
   private static double getDefaultByteCount(SqlType type) {
     return switch (type.getPhysicalType()) {
       case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 4;
@@ -92,7 +112,18 @@ public record ColumnEstimate(
 
   /** Returns whether one value is far more frequent than the mean. */
   boolean isSkewed() {
-    return maxFrequency * distinctCount > 50;
+    return maxFrequency * distinctCount > MIN_SKEW;
+  }
+
+  /**
+   * Returns whether the values come from a table column that is skewed, so that a subset has the
+   * frequent ones.
+   */
+  boolean hasSkewedSource() {
+    return statistics != null
+        && !statistics.frequentValues().isEmpty()
+        && statistics.frequentValues().getFirst().fraction() * statistics.distinctCount()
+            > MIN_SKEW;
   }
 
   public boolean isClustered() {
@@ -123,8 +154,8 @@ public record ColumnEstimate(
         distinctCount, nullFraction, byteCount, newFrequency, minimum, maximum, statistics);
   }
 
-  ColumnEstimate withRange(double newMinimum, double newMaximum) {
+  ColumnEstimate withBounds(double newMinimum, double newMaximum) {
     return new ColumnEstimate(
-        distinctCount, 0, byteCount, maxFrequency, newMinimum, newMaximum, statistics);
+        distinctCount, nullFraction, byteCount, maxFrequency, newMinimum, newMaximum, statistics);
   }
 }

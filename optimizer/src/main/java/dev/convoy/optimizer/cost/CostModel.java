@@ -19,20 +19,20 @@ public final class CostModel {
   /** Creating one operator on one worker. */
   private static final double OPERATOR_WORK = 5_000;
 
-  private static final double DECODE_WORK_PER_BYTE = 0.4;
+  private static final double DECODE_WORK_PER_BYTE = 0.25;
   private static final double EXPRESSION_WORK = 1;
   private static final double COPY_WORK_PER_BYTE = 0.5;
 
   /**
    * A lookup in a hash table that fits in the L2 cache, and the extra for one that is far larger.
    */
-  private static final double CACHED_LOOKUP_WORK = 5;
+  private static final double CACHED_LOOKUP_WORK = 3;
 
   private static final double CACHE_MISS_WORK = 35;
   private static final double CACHED_ENTRY_COUNT = 50_000;
   private static final double INSERT_WORK = 15;
   private static final double PAIR_WORK = 4;
-  private static final double ACCUMULATE_WORK = 2;
+  private static final double ACCUMULATE_WORK = 0.8;
   private static final double SORT_WORK_PER_LEVEL = 5;
   private static final double PARTITION_WORK = 8;
 
@@ -158,9 +158,10 @@ public final class CostModel {
    * Returns the work of {@code rowCount} lookups in a hash table with {@code entryCount} entries.
    */
   public static double getLookupWork(double rowCount, double entryCount, int keyCount) {
-    double missFraction = entryCount / (entryCount + 4 * CACHED_ENTRY_COUNT);
+    double missFraction = entryCount / (entryCount + 10 * CACHED_ENTRY_COUNT);
     return rowCount
-        * (CACHED_LOOKUP_WORK * (0.5 + 0.5 * keyCount) + CACHE_MISS_WORK * missFraction);
+        * (CACHED_LOOKUP_WORK * (keyCount <= 1 ? 1 : 1.5 * keyCount)
+            + CACHE_MISS_WORK * missFraction);
   }
 
   public static double getInsertWork(RelationEstimate rows) {

@@ -194,8 +194,12 @@ public final class FilterEstimator {
     restricted.put(
         column,
         isLower
-            ? estimate.withRange(Math.max(estimate.minimum(), position), estimate.maximum())
-            : estimate.withRange(estimate.minimum(), Math.min(estimate.maximum(), position)));
+            ? estimate
+                .withNullFraction(0)
+                .withBounds(Math.max(estimate.minimum(), position), estimate.maximum())
+            : estimate
+                .withNullFraction(0)
+                .withBounds(estimate.minimum(), Math.min(estimate.maximum(), position)));
     return 1 - estimate.nullFraction();
   }
 

@@ -8,8 +8,9 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Join;
-import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +25,14 @@ public final class JoinEstimator {
   /** Containment predicts an empty anti join, which queries rarely ask for. */
   private static final double MIN_ANTI_FRACTION = 0.1;
 
+  /**
+   * The pairs of all frequent keys relative to those of the most frequent one, under Zipf's law.
+   */
+  private static final double ZIPF_SQUARE_SUM = 1.6;
+
   private JoinEstimator() {}
 
-  static RelationEstimate estimateJoin(
-      Join join, RelationEstimate left, RelationEstimate right, PlanProperties properties) {
+  static RelationEstimate estimateJoin(Join join, RelationEstimate left, RelationEstimate right) {
     List<Column> leftKeys = new ArrayList<>();
     List<Column> rightKeys = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
@@ -36,37 +41,36 @@ public final class JoinEstimator {
       if (equality == null) {
         residual.add(conjunct);
       } else {
-        leftKeys.addAll(Expressions.getColumns(equality.left()));
-        rightKeys.addAll(Expressions.getColumns(equality.right()));
+        leftKeys.add(findMainColumn(equality.left(), left));
+        rightKeys.add(findMainColumn(equality.right(), right));
       }
     }
     double pairCount = estimatePairCount(left, leftKeys, right, rightKeys);
-    if (pairCount > left.rowCount()
-        && leftKeys.size() > 1
-        && properties.hasAtMostOneMatch(join.right(), join.condition())) {
-      pairCount = left.rowCount();
-    } else if (pairCount > right.rowCount()
-        && rightKeys.size() > 1
-        && properties.hasAtMostOneMatch(join.left(), join.condition())) {
-      pairCount = right.rowCount();
-    }
+    double keyFraction = estimateMatchFraction(left, leftKeys, right, rightKeys);
+    double rightKeyFraction = estimateMatchFraction(right, rightKeys, left, leftKeys);
+    pairCount =
+        Math.max(
+            pairCount,
+            Math.max(left.rowCount() * keyFraction, right.rowCount() * rightKeyFraction));
     double residualFraction =
         residual.isEmpty()
             ? 1
             : FilterEstimator.estimateSelectivity(combine(pairCount, left, right), residual);
     double matchCount = pairCount * residualFraction;
-    double keyFraction = estimateMatchFraction(left, leftKeys, right, rightKeys);
     double pairsPerRow = pairCount / (left.rowCount() * keyFraction);
-    double leftFraction =
-        keyFraction * (1 - Math.pow(1 - residualFraction, Math.max(1, pairsPerRow)));
+    double leftFraction = keyFraction * (1 - Math.pow(1 - residualFraction, pairsPerRow));
     double unmatchedCount = left.rowCount() * (1 - leftFraction);
     return switch (join.kind()) {
       case INNER ->
-          combine(
-              matchCount,
-              restrictKeys(left, leftFraction, leftKeys, keyFraction),
-              restrictKeys(
-                  right, rightKeys, estimateMatchFraction(right, rightKeys, left, leftKeys)));
+          equateKeys(
+              combine(
+                  matchCount,
+                  left.withRowCount(left.rowCount() * leftFraction),
+                  right.withRowCount(right.rowCount() * rightKeyFraction)),
+              leftKeys,
+              rightKeys,
+              left,
+              right);
       case LEFT -> combine(Math.max(left.rowCount(), matchCount + unmatchedCount), left, right);
       case FULL ->
           combine(
@@ -74,7 +78,9 @@ public final class JoinEstimator {
               left,
               right);
       case SINGLE -> combine(left.rowCount(), left, right);
-      case SEMI -> restrictKeys(left, leftFraction, leftKeys, keyFraction);
+      case SEMI ->
+          equateKeys(
+              left.withRowCount(left.rowCount() * leftFraction), leftKeys, rightKeys, left, right);
       case ANTI -> left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
       case MARK ->
           CardinalityEstimator.appendColumns(left, List.of(requireNonNull(join.mark()).output()));
@@ -128,7 +134,7 @@ public final class JoinEstimator {
     boolean isSkewed =
         leftRepeats > 2 * left.rowCount() / left.getDistinctCount(leftKeys)
             && rightRepeats > 2 * right.rowCount() / right.getDistinctCount(rightKeys);
-    return isSkewed ? uniformCount + leftRepeats * rightRepeats : uniformCount;
+    return isSkewed ? uniformCount + ZIPF_SQUARE_SUM * leftRepeats * rightRepeats : uniformCount;
   }
 
   /** Returns the fraction of the rows of {@code probe} whose keys occur in {@code build}. */
@@ -137,30 +143,61 @@ public final class JoinEstimator {
       List<Column> probeKeys,
       RelationEstimate build,
       List<Column> buildKeys) {
-    return Math.min(1, build.getDistinctCount(buildKeys) / probe.getDistinctCount(probeKeys));
-  }
-
-  private static RelationEstimate restrictKeys(
-      RelationEstimate input, List<Column> keys, double keyFraction) {
-    return restrictKeys(input, keyFraction, keys, keyFraction);
+    double buildCount = build.getDistinctCount(buildKeys);
+    double probeCount = probe.getDistinctCount(probeKeys);
+    boolean hasFrequentKeys =
+        probeKeys.size() == 1
+            && buildKeys.size() == 1
+            && probe.getColumn(probeKeys.getFirst()).isSkewed()
+            && build.getColumn(buildKeys.getFirst()).hasSkewedSource();
+    // Under Zipf's law the k most frequent of n keys hold log(k) / log(n) of the rows.
+    return Math.min(
+        1,
+        hasFrequentKeys
+            ? Math.log1p(buildCount) / Math.log1p(probeCount)
+            : buildCount / probeCount);
   }
 
   /**
-   * Keeps {@code rowFraction} of the rows, and {@code keyFraction} of the values of a single key.
+   * Gives both columns of each key the values that the sides have in common, and the skew of
+   * either.
    */
-  private static RelationEstimate restrictKeys(
-      RelationEstimate input, double rowFraction, List<Column> keys, double keyFraction) {
-    RelationEstimate sample = input.withRowCount(input.rowCount() * rowFraction);
-    if (keys.size() != 1 || keyFraction >= 1) {
-      return sample;
+  private static RelationEstimate equateKeys(
+      RelationEstimate joined,
+      List<Column> leftKeys,
+      List<Column> rightKeys,
+      RelationEstimate left,
+      RelationEstimate right) {
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(joined.columns());
+    for (int index = 0; index < leftKeys.size(); index++) {
+      ColumnEstimate leftKey = left.getColumn(leftKeys.get(index));
+      ColumnEstimate rightKey = right.getColumn(rightKeys.get(index));
+      ColumnEstimate source =
+          joined.containsColumn(rightKeys.get(index)) && rightKey.isSkewed() && !leftKey.isSkewed()
+              ? rightKey
+              : leftKey;
+      double distinctCount =
+          Math.min(Math.min(leftKey.distinctCount(), rightKey.distinctCount()), joined.rowCount());
+      for (Column key : List.of(leftKeys.get(index), rightKeys.get(index))) {
+        columns.computeIfPresent(
+            key,
+            (_, estimate) ->
+                (source.isSkewed() ? source : estimate).withDistinctCount(distinctCount));
+      }
     }
-    Column key = keys.getFirst();
-    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(sample.columns());
-    double keyCount = input.getColumn(key).distinctCount() * keyFraction;
-    columns.computeIfPresent(
-        key,
-        (_, estimate) -> estimate.withDistinctCount(Math.min(keyCount, estimate.distinctCount())));
-    return new RelationEstimate(sample.rowCount(), columns);
+    return new RelationEstimate(joined.rowCount(), columns);
+  }
+
+  /**
+   * Returns the column that stands for a key expression: the one with the most values among those
+   * it reads.
+   */
+  private static Column findMainColumn(Expression key, RelationEstimate side) {
+    return key instanceof Column column
+        ? column
+        : Collections.max(
+            Expressions.getColumns(key),
+            Comparator.comparingDouble(column -> side.getColumn(column).distinctCount()));
   }
 
   /** Returns {@code rowCount} rows with the columns of both sides. */

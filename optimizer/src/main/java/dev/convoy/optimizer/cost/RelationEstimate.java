@@ -61,13 +61,10 @@ public record RelationEstimate(
   /** Returns the number of distinct combinations of {@code keys}. */
   public double getDistinctCount(Collection<Column> keys) {
     double product = 1;
-    double maximum = 1;
     for (Column key : keys) {
-      double count = getColumn(key).distinctCount();
-      product = Math.min(product * count, MAX_ROW_COUNT);
-      maximum = Math.max(maximum, count);
+      product = Math.min(product * getColumn(key).distinctCount(), rowCount);
     }
-    return Math.min(rowCount, Math.max(maximum, countDistinctDraws(product, rowCount, false)));
+    return product;
   }
 
   /**

@@ -56,9 +56,7 @@ final class JoinGraph {
                 case FULL, SINGLE -> false;
               };
       case Filter filter -> Determinism.isDeterministic(filter) && isBlock(filter.input());
-      case Project project ->
-          project.assignments().stream().allMatch(item -> item.column().equals(item.expression()))
-              && isBlock(project.input());
+      case Project project -> project.isColumnSelection() && isBlock(project.input());
       default -> false;
     };
   }

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import java.util.ArrayList;
@@ -85,6 +86,13 @@ final class Memo {
     return distinctNodes.computeIfAbsent(
         new DistinctKey(getGroup(input), keys, isPartial),
         _ -> new Aggregate(input, keys, List.of(), isPartial));
+  }
+
+  /** Returns the first node at or below {@code node} that does more than drop columns. */
+  static PlanNode skipColumnSelections(PlanNode node) {
+    return node instanceof Project project && project.isColumnSelection()
+        ? skipColumnSelections(project.input())
+        : node;
   }
 
   With getSpool(int spoolId) {

@@ -52,13 +52,14 @@ import java.util.Map;
 public final class MemoSearch {
   private static final List<ExplorationRule> RULES =
       List.of(
-          new DeduplicateExistenceInput(),
+          new PropagateDomain(),
           new SplitDistinctAggregate(),
           new PushAggregateBelowJoin(),
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),
           new SplitFrequentRangeKeys(),
-          new SummarizeMarkNulls());
+          new SummarizeMarkNulls(),
+          new DeduplicateExistenceInput());
 
   private final Memo memo;
   private final PlanningContext context;
@@ -70,8 +71,7 @@ public final class MemoSearch {
     memo =
         new Memo(
             context,
-            new CardinalityEstimator(
-                catalog, context.properties(), context.model().getWorkerCount()),
+            new CardinalityEstimator(catalog, context.model().getWorkerCount()),
             settings.taskBudget());
     forcedStrategy = settings.strategy();
   }
@@ -117,8 +117,9 @@ public final class MemoSearch {
     if (!group.isJoinOrdered) {
       JoinEnumerator.enumerateOrders(group, memo);
     }
-    for (PlanNode expression : List.copyOf(group.expressions)) {
-      for (ExplorationRule rule : RULES) {
+    // Each rule runs once, on the original expressions and on those that earlier rules have added.
+    for (ExplorationRule rule : RULES) {
+      for (PlanNode expression : List.copyOf(group.expressions)) {
         List<PlanNode> alternatives =
             memo.getRemainingTaskCount() > 0
                 ? rule.deriveAlternatives(expression, memo)

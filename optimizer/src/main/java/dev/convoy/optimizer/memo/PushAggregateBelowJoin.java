@@ -11,7 +11,6 @@ import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Project;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,12 +36,7 @@ final class PushAggregateBelowJoin implements ExplorationRule {
         || !aggregate.aggregates().stream().allMatch(AggregateSplit::isSplittable)) {
       return List.of();
     }
-    PlanNode input = aggregate.input();
-    while (input instanceof Project project
-        && project.assignments().stream()
-            .allMatch(item -> item.column().equals(item.expression()))) {
-      input = project.input();
-    }
+    PlanNode input = Memo.skipColumnSelections(aggregate.input());
     if (!(input instanceof Join join)
         || join.kind() == JoinKind.FULL
         || !Determinism.isDeterministic(join)) {

@@ -192,8 +192,7 @@ public final class KeyedPlanner {
                 input.estimate.rowCount(),
                 countWorkerRows(input, estimate, model),
                 top.keys().size())
-            + CostModel.getPairWork(input.estimate.rowCount())
-            + 2 * CostModel.getInsertWork(estimate);
+            + CostModel.getTopWork(input.estimate, estimate);
     return input.addOperator(top, input.distribution, estimate, work, model);
   }
 

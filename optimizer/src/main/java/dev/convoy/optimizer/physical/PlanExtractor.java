@@ -148,9 +148,7 @@ public final class PlanExtractor {
       inputs.add(
           extractInput(candidate, index, used, passFilters(candidate, index, filters), copiesRows));
     }
-    if (template instanceof Project project
-        && project.assignments().stream()
-            .allMatch(item -> item.column().equals(item.expression()))) {
+    if (template instanceof Project project && project.isColumnSelection()) {
       return inputs.getFirst();
     }
     return template.withInputs(inputs);

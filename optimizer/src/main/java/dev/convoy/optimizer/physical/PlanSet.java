@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +18,11 @@ import java.util.Map;
 public final class PlanSet {
   /** Bounds the work of each consumer. */
   private static final int MAX_CANDIDATE_COUNT = 8;
+
+  /** The widths of exchanges form a geometric series: 64, 21 and 7 workers, then one. */
+  private static final int WIDTH_RATIO = 3;
+
+  private static final int MIN_NARROW_WIDTH = 3;
 
   final CostModel model;
   private final List<Candidate> candidates = new ArrayList<>();
@@ -88,7 +94,21 @@ public final class PlanSet {
    * worker.
    */
   public Candidate enforceDistribution(Distribution required) {
-    return enforced.computeIfAbsent(required, this::findCheapest);
+    Candidate best = enforced.get(required);
+    if (best == null) {
+      best = findCheapest(required);
+      if (best.node instanceof Exchange
+          && !required.isSingleton()
+          && !best.inputs.getFirst().distribution.isSingleton()) {
+        // Relaying few rows through one worker needs m + n streams instead of m * n.
+        Candidate relayed =
+            enforceDistribution(Distribution.createArbitrary(Distribution.ONE_WORKER))
+                .addExchange(required, model);
+        best = relayed.getCost() < best.getCost() ? relayed : best;
+      }
+      enforced.put(required, best);
+    }
+    return best;
   }
 
   private Candidate findCheapest(Distribution required) {
@@ -114,15 +134,16 @@ public final class PlanSet {
 
   /** Returns the placements that an exchange may target. Their widths are a cost decision. */
   static List<Placement> getTargetPlacements(CostModel model) {
-    int narrowWidth = model.getWorkerCount() / 8;
-    return narrowWidth < 2
-        ? List.of(
-            Distribution.ALL_WORKERS, Distribution.ONE_WORKER, Distribution.COORDINATOR.placement())
-        : List.of(
-            Distribution.ALL_WORKERS,
-            new Placement.SomeWorkers(narrowWidth),
-            Distribution.ONE_WORKER,
-            Distribution.COORDINATOR.placement());
+    List<Placement> placements = new ArrayList<>();
+    placements.add(Distribution.ALL_WORKERS);
+    for (int width = model.getWorkerCount() / WIDTH_RATIO;
+        width >= MIN_NARROW_WIDTH;
+        width /= WIDTH_RATIO) {
+      placements.add(new Placement.SomeWorkers(width));
+    }
+    placements.add(Distribution.ONE_WORKER);
+    placements.add(Distribution.COORDINATOR.placement());
+    return placements;
   }
 
   /**

@@ -19,4 +19,9 @@ public record Project(PlanNode input, List<Assignment> assignments) implements P
   public PlanNode withInputs(List<PlanNode> newInputs) {
     return new Project(newInputs.get(0), assignments);
   }
+
+  /** Returns whether every column passes through. */
+  public boolean isColumnSelection() {
+    return assignments.stream().allMatch(item -> item.column().equals(item.expression()));
+  }
 }
