@@ -15,7 +15,7 @@ public final class DecimalPowers {
   private DecimalPowers() {}
 
   public static BigDecimal exp(BigDecimal value) {
-    return expAtScale(value, value.scale());
+    return expAtScale(value, value.doubleValue(), value.scale());
   }
 
   public static BigDecimal ln(BigDecimal value) {
@@ -50,12 +50,18 @@ public final class DecimalPowers {
     if (base.signum() == 0) {
       return BigDecimal.valueOf(0, Decimals.MIN_SIGNIFICANT_DIGITS);
     }
-    double weight = estimateLog10(base.abs()) * exponent.doubleValue();
+    // PostgreSQL chooses the scale from a logarithm of eight digits.
+    int estimateScale = Decimals.clampScale(8 - estimateLnWeight(base.abs()), 0);
+    BigDecimal lnEstimate =
+        computeLn(base.abs(), estimateScale + GUARD_DIGITS)
+            .setScale(estimateScale, RoundingMode.HALF_UP);
+    double estimate =
+        lnEstimate.multiply(exponent).setScale(estimateScale, RoundingMode.HALF_UP).doubleValue();
     int operandScale = Math.max(base.scale(), exponent.scale());
     int digitCount =
-        (int) Math.min(Math.abs(weight), MAX_EXP_ARGUMENT) + operandScale + 2 * GUARD_DIGITS;
+        (int) Math.min(Math.abs(estimate), MAX_EXP_ARGUMENT) + operandScale + 2 * GUARD_DIGITS;
     BigDecimal result =
-        expAtScale(computeLn(base.abs(), digitCount).multiply(exponent), operandScale);
+        expAtScale(computeLn(base.abs(), digitCount).multiply(exponent), estimate, operandScale);
     return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result;
   }
 
@@ -99,8 +105,7 @@ public final class DecimalPowers {
         .setScale(scale, RoundingMode.HALF_UP);
   }
 
-  private static BigDecimal expAtScale(BigDecimal value, int operandScale) {
-    double estimate = value.doubleValue();
+  private static BigDecimal expAtScale(BigDecimal value, double estimate, int operandScale) {
     if (estimate >= MAX_EXP_ARGUMENT) {
       throw Decimals.createOverflow();
     }

@@ -1,0 +1,163 @@
+package dev.convoy.correctness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.PlanVariant;
+import dev.convoy.testing.QueryOutcome;
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares generated queries with PostgreSQL, each under a plan variant drawn from its seed. The
+ * system properties {@code random.firstSeed}, {@code random.queryCount} and {@code
+ * random.threadCount} set the size of the run.
+ */
+final class RandomQueryTest {
+  private static final int QUERIES_PER_DATA_SET = 1000;
+  private static final int MAX_MISMATCH_COUNT = 12;
+
+  /**
+   * The errors that the generator intends. With any other, PostgreSQL rejected the query or timed
+   * out.
+   */
+  private static final Set<String> COMPARED_STATES = Set.of("00000", "21000", "22012");
+
+  private final Map<String, Long> counts = new ConcurrentHashMap<>();
+  private final List<String> mismatches = new CopyOnWriteArrayList<>();
+
+  @Test
+  void matchesReference() throws Exception {
+    long firstSeed = Long.getLong("random.firstSeed", 0);
+    long queryCount = Long.getLong("random.queryCount", 2000);
+    for (long start = firstSeed;
+        start < firstSeed + queryCount && mismatches.size() < MAX_MISMATCH_COUNT;
+        start += QUERIES_PER_DATA_SET) {
+      runDataSet(start, Math.min(start + QUERIES_PER_DATA_SET, firstSeed + queryCount));
+    }
+    System.out.println("Random queries by PostgreSQL's outcome: " + new TreeMap<>(counts));
+    assertThat(String.join("\n", mismatches)).isEmpty();
+    assertThat(counts.get("rows")).as("queries that return rows").isGreaterThan(queryCount / 2);
+  }
+
+  private void runDataSet(long start, long end) throws Exception {
+    long dataSeed = start / QUERIES_PER_DATA_SET;
+    try (SqlClient reference = new SqlClient(ReferenceServer.getShared().connect());
+        SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1))) {
+      reference.execute(RandomTables.createScript(dataSeed, false) + "ANALYZE");
+      convoy.execute(RandomTables.createScript(dataSeed, true));
+    }
+    AtomicLong nextSeed = new AtomicLong(start);
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Boolean>> clients =
+          IntStream.range(0, Integer.getInteger("random.threadCount", 3))
+              .<Callable<Boolean>>mapToObj(index -> () -> runClient(1 + index % 3, nextSeed, end))
+              .toList();
+      for (Future<Boolean> client : executor.invokeAll(clients)) {
+        client.get();
+      }
+    }
+  }
+
+  private boolean runClient(int nodeId, AtomicLong nextSeed, long end)
+      throws IOException, SQLException {
+    try (Connection reference = ReferenceServer.getShared().connect();
+        Connection convoy = TestCluster.getShared().connect(nodeId)) {
+      new SqlClient(reference).execute("SET statement_timeout = '1s'");
+      new SqlClient(convoy).execute("SET statement_timeout = '1min'");
+      for (long seed = nextSeed.getAndIncrement();
+          seed < end && mismatches.size() < MAX_MISMATCH_COUNT;
+          seed = nextSeed.getAndIncrement()) {
+        checkQuery(seed, reference, convoy);
+      }
+    }
+    return true;
+  }
+
+  private void checkQuery(long seed, Connection reference, Connection convoy) throws SQLException {
+    Fragment query = new QueryGenerator(seed).createStatement();
+    QueryOutcome expected = execute(reference, query);
+    counts.merge(
+        expected.error() != null
+            ? expected.getSqlState()
+            : expected.rows().isEmpty() ? "empty" : "rows",
+        1L,
+        Long::sum);
+    if (!COMPARED_STATES.contains(expected.getSqlState())) {
+      return;
+    }
+    SplittableRandom random = new SplittableRandom(~seed);
+    PlanVariant variant =
+        new PlanVariant(
+            PlanVariant.STRATEGIES.get((int) (seed % 4)),
+            random.nextInt(8) == 0,
+            random.nextInt(8) == 0,
+            random.nextInt(3) == 0 ? 0 : seed + 1);
+    new SqlClient(convoy).execute(variant.toSql());
+    QueryOutcome actual = execute(convoy, query);
+    if (actual.isEquivalent(expected)) {
+      return;
+    }
+    Fragment minimal =
+        shrinkQuery(
+            query,
+            candidate -> {
+              QueryOutcome candidateExpected = execute(reference, candidate);
+              if (!candidateExpected.getSqlState().equals(expected.getSqlState())) {
+                return false;
+              }
+              QueryOutcome candidateActual = execute(convoy, candidate);
+              return candidateActual.getSqlState().equals(actual.getSqlState())
+                  && !candidateActual.isEquivalent(candidateExpected);
+            });
+    mismatches.add(
+        "seed "
+            + seed
+            + ": "
+            + variant.toSql()
+            + "\n"
+            + minimal.toSql()
+            + ";\n"
+            + execute(convoy, minimal).describeDifference(execute(reference, minimal)));
+  }
+
+  private static Fragment shrinkQuery(Fragment query, Predicate<Fragment> isMismatch) {
+    Fragment smallest = query;
+    while (true) {
+      int length = smallest.toSql().length();
+      Optional<Fragment> smaller =
+          smallest
+              .listSimplifications()
+              .filter(candidate -> candidate.toSql().length() < length)
+              .filter(isMismatch)
+              .findFirst();
+      if (smaller.isEmpty()) {
+        return smallest;
+      }
+      smallest = smaller.get();
+    }
+  }
+
+  private static QueryOutcome execute(Connection connection, Fragment query) {
+    return QueryOutcome.execute(connection, query.toSql()).sortRows();
+  }
+}

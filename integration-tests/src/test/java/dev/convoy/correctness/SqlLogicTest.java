@@ -1,0 +1,75 @@
+package dev.convoy.correctness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.PlanVariant;
+import dev.convoy.testing.Resources;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the recorded subquery cases under every plan variant on several nodes, and under every
+ * strategy on one shard.
+ */
+final class SqlLogicTest {
+  private static final Pattern CREATION = Pattern.compile("(?i)create\\s+(table|view)\\s+(\\w+)");
+
+  private static TestCluster singleShard;
+
+  @BeforeAll
+  static void startCluster() {
+    singleShard = new TestCluster(1, 1, "--replicas", "1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    singleShard.close();
+  }
+
+  static Stream<Arguments> listRuns() {
+    return Stream.of("subquery_traps", "reported_faults", "binding")
+        .flatMap(
+            name ->
+                Stream.concat(
+                    PlanVariant.STRATEGIES.stream()
+                        .map(
+                            strategy ->
+                                Arguments.of(
+                                    name, true, new PlanVariant(strategy, false, false, 0))),
+                    PlanVariant.listVariants().stream()
+                        .map(variant -> Arguments.of(name, false, variant))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuns")
+  void returnsRecordedResults(String name, boolean usesSingleShard, PlanVariant variant)
+      throws SQLException {
+    List<SqlLogicRecord> records =
+        SqlLogicRecord.parseRecords(Resources.readText("/sqllogic/" + name + ".slt"));
+    try (Connection connection =
+        (usesSingleShard ? singleShard : TestCluster.getShared()).connect(1)) {
+      SqlClient client = new SqlClient(connection);
+      client.execute(variant.toSql() + "SET statement_timeout = '2min'");
+      List<String> failures =
+          records.stream().flatMap(record -> record.findFailure(connection).stream()).toList();
+      for (SqlLogicRecord record : records.reversed()) {
+        Matcher creation = CREATION.matcher(record.sql());
+        if (creation.lookingAt()) {
+          client.execute("DROP " + creation.group(1) + " IF EXISTS " + creation.group(2));
+        }
+      }
+      assertThat(failures).as("%s with %s", name, variant).isEmpty();
+    }
+  }
+}

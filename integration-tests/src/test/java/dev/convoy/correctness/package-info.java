@@ -1,0 +1,2 @@
+/** Compares the answers of a running cluster with recorded results and with PostgreSQL. */
+package dev.convoy.correctness;

@@ -1,0 +1,38 @@
+package dev.convoy.testing;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Session settings that change the plan and must never change an answer. */
+public record PlanVariant(
+    String strategy, boolean hasMinimalBudget, boolean forcesSpilling, long noiseSeed) {
+  public static final List<String> STRATEGIES =
+      List.of("auto", "unnest", "magic_set", "batched_apply");
+
+  /**
+   * Returns each strategy by cost, and with a random plan, the least search effort or the least
+   * memory.
+   */
+  public static List<PlanVariant> listVariants() {
+    return STRATEGIES.stream()
+        .flatMap(
+            strategy ->
+                Stream.of(
+                    new PlanVariant(strategy, false, false, 0),
+                    new PlanVariant(strategy, true, false, 0),
+                    new PlanVariant(strategy, false, true, STRATEGIES.indexOf(strategy) + 1L)))
+        .toList();
+  }
+
+  public String toSql() {
+    return "SET convoy.subquery_strategy = "
+        + strategy
+        + "; SET convoy.memo_task_budget = "
+        + (hasMinimalBudget ? "1" : "DEFAULT")
+        + "; SET convoy.query_memory_limit = "
+        + (forcesSpilling ? "'1kB'" : "DEFAULT")
+        + "; SET convoy.cost_noise_seed = "
+        + noiseSeed
+        + ";";
+  }
+}
