@@ -89,7 +89,7 @@ public final class HashJoinOperator implements BatchSource {
   private void startInputs() {
     boolean isShared = layout.node().isBuildShared() && !layout.tracksBuildRows();
     // A shared table outlives this operator, so its reservation lasts until the query ends.
-    Build build = isShared ? context.shareOnNode(layout.node(), Build.class, () -> readBuild(buildInput, 0, context.createReservation())) : readBuild(buildInput, 0, reservation);
+    Build build = isShared ? context.shareOnNode(layout.node(), Build.class, () -> readBuild(buildInput, 0, context.createReservation()), buildInput::close) : readBuild(buildInput, 0, reservation);
     buildInput.close();
     startProbe(build, probeInput, 0, isShared);
   }
