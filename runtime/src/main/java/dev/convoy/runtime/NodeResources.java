@@ -33,6 +33,11 @@ public final class NodeResources {
     return new QueryResources(this, memoryLimitBytes);
   }
 
+  /** Returns the heap that cached results may use, beside the memory of operators. */
+  public long getCacheBytes() {
+    return memory.getLimit() / 4;
+  }
+
   public int getCoreCount() {
     return coreCount;
   }

@@ -7,22 +7,23 @@ import dev.convoy.storage.segment.Segment;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the visible, matching rows of a table's segments, then those of its recent rows. */
-final class TableScan implements BatchSource {
+final class TableScan implements SplittableScan {
   // The matches of several blocks are combined until a batch has this many rows.
   private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
   private static final int PREFETCHED_SEGMENT_COUNT = 8;
 
   private final ScanFilter filter;
+  private final Visibility visibility;
   private final StoredTable.Contents contents;
   private final Runnable yieldPoint;
   private final SegmentScanner scanner;
@@ -30,6 +31,7 @@ final class TableScan implements BatchSource {
   private final RowSelection blockSelection = new RowSelection();
   private final RowSelection batchSelection = new RowSelection();
   private final Queue<StoredSegment> candidates = new ArrayDeque<>();
+  private List<StoredSegment> segments;
   private int nextSegment;
   private int nextBlock;
   private int blockCount;
@@ -42,7 +44,9 @@ final class TableScan implements BatchSource {
       StoredTable.Contents contents,
       Runnable yieldPoint) {
     this.filter = filter;
+    this.visibility = visibility;
     this.contents = contents;
+    segments = contents.segments();
     this.yieldPoint = yieldPoint;
     scanner = new SegmentScanner(filter, visibility);
     outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
@@ -71,6 +75,21 @@ final class TableScan implements BatchSource {
   }
 
   @Override
+  public List<Part> detachParts(int minRowCount) {
+    List<Part> parts = new ArrayList<>();
+    List<StoredSegment> remaining = new ArrayList<>();
+    for (StoredSegment stored : segments) {
+      if (stored.segment().getRowCount() < minRowCount) {
+        remaining.add(stored);
+      } else if (scanner.isCandidate(stored)) {
+        parts.add(new SegmentPart(stored, filter, visibility, yieldPoint));
+      }
+    }
+    segments = remaining;
+    return parts;
+  }
+
+  @Override
   public @Nullable Batch readBatch() {
     if (isClosed) {
       return null;
@@ -81,7 +100,6 @@ final class TableScan implements BatchSource {
         return scanner.readOutput(batchSelection);
       }
     } while (openNextSegment());
-    contents.pin().close();
     return readRecentRows();
   }
 
@@ -120,9 +138,8 @@ final class TableScan implements BatchSource {
 
   /** Tops up {@code candidates}, and returns whether there is one. */
   private boolean findCandidates() {
-    while (candidates.size() < PREFETCHED_SEGMENT_COUNT
-        && nextSegment < contents.segments().size()) {
-      StoredSegment stored = contents.segments().get(nextSegment++);
+    while (candidates.size() < PREFETCHED_SEGMENT_COUNT && nextSegment < segments.size()) {
+      StoredSegment stored = segments.get(nextSegment++);
       if (scanner.isCandidate(stored)) {
         scanner.prefetchSegment(stored.segment());
         candidates.add(stored);

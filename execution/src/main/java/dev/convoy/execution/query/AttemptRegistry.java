@@ -1,5 +1,6 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.cache.AggregateCache;
 import dev.convoy.execution.exchange.StreamMessage;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
@@ -32,6 +33,7 @@ final class AttemptRegistry {
   private final Transport transport;
   private final NodeResources resources;
   private final ShardOpener shardOpener;
+  private final AggregateCache cache;
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
 
@@ -39,6 +41,7 @@ final class AttemptRegistry {
     this.transport = transport;
     this.resources = resources;
     this.shardOpener = shardOpener;
+    cache = new AggregateCache(resources.getCacheBytes());
     transport.registerReceiver(
         StreamMessage.ENDPOINT,
         (peerId, message) ->
@@ -61,7 +64,8 @@ final class AttemptRegistry {
       AttemptStart.Program program,
       Map<Integer, byte[]> readTokens,
       Function<TableDescriptor, Batch> virtualTables) {
-    NodeAttempt attempt = new NodeAttempt(attemptId, program, virtualTables, transport, resources);
+    NodeAttempt attempt =
+        new NodeAttempt(attemptId, program, virtualTables, transport, resources, cache);
     // Without an exchange no message can arrive.
     Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
     running.add(attempt);

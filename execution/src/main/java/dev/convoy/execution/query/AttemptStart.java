@@ -21,6 +21,7 @@ record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> 
       WorkerLayout layout,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,
+      boolean isCacheEnabled,
       boolean isProfiled) {}
 
   /** Stops a node's tasks. */

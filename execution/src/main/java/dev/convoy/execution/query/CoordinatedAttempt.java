@@ -73,6 +73,7 @@ final class CoordinatedAttempt implements BatchSource {
             layout,
             request.evaluationContext(),
             request.memoryLimitBytes(),
+            request.isCacheEnabled(),
             request.isProfiled());
     byte[] encodedProgram =
         remoteNodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);

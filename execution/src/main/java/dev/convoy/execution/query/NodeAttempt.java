@@ -1,5 +1,6 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.cache.AggregateCache;
 import dev.convoy.execution.exchange.Fragment;
 import dev.convoy.execution.exchange.NodeExchanges;
 import dev.convoy.execution.exchange.StreamMessage;
@@ -56,7 +57,8 @@ final class NodeAttempt {
       AttemptStart.Program program,
       Function<TableDescriptor, Batch> virtualTables,
       Transport transport,
-      NodeResources node) {
+      NodeResources node,
+      AggregateCache cache) {
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
@@ -79,6 +81,7 @@ final class NodeAttempt {
             new HashMap<>(),
             virtualTables,
             new ConcurrentHashMap<>(),
+            program.isCacheEnabled() && !program.isProfiled() ? cache : null,
             program.isProfiled() ? new PlanProfiler(program.root()) : null);
   }
 

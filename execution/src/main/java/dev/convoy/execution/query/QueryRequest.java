@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
  * @param readTokens what a replica of a shard needs to read the snapshot
  * @param virtualTables all rows and columns of a virtual table
  * @param memoryLimitBytes the memory of the query on one node, past which operators spill
+ * @param isCacheEnabled whether to use cached partial aggregates; a profiled query never does
  * @param isProfiled whether to measure each operator
  */
 public record QueryRequest(
@@ -25,4 +26,5 @@ public record QueryRequest(
     Function<TableDescriptor, Batch> virtualTables,
     EvaluationContext evaluationContext,
     long memoryLimitBytes,
+    boolean isCacheEnabled,
     boolean isProfiled) {}

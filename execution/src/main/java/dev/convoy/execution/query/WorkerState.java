@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.AggregateOperator;
+import dev.convoy.execution.cache.AggregateCache;
+import dev.convoy.execution.cache.CachedAggregation;
 import dev.convoy.execution.exchange.NodeExchanges;
 import dev.convoy.execution.join.HashJoinOperator;
 import dev.convoy.execution.operator.BatchSlicer;
@@ -61,6 +63,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +80,7 @@ final class WorkerState {
       Map<Integer, CompletableFuture<TableReader>> shards,
       Function<TableDescriptor, Batch> virtualTables,
       Map<Object, CompletableFuture<Object>> values,
+      @Nullable AggregateCache cache,
       @Nullable PlanProfiler profiler) {}
 
   private final NodeState node;
@@ -118,9 +122,7 @@ final class WorkerState {
           case Values values -> ValuesOperator.create(values, evaluation);
           case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
           case Project project -> createProjection(project, context);
-          case Aggregate aggregate ->
-              AggregateOperator.create(
-                  aggregate, createOperator(aggregate.input(), context), context);
+          case Aggregate aggregate -> createAggregate(aggregate, context);
           case HashJoin join ->
               HashJoinOperator.create(
                   join,
@@ -189,6 +191,18 @@ final class WorkerState {
     return new MonitoredOperator(plan, operator, context.getTask(), node.profiler());
   }
 
+  private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
+    AggregateCache cache = node.cache();
+    BatchSource cached =
+        cache == null
+            ? null
+            : CachedAggregation.tryCreate(
+                aggregate, scan -> getShardScans(scan, context), cache, context);
+    return cached != null
+        ? cached
+        : AggregateOperator.create(aggregate, createOperator(aggregate.input(), context), context);
+  }
+
   private BatchSource createFilter(Filter filter, List<Column> columns, OperatorContext context) {
     return MapOperator.createFilter(
         createOperator(filter.input(), context),
@@ -242,14 +256,18 @@ final class WorkerState {
           scan.getOutputColumns(),
           context.getEvaluationContext());
     }
+    Iterator<Supplier<BatchSource>> remaining = getShardScans(scan, context).iterator();
+    return new Concatenation(() -> remaining.hasNext() ? remaining.next().get() : null, () -> {});
+  }
+
+  private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
     List<Integer> shardIds = node.program().layout().workers().get(workerIndex).shardIds();
-    Iterator<Integer> remaining =
-        (scan.table().distribution() == TableDistribution.REPLICATED
-                ? shardIds.subList(0, 1)
-                : shardIds)
-            .iterator();
-    return new Concatenation(
-        () -> remaining.hasNext() ? scanShard(scan, remaining.next(), context) : null, () -> {});
+    return (scan.table().distribution() == TableDistribution.REPLICATED
+            ? shardIds.subList(0, 1)
+            : shardIds)
+        .stream()
+            .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
+            .toList();
   }
 
   private BatchSource scanShard(Scan scan, int shardId, OperatorContext context) {

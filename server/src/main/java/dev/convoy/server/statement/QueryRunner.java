@@ -175,6 +175,7 @@ public record QueryRunner(StatementContext context) {
                             _ -> SystemCatalog.readTable(table, context.getSystemContext())),
                     context.evaluation(),
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
+                    context.settings().isEnabled(Setting.ENABLE_CACHE),
                     isProfiled));
     context.trace().setStatistics(execution.getStatistics());
     return new BatchSource() {

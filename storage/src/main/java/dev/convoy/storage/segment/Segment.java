@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A memory-mapped segment file. Only its header is on the heap. Thread-safe. */
@@ -23,6 +24,9 @@ public final class Segment implements AutoCloseable {
 
   private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+
+  private final long instanceId = INSTANCE_COUNT.incrementAndGet();
   private final Path path;
   private final Arena arena;
   private final MemorySegment mapping;
@@ -108,6 +112,11 @@ public final class Segment implements AutoCloseable {
       }
       isSynced = true;
     }
+  }
+
+  /** Returns a number that no other segment in this process has. */
+  public long getInstanceId() {
+    return instanceId;
   }
 
   public Path getPath() {

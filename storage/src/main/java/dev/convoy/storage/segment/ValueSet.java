@@ -185,6 +185,22 @@ public final class ValueSet {
     return mask;
   }
 
+  public long getByteCount() {
+    return (long) Long.BYTES * bounds.length;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ValueSet set
+        && containsNull == set.containsNull
+        && Arrays.equals(bounds, set.bounds);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bounds);
+  }
+
   void write(ByteWriter output) {
     output.writeVarLong(bounds.length);
     for (long bound : bounds) {

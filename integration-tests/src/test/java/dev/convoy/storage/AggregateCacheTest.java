@@ -1,0 +1,68 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares cached and uncached answers while rows change, at the latest snapshot and at an old one.
+ */
+class AggregateCacheTest {
+  private static final List<String> TEMPLATES =
+      List.of(
+          "SELECT route, count(*), count(amount), sum(amount), max(label) FROM cached WHERE day BETWEEN DATE '2026-01-01' + %1$d AND DATE '2026-01-04' + %1$d GROUP BY route ORDER BY 1",
+          "SELECT count(*), sum(id), avg(amount), min(amount) FROM cached WHERE day >= DATE '2026-01-01' + %d",
+          "SELECT label, sum(amount * %d) FILTER (WHERE route > 3) FROM cached WHERE label <> 'label 1' GROUP BY label ORDER BY 1",
+          "SELECT label, sum(route) FROM cached WHERE id %% 7 = %d GROUP BY label ORDER BY 1",
+          "SELECT count(*), sum(total) FROM (SELECT id / 2, sum(amount) AS total FROM cached WHERE route <> %d GROUP BY 1) pairs",
+          "SELECT r, (SELECT sum(amount) FROM cached WHERE route = r) FROM generate_series(%1$d, %1$d + 2) r ORDER BY 1");
+
+  private static void assertCacheChangesNoAnswer(SqlClient client) throws SQLException {
+    for (String template : TEMPLATES) {
+      for (int parameter = 0; parameter < 3; parameter++) {
+        String sql = String.format(Locale.ROOT, template, parameter);
+        client.execute("SET convoy.enable_cache = off");
+        List<String> expected = client.queryRows(sql);
+        client.execute("SET convoy.enable_cache = on");
+        assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
+        assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void isExactForEverySnapshot() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1, 2);
+        SqlClient writer = new SqlClient(cluster.connect(1));
+        SqlClient oldReader = new SqlClient(cluster.connect(1))) {
+      writer.execute(
+          "CREATE TABLE cached (id bigint PRIMARY KEY, day date, route integer, amount numeric(9, 2), label text) WITH (sort_key = 'day')");
+      for (int start = 0; start < 200_000; start += 40_000) {
+        writer.execute(
+            "INSERT INTO cached SELECT i, DATE '2026-01-01' + i / 25000, i % 50, nullif(i % 1000, 7) / 10.0, 'label ' || i % 5 FROM generate_series("
+                + start
+                + ", "
+                + (start + 39_999)
+                + ") i");
+      }
+      oldReader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertCacheChangesNoAnswer(oldReader);
+      for (String change :
+          List.of(
+              "DELETE FROM cached WHERE id = 30000",
+              "UPDATE cached SET amount = amount + 1 WHERE id % 9 = 0",
+              "BEGIN",
+              "DELETE FROM cached WHERE route = 2",
+              "ROLLBACK")) {
+        writer.execute(change);
+        assertCacheChangesNoAnswer(writer);
+        assertCacheChangesNoAnswer(oldReader);
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.convoy.storage;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.segment.ColumnHeader;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.nio.IntBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One segment of a scan. */
+record SegmentPart(
+    StoredSegment stored, ScanFilter filter, Visibility visibility, Runnable yieldPoint)
+    implements SplittableScan.Part {
+  @Override
+  public SplittableScan.PartKey getKey() {
+    Segment segment = stored.segment();
+    int[] storedOrdinals = filter.getStoredOrdinals();
+    Map<Integer, ValueSet> valueSets = new HashMap<>();
+    filter
+        .getValueSets()
+        .forEach(
+            (columnIndex, values) -> {
+              ColumnHeader column = segment.getColumn(storedOrdinals[columnIndex]);
+              ValueSet present =
+                  ValueSet.ofRange(column.minimum(), column.maximum())
+                      .union(column.hasNulls() ? ValueSet.NULL : ValueSet.EMPTY);
+              ValueSet selected = values.intersect(present);
+              if (!selected.equals(present)) {
+                valueSets.merge(storedOrdinals[columnIndex], selected, ValueSet::intersect);
+              }
+            });
+    List<Expression> residuals =
+        filter.getResiduals().stream()
+            .map(
+                residual ->
+                    Expressions.rewrite(
+                        residual.getPredicate(),
+                        node ->
+                            node instanceof Column column
+                                ? new Column(
+                                    storedOrdinals[filter.getColumnIndex(column)],
+                                    column.name(),
+                                    column.type())
+                                : node))
+            .toList();
+    DeleteMarks marks = stored.marks();
+    int[] deletedPositions =
+        IntStream.range(0, marks.positions().length)
+            .filter(i -> visibility.seesDelete().test(marks.stamps()[i]))
+            .map(i -> marks.positions()[i])
+            .toArray();
+    boolean hasLaterRows =
+        segment.getColumn(StoredTable.getVersionOrdinal(filter.getRequest().table())).maximum()
+            > visibility.version();
+    return new SplittableScan.PartKey(
+        segment.getInstanceId(),
+        hasLaterRows ? visibility.version() : WriteStamp.PENDING,
+        IntBuffer.wrap(deletedPositions),
+        valueSets,
+        residuals);
+  }
+
+  @Override
+  public int getStoredRowCount() {
+    return stored.segment().getRowCount();
+  }
+
+  @Override
+  public BatchSource open(boolean appliesKeyFilters) {
+    ScanRequest request = filter.getRequest();
+    ScanFilter partFilter =
+        appliesKeyFilters || request.keyFilters().isEmpty()
+            ? filter
+            : new ScanFilter(
+                new ScanRequest(
+                    request.table(),
+                    request.columns(),
+                    request.ordinals(),
+                    request.outputCount(),
+                    request.filter(),
+                    List.of(),
+                    request.context()));
+    // The parent scan holds the pin.
+    return new TableScan(
+        partFilter,
+        visibility,
+        new StoredTable.Contents(List.of(stored), new Batch(0), () -> {}),
+        yieldPoint);
+  }
+}
