@@ -7,8 +7,11 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,22 +65,70 @@ record RangeCorrelation(
         : groupBounds(inequalities).size();
   }
 
+  /**
+   * Pairs lower and upper bounds. Dimensions over time come first, because they usually have a
+   * {@link CommonRange}.
+   */
   private static List<List<Comparison>> groupBounds(List<Comparison> bounds) {
     List<List<Comparison>> dimensions = new ArrayList<>();
-    for (Comparison bound : bounds) {
-      dimensions.stream()
-          .filter(
-              dimension ->
-                  dimension.size() == 1
-                      && dimension.getFirst().left().equals(bound.left())
-                      && Predicates.isLowerBound(dimension.getFirst().operator())
-                          != Predicates.isLowerBound(bound.operator()))
-          .findFirst()
-          .ifPresentOrElse(
-              dimension -> dimension.add(bound),
-              () -> dimensions.add(new ArrayList<>(List.of(bound))));
+    List<Comparison> unpaired = new ArrayList<>(bounds);
+    while (!unpaired.isEmpty()) {
+      Comparison first = unpaired.removeFirst();
+      Optional<Comparison> second =
+          unpaired.stream()
+              .filter(
+                  bound ->
+                      Predicates.isLowerBound(bound.operator())
+                              != Predicates.isLowerBound(first.operator())
+                          && (widen(first, bound.left()).isPresent()
+                              || widen(bound, first.left()).isPresent()))
+              .findFirst();
+      second.ifPresent(unpaired::remove);
+      dimensions.add(
+          second
+              .map(
+                  bound ->
+                      widen(bound, first.left())
+                          .map(widened -> List.of(first, widened))
+                          .orElseGet(
+                              () -> List.of(widen(first, bound.left()).orElseThrow(), bound)))
+              .orElse(List.of(first)));
     }
+    dimensions.sort(Comparator.comparing(dimension -> !isTime(dimension.getFirst().left())));
     return dimensions;
+  }
+
+  /**
+   * Returns {@code bound} as a bound on {@code position}, if that is its own inner operand in the
+   * same or a wider type.
+   */
+  private static Optional<Comparison> widen(Comparison bound, Expression position) {
+    SqlType type = position.type();
+    if (!removeWidening(bound.left()).equals(removeWidening(position))
+        || !TypeCoercion.getComparisonType(bound.left().type(), type).hasSameRepresentation(type)) {
+      return Optional.empty();
+    }
+    SqlType outerType = bound.right().type();
+    Expression outer =
+        outerType.hasSameRepresentation(type)
+            ? bound.right()
+            : new Cast(bound.right(), TypeCoercion.getComparisonType(outerType, type), false);
+    return outer.type().hasSameRepresentation(type)
+        ? Optional.of(new Comparison(bound.operator(), position, outer))
+        : Optional.empty();
+  }
+
+  private static Expression removeWidening(Expression expression) {
+    return expression instanceof Cast cast
+            && !cast.isExplicit()
+            && (cast.type().kind() == TypeKind.NUMERIC || cast.type().kind() == TypeKind.TIMESTAMP)
+        ? cast.operand()
+        : expression;
+  }
+
+  static boolean isTime(Expression position) {
+    TypeKind kind = position.type().kind();
+    return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
   }
 
   /** Returns the inner expression of the first dimension. */

@@ -5,13 +5,11 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.Assignment;
-import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
@@ -25,12 +23,10 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.property.Nullability;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,22 +37,22 @@ import org.jspecify.annotations.Nullable;
 final class RangeJoins {
   /** Both inputs of a range join, with every key and bound as a column. */
   private record Inputs(
-      PlanNode left,
-      PlanNode right,
-      List<JoinKey> keys,
-      RangeCondition range,
-      @Nullable RangeCondition secondRange) {
-    Column getPosition() {
-      return range.position();
-    }
-
+      PlanNode left, PlanNode right, List<JoinKey> keys, List<RangeCondition> ranges) {
     List<Column> getRightKeys() {
       return keys.stream().map(JoinKey::right).toList();
     }
 
     RangeGroupJoin createGroupJoin(PlanNode newRight, List<AggregateCall> calls) {
+      RangeCondition range = ranges.getFirst();
       return new RangeGroupJoin(
-          left, newRight, keys, range.position(), range.lower(), range.upper(), secondRange, calls);
+          left,
+          newRight,
+          keys,
+          range.position(),
+          range.lower(),
+          range.upper(),
+          ranges.size() > 1 ? ranges.getLast() : null,
+          calls);
     }
   }
 
@@ -74,11 +70,9 @@ final class RangeJoins {
         .filter(
             range ->
                 range.dimensions().size() == 1
-                    || aggregate.aggregates().stream().allMatch(RangeJoins::supportsSecondRange));
-  }
-
-  private static boolean supportsSecondRange(AggregateCall call) {
-    return PartialAggregates.isMergeable(call) && !call.isDistinct();
+                    || aggregate.aggregates().stream()
+                        .allMatch(
+                            call -> PartialAggregates.isMergeable(call) && !call.isDistinct()));
   }
 
   /** Returns the correlation of a limit that {@link #createAsOfJoin} can plan. */
@@ -98,52 +92,66 @@ final class RangeJoins {
    * Returns each row of {@code left} with the rows that {@code limit} reads, or with a NULL
    * position.
    */
-  AsOfJoin createAsOfJoin(PlanNode left, RangeCorrelation range, Limit limit) {
-    Inputs inputs = createInputs(left, range);
+  AsOfJoin createAsOfJoin(PlanNode left, RangeCorrelation correlation, Limit limit) {
+    Inputs inputs = createInputs(left, correlation);
+    RangeCondition range = inputs.ranges().getFirst();
+    long count = Limits.findReadCount(limit).orElseThrow();
+    PlanNode right =
+        reduceCommonRows(
+            inputs, common -> new TopNPerKey(common, inputs.getRightKeys(), limit.order(), count));
     return new AsOfJoin(
         inputs.left(),
-        inputs.right(),
+        right,
         inputs.keys(),
         limit.order(),
-        inputs.getPosition(),
-        inputs.range().lower(),
-        inputs.range().upper(),
-        Limits.findReadCount(limit).orElseThrow());
+        range.position(),
+        range.lower(),
+        range.upper(),
+        count);
   }
 
   /** Returns each row of {@code left} with the results of {@code calls}. */
-  PlanNode createGroupJoin(PlanNode left, RangeCorrelation range, List<AggregateCall> calls) {
-    Inputs inputs = createInputs(left, range);
-    if (inputs.secondRange() != null || !calls.stream().allMatch(PartialAggregates::isMergeable)) {
+  PlanNode createGroupJoin(PlanNode left, RangeCorrelation correlation, List<AggregateCall> calls) {
+    Inputs inputs = createInputs(left, correlation);
+    if (calls.stream().allMatch(PartialAggregates::isMergeable)) {
+      return correlation.hasCoarsePosition()
+          ? joinGroupedPositions(inputs, calls)
+          : findCommonRange(inputs)
+              .map(common -> aggregateCommonRows(inputs, common, calls))
+              .orElseGet(() -> inputs.createGroupJoin(inputs.right(), calls));
+    }
+    if (!calls.stream()
+        .allMatch(call -> call.isDistinct() || PartialAggregates.isIdempotent(call))) {
       return inputs.createGroupJoin(inputs.right(), calls);
     }
-    if (range.hasCoarsePosition()) {
-      List<AggregateCall> partials =
-          calls.stream().map(call -> PartialAggregates.copyCall(call, context)).toList();
-      Aggregate grouped =
-          Plans.createAggregate(
-              inputs.right(),
-              Plans.concatenate(inputs.getRightKeys(), List.of(inputs.getPosition())),
-              partials);
-      return inputs.createGroupJoin(
-          grouped,
-          IntStream.range(0, calls.size())
-              .mapToObj(
-                  index ->
-                      PartialAggregates.createMerge(calls.get(index), partials.get(index).output()))
-              .toList());
-    }
-    ValueRange common = findCommonRange(inputs);
-    return common == null || !isRepeatable(inputs.right())
-        ? inputs.createGroupJoin(inputs.right(), calls)
-        : splitCommonRange(inputs, common, calls);
+    // These aggregates ignore duplicates, so one common row per key and argument value is enough.
+    List<Column> keys =
+        CorrelationLifter.prependKeys(
+            inputs.getRightKeys(),
+            List.copyOf(
+                NodeExpressions.getReadColumns(
+                    Plans.createAggregate(inputs.right(), List.of(), calls))));
+    return inputs.createGroupJoin(
+        reduceCommonRows(inputs, common -> new TopNPerKey(common, keys, List.of(), 1)), calls);
   }
 
-  private Inputs createInputs(PlanNode left, RangeCorrelation range) {
+  /** Returns whether two evaluations of {@code plan} give the same rows. */
+  static boolean isRepeatable(PlanNode plan) {
+    return !Plans.containsMatch(
+        plan,
+        node ->
+            node instanceof Limit
+                || node instanceof TopNPerKey
+                || node instanceof Window
+                || node instanceof Apply
+                || NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile));
+  }
+
+  private Inputs createInputs(PlanNode left, RangeCorrelation correlation) {
     Projection outer = context.createProjection(left);
-    Projection inner = context.createProjection(range.inner());
+    Projection inner = context.createProjection(correlation.inner());
     List<JoinKey> keys =
-        range.equalities().stream()
+        correlation.equalities().stream()
             .map(
                 key ->
                     new JoinKey(
@@ -151,21 +159,16 @@ final class RangeJoins {
                         inner.addColumn("key", key.left()),
                         key.operator().isNullSafe()))
             .toList();
-    List<RangeCondition> conditions =
-        range.dimensions().stream()
+    List<RangeCondition> ranges =
+        correlation.dimensions().stream()
             .map(
                 bounds ->
                     new RangeCondition(
                         inner.addColumn("position", bounds.getFirst().left()),
-                        createBound(bounds, Predicates::isLowerBound, range.guard(), outer),
-                        createBound(bounds, Predicates::isUpperBound, range.guard(), outer)))
+                        createBound(bounds, Predicates::isLowerBound, correlation.guard(), outer),
+                        createBound(bounds, Predicates::isUpperBound, correlation.guard(), outer)))
             .toList();
-    return new Inputs(
-        outer.build(),
-        inner.build(),
-        keys,
-        conditions.getFirst(),
-        conditions.size() > 1 ? conditions.getLast() : null);
+    return new Inputs(outer.build(), inner.build(), keys, ranges);
   }
 
   private static @Nullable RangeBound createBound(
@@ -185,89 +188,117 @@ final class RangeJoins {
   }
 
   /**
-   * Returns the positions that lie inside the range of every outer row, if constants prove that
-   * there are any.
+   * Returns the common range of the first dimension. One that is only known at run time costs a
+   * second scan, which pays off for time: outer rows are usually a short period of a long history.
    */
-  private @Nullable ValueRange findCommonRange(Inputs inputs) {
-    Map<Column, ValueRange> ranges = context.ranges.getRanges(inputs.left());
-    ValueRange.End lower = findTightestEnd(inputs.range().lower(), ranges, ValueRange::upper);
-    ValueRange.End upper = findTightestEnd(inputs.range().upper(), ranges, ValueRange::lower);
-    ValueRange common = new ValueRange(lower, upper);
-    return (lower == null) != (inputs.range().lower() == null)
-            || (upper == null) != (inputs.range().upper() == null)
-            || common.isEmpty()
-        ? null
-        : common;
-  }
-
-  private static ValueRange.@Nullable End findTightestEnd(
-      @Nullable RangeBound bound,
-      Map<Column, ValueRange> ranges,
-      Function<ValueRange, ValueRange.@Nullable End> selector) {
-    ValueRange range = bound == null ? null : ranges.get(bound.column());
-    ValueRange.End end = range == null ? null : selector.apply(range);
-    return bound == null || end == null
-        ? null
-        : new ValueRange.End(end.value(), bound.isInclusive() || !end.isInclusive());
-  }
-
-  /** Returns whether two evaluations of {@code plan} give the same rows. */
-  static boolean isRepeatable(PlanNode plan) {
-    return !Plans.containsMatch(
-        plan,
-        node ->
-            node instanceof Limit
-                || node instanceof TopNPerKey
-                || node instanceof Window
-                || node instanceof Apply
-                || NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile));
+  private Optional<CommonRange> findCommonRange(Inputs inputs) {
+    RangeCondition range = inputs.ranges().getFirst();
+    return isRepeatable(inputs.right())
+        ? CommonRange.find(inputs.left(), range, context)
+            .filter(common -> common.isConstant() || RangeCorrelation.isTime(range.position()))
+        : Optional.empty();
   }
 
   /**
-   * Aggregates the rows in {@code common} once per key, where they are stored. Only the rows on
-   * either side of it take part in the range join.
+   * Returns the right input with its common rows replaced by a subset of them that gives the same
+   * results.
    */
-  private PlanNode splitCommonRange(Inputs inputs, ValueRange common, List<AggregateCall> calls) {
-    List<Column> columns = inputs.right().getOutputColumns();
-    List<PlanNode> edges = new ArrayList<>();
-    List<List<Column>> edgeColumns = new ArrayList<>();
-    for (ValueRange side :
-        List.of(new ValueRange(common.lower(), null), new ValueRange(null, common.upper()))) {
-      for (Expression isInside : side.toConjuncts(inputs.getPosition())) {
-        PlanCopier.Copy edge =
-            PlanCopier.copy(new Filter(inputs.right(), new Not(isInside)), context.ids);
-        edges.add(edge.plan());
-        edgeColumns.add(columns.stream().map(edge::getColumn).toList());
-      }
-    }
-    List<AggregateCall> edgeCalls =
-        calls.stream().map(call -> PartialAggregates.copyCall(call, context)).toList();
-    PlanNode ranged =
-        inputs.createGroupJoin(
-            new UnionAll(List.copyOf(edges), columns, List.copyOf(edgeColumns)), edgeCalls);
+  private PlanNode reduceCommonRows(Inputs inputs, UnaryOperator<PlanNode> reducer) {
+    return findCommonRange(inputs)
+        .map(
+            common ->
+                createUnion(
+                    inputs.right().getOutputColumns(),
+                    Plans.concatenate(
+                        common.selectEdgeRows(inputs.right()),
+                        List.of(reducer.apply(common.selectCommonRows(inputs.right()))))))
+        .orElse(inputs.right());
+  }
 
-    PlanCopier.Copy totals =
+  /** Each of {@code branches} produces {@code columns}, and is copied. */
+  private PlanNode createUnion(List<Column> columns, List<PlanNode> branches) {
+    List<PlanCopier.Copy> copies =
+        branches.stream().map(branch -> PlanCopier.copy(branch, context.ids)).toList();
+    return branches.size() == 1
+        ? branches.getFirst()
+        : new UnionAll(
+            copies.stream().map(PlanCopier.Copy::plan).toList(),
+            columns,
+            copies.stream().map(copy -> columns.stream().map(copy::getColumn).toList()).toList());
+  }
+
+  /** Aggregates the inner rows per key and position before the range join. */
+  private PlanNode joinGroupedPositions(Inputs inputs, List<AggregateCall> calls) {
+    List<AggregateCall> partials = copyCalls(calls);
+    Aggregate grouped =
+        Plans.createAggregate(
+            inputs.right(),
+            Plans.concatenate(
+                inputs.getRightKeys(), List.of(inputs.ranges().getFirst().position())),
+            partials);
+    return inputs.createGroupJoin(
+        grouped,
+        IntStream.range(0, calls.size())
+            .mapToObj(
+                index ->
+                    PartialAggregates.createMerge(calls.get(index), partials.get(index).output()))
+            .toList());
+  }
+
+  /**
+   * Joins the edge rows by range, and combines the results with those of the common rows, which
+   * need one range less.
+   */
+  private PlanNode aggregateCommonRows(
+      Inputs inputs, CommonRange common, List<AggregateCall> calls) {
+    List<AggregateCall> edgeCalls = copyCalls(calls);
+    PlanNode edges =
+        inputs.createGroupJoin(
+            createUnion(inputs.right().getOutputColumns(), common.selectEdgeRows(inputs.right())),
+            edgeCalls);
+    PlanCopier.Copy copy =
         PlanCopier.copy(
             Plans.createAggregate(
-                Plans.createFilter(inputs.right(), common.toConjuncts(inputs.getPosition())),
-                inputs.getRightKeys(),
-                calls),
+                common.selectCommonRows(inputs.right()), inputs.getRightKeys(), calls),
             context.ids);
-    PlanNode joined =
-        Plans.createJoin(
-            JoinKind.LEFT,
-            ranged,
-            totals.plan(),
-            inputs.keys().stream()
-                .map(
-                    key ->
-                        new Comparison(
-                            key.isNullSafe()
-                                ? ComparisonOperator.NOT_DISTINCT
-                                : ComparisonOperator.EQUAL,
-                            key.left(),
-                            totals.getColumn(key.right())))
-                .toList());
+    Aggregate totals = (Aggregate) copy.plan();
+    List<JoinKey> keys =
+        inputs.keys().stream()
+            .map(key -> new JoinKey(key.left(), copy.getColumn(key.right()), key.isNullSafe()))
+            .toList();
+    PlanNode joined;
+    if (inputs.ranges().size() == 1) {
+      joined =
+          Plans.createJoin(
+              JoinKind.LEFT,
+              edges,
+              totals,
+              Plans.concatenate(
+                  common.createOuterConjuncts(),
+                  keys.stream()
+                      .map(
+                          key ->
+                              new Comparison(
+                                  key.isNullSafe()
+                                      ? ComparisonOperator.NOT_DISTINCT
+                                      : ComparisonOperator.EQUAL,
+                                  key.left(),
+                                  key.right()))
+                      .toList()));
+    } else {
+      RangeCondition second = inputs.ranges().getLast();
+      Projection outer = context.createProjection(edges);
+      Expression guard = Expressions.createConjunction(common.createOuterConjuncts());
+      RangeCondition guarded =
+          new RangeCondition(
+              copy.getColumn(second.position()),
+              guardBound(second.lower(), guard, outer),
+              guardBound(second.upper(), guard, outer));
+      joined =
+          joinGroupedPositions(
+              new Inputs(outer.build(), totals.input(), keys, List.of(guarded)),
+              totals.aggregates());
+    }
     return Plans.appendColumns(
         joined,
         IntStream.range(0, calls.size())
@@ -279,9 +310,22 @@ final class RangeJoins {
                       PartialAggregates.combine(
                           call,
                           edgeCalls.get(index).output(),
-                          totals.getColumn(call.output()),
+                          copy.getColumn(call.output()),
                           context));
                 })
             .toList());
+  }
+
+  private static @Nullable RangeBound guardBound(
+      @Nullable RangeBound bound, Expression guard, Projection outer) {
+    return bound == null
+        ? null
+        : new RangeBound(
+            outer.addColumn("bound", Predicates.createGuarded(guard, bound.column())),
+            bound.isInclusive());
+  }
+
+  private List<AggregateCall> copyCalls(List<AggregateCall> calls) {
+    return calls.stream().map(call -> PartialAggregates.copyCall(call, context)).toList();
   }
 }

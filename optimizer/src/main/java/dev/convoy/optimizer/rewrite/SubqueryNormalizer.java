@@ -19,10 +19,13 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import java.util.Collections;
@@ -116,7 +119,7 @@ final class SubqueryNormalizer {
         && shouldHoist(project)) {
       return hoistProjection(apply, project);
     }
-    return apply;
+    return narrowToFirstPosition(apply);
   }
 
   /**
@@ -317,5 +320,62 @@ final class SubqueryNormalizer {
     return apply.mark() != null
         ? Plans.appendColumns(scalar, List.of(new Assignment(apply.mark().output(), exists)))
         : new Filter(scalar, apply.kind() == JoinKind.SEMI ? exists : new Not(exists));
+  }
+
+  /**
+   * For ORDER BY p LIMIT 1 under inequalities that no as-of join supports, first finds the extreme
+   * p as a scalar aggregate. The equality with it leaves only the tied rows to compare.
+   */
+  private PlanNode narrowToFirstPosition(Apply apply) {
+    PlanNode top = apply.right() instanceof Project project ? project.input() : apply.right();
+    if (!(top instanceof Limit limit)
+        || limit.order().isEmpty()
+        || Limits.findReadCount(limit).orElse(0) != 1
+        || !RangeJoins.isRepeatable(limit.input())) {
+      return apply;
+    }
+    SortKey first = limit.order().getFirst();
+    boolean isNonNull = properties.getNonNullColumns(limit).contains(first.column());
+    boolean hasInequality =
+        CorrelationLifter.liftCorrelation(limit.input(), context)
+            .filter(
+                lifted ->
+                    !Correlation.classify(
+                            lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
+                        .inequalities()
+                        .isEmpty())
+            .isPresent();
+    if ((first.isNullsFirst() && !isNonNull)
+        || !hasInequality
+        || new RangeJoins(context).findForLimit(limit, Constant.TRUE).isPresent()) {
+      return apply;
+    }
+    PlanCopier.Copy input = PlanCopier.copy(limit.input(), context.ids);
+    AggregateCall extreme =
+        context.createAggregate(
+            first.isDescending() ? "max" : "min", input.getColumn(first.column()));
+    Apply left =
+        new Apply(
+            JoinKind.LEFT,
+            apply.left(),
+            Plans.createAggregate(input.plan(), List.of(), List.of(extreme)),
+            Constant.TRUE,
+            null,
+            apply.guard());
+    PlanNode narrowed =
+        Plans.replaceFirstInput(
+            limit,
+            new Filter(
+                limit.input(),
+                new Comparison(
+                    isNonNull ? ComparisonOperator.EQUAL : ComparisonOperator.NOT_DISTINCT,
+                    first.column(),
+                    extreme.output())));
+    return apply.withInputs(
+        List.of(
+            left,
+            apply.right() instanceof Project project
+                ? Plans.replaceFirstInput(project, narrowed)
+                : narrowed));
   }
 }
