@@ -1,5 +1,8 @@
 package dev.convoy.server;
 
+import dev.convoy.types.function.NodeActions;
+import dev.convoy.server.system.SystemActions;
+
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.execution.query.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
@@ -63,7 +66,8 @@ public final class Node implements AutoCloseable {
             queryLog,
             new SessionRegistry(transport, queryLog));
     registry.register(new NodeMetrics(services, transport.getCounters()));
-    AccessPolicy policy = new AccessPolicy(cluster, credentials);
+    NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
+AccessPolicy policy = new AccessPolicy(cluster, credentials);
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     httpEndpoint =
         new HttpEndpoint(

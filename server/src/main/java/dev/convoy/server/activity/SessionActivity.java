@@ -1,5 +1,7 @@
 package dev.convoy.server.activity;
 
+import java.util.UUID;
+
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,8 @@ public final class SessionActivity {
   private final String clientAddress;
   private final QueryLog queryLog;
   private final Runnable disconnector;
-  private final Instant startTime = Instant.now();
+  private final String key = UUID.randomUUID().toString();
+private final Instant startTime = Instant.now();
   private final Canceller canceller = new Canceller();
   private volatile String applicationName = "";
   private volatile String idleState = "idle";
@@ -35,7 +38,10 @@ public final class SessionActivity {
 
   public int getSecretKey() { return secretKey; }
 
-  public String getUserName() { return userName; }
+  /** Returns a text that identifies this session and that other users cannot guess. */
+public String getKey() { return key; }
+
+public String getUserName() { return userName; }
 
   public Canceller getCanceller() { return canceller; }
 

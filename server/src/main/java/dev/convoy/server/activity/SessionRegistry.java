@@ -1,5 +1,7 @@
 package dev.convoy.server.activity;
 
+import java.util.Optional;
+
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -78,7 +80,11 @@ public final class SessionRegistry {
     sessions.remove(session.getProcessId());
   }
 
-  public int getSessionCount() {
+  public Optional<SessionActivity> findByKey(String key) {
+return sessions.values().stream().filter(session -> session.getKey().equals(key)).findFirst();
+}
+
+public int getSessionCount() {
     return sessions.size();
   }
 

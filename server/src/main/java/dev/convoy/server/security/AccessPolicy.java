@@ -1,5 +1,8 @@
 package dev.convoy.server.security;
 
+import dev.convoy.cluster.NodeState;
+import java.util.Optional;
+
 import dev.convoy.cluster.Cluster;
 import org.jspecify.annotations.Nullable;
 import dev.convoy.cluster.Snapshot;
@@ -17,7 +20,18 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
    */
   public record Challenge(@Nullable Role role, boolean requiresPassword, @Nullable PasswordVerifier password) {}
 
-  public Challenge getChallenge(String userName) {
+  /**
+ * Returns the role if {@code password} is right. Roles cannot be read while the cluster is unavailable, so
+ * then the administrator's password from the credentials directory applies.
+ */
+public Optional<Role> checkPassword(String userName, String password) {
+  Challenge challenge = credentials != null && cluster.getState() != NodeState.UP && userName.equals(Role.ADMINISTRATOR.name())
+      ? new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword()) : getChallenge(userName);
+  PasswordVerifier verifier = challenge.password();
+  return verifier != null && verifier.matchesPassword(password) ? Optional.ofNullable(challenge.role()) : Optional.empty();
+}
+
+public Challenge getChallenge(String userName) {
     Role role;
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       role = Role.find(snapshot, userName).filter(Role::canLogin).orElse(null);

@@ -20,7 +20,10 @@ public record Role(String name, boolean canLogin, boolean isSuperuser, boolean c
   /** The superuser that every cluster has. */
   public static final Role ADMINISTRATOR = new Role("convoy", true, true, true, null, Map.of());
 
-  private static final String KEY_PREFIX = "role/";
+  /** Membership in this predefined role is {@code canWrite}. */
+public static final String WRITER_ROLE_NAME = "pg_write_all_data";
+
+private static final String KEY_PREFIX = "role/";
 
   public static Optional<Role> find(Snapshot snapshot, String name) {
     return snapshot.findProperty(KEY_PREFIX + name).map(Role::decode)

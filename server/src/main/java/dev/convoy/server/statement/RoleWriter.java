@@ -16,7 +16,7 @@ import java.util.TreeMap;
 /** Runs the statements that change roles. A role may change its own password and settings. */
 public record RoleWriter(StatementContext context) {
   private static final String READER_ROLE = "pg_read_all_data";
-  private static final String WRITER_ROLE = "pg_write_all_data";
+  private static final String WRITER_ROLE = Role.WRITER_ROLE_NAME;
 
   public StatementResult createRole(Statement.CreateRole create) {
     checkSuperuser();

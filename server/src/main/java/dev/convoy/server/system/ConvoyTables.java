@@ -41,12 +41,7 @@ final class ConvoyTables {
             .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
             .addColumn("replica_node_ids", SqlType.createArray(INTEGER), ClusterStatus.ShardStatus::replicaNodeIds)
             .addColumn("leader_node_id", INTEGER, shard -> shard.leaderNodeId() == 0 ? null : shard.leaderNodeId()),
-        new VirtualTable<>(SCHEMA, "tables", context -> context.snapshot().getCatalog().getTables())
-            .addColumn("table_name", TEXT, TableDescriptor::name)
-            .addColumn("distribution", TEXT, table -> table.distribution().name().toLowerCase(Locale.ROOT))
-            .addColumn("shard_key", TEXT, table -> table.shardKey() < 0 ? null : table.columns().get(table.shardKey()).name())
-            .addColumn("sort_key", SqlType.createArray(TEXT), table -> table.sortKey().stream().map(ordinal -> table.columns().get(ordinal).name()).toList())
-            .addColumn("definition", TEXT, SchemaFormatter::formatCreateTable));
+new VirtualTable<>(SCHEMA, "definitions", Definition::listAll).addColumn("creation_order", INTEGER, Definition::creationOrder).addColumn("kind", TEXT, Definition::kind).addColumn("name", TEXT, Definition::name).addColumn("definition", TEXT, Definition::sql));
   }
 
   private static List<StatementTrace> getLastQuery(SystemContext context) {

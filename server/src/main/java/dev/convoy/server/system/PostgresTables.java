@@ -191,7 +191,7 @@ final class PostgresTables {
 
   private static List<RoleRow> listRoles(SystemContext context) {
     Set<Long> usedOids = new HashSet<>();
-    List<RoleRow> rows = new ArrayList<>(List.of(new RoleRow(WRITER_ROLE_OID, new Role("pg_write_all_data", false, false, true, null, Map.of()))));
+    List<RoleRow> rows = new ArrayList<>(List.of(new RoleRow(WRITER_ROLE_OID, new Role(Role.WRITER_ROLE_NAME, false, false, true, null, Map.of()))));
     for (Role role : Role.listAll(context.snapshot())) {
       rows.add(new RoleRow(role.name().equals(Role.ADMINISTRATOR.name()) ? ADMINISTRATOR_OID : CatalogRelation.allocateOid(role.name(), usedOids), role));
     }

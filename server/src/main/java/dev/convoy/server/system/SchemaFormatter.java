@@ -1,5 +1,8 @@
 package dev.convoy.server.system;
 
+import dev.convoy.server.security.Role;
+import dev.convoy.plan.catalog.ViewDescriptor;
+
 import java.util.ArrayList;
 import java.util.stream.Collectors;
 import dev.convoy.plan.catalog.ColumnDescriptor;
@@ -33,7 +36,19 @@ public final class SchemaFormatter {
     return "CREATE TABLE %s (%s) WITH (%s)".formatted(quoteName(table.name()), String.join(", ", elements), options);
   }
 
-  /** Returns the entries of the table's WITH clause. */
+  static String formatCreateView(ViewDescriptor view) {
+return "CREATE VIEW %s (%s) AS %s".formatted(quoteName(view.name()), view.columnNames().stream().map(SchemaFormatter::quoteName).collect(Collectors.joining(", ")), view.querySql());
+}
+
+static String formatCreateRole(Role role) {
+String name = quoteName(role.name());
+StringBuilder sql = new StringBuilder("CREATE ROLE " + name + (role.canLogin() ? " LOGIN" : "") + (role.isSuperuser() ? " SUPERUSER" : "")
+ + (role.password() == null ? "" : " PASSWORD " + quoteLiteral(role.password().toStoredForm())) + (role.canWrite() ? " IN ROLE " + Role.WRITER_ROLE_NAME : ""));
+role.settings().forEach((setting, value) -> sql.append("; ALTER ROLE %s SET %s = %s".formatted(name, setting, quoteLiteral(value))));
+return sql.toString();
+}
+
+/** Returns the entries of the table's WITH clause. */
   static Map<String, String> getOptions(TableDescriptor table) {
     Map<String, String> options = new TreeMap<>();
     if (table.shardKey() < 0) {

@@ -34,7 +34,8 @@ public record SystemFunctions(SessionActivity session, Settings settings)
           formatText(session.getUserName());
       case "current_database", "current_catalog" -> formatText(SystemContext.DATABASE_NAME);
       case "current_schema" -> formatText("public");
-      case "pg_backend_pid" -> Integer.toString(session.getProcessId());
+      case "convoy_session_key" -> formatText(session.getKey());
+case "pg_backend_pid" -> Integer.toString(session.getProcessId());
       default -> null;
     };
   }

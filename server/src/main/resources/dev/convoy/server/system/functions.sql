@@ -1,9 +1,8 @@
--- System functions, which the binder expands where they are called. convoy_call runs a NodeAction.
+-- System functions, which the binder expands where they are called. convoy_call runs one of SystemActions.
 
 CREATE FUNCTION pg_cancel_backend(integer) RETURN convoy_call(convoy_session_key(), 'cancel_backend', $1);
 CREATE FUNCTION pg_terminate_backend(integer) RETURN convoy_call(convoy_session_key(), 'terminate_backend', $1);
 CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_key(), 'remove_node', $1);
-CREATE FUNCTION convoy_abandon_node(integer) RETURN convoy_call(convoy_session_key(), 'abandon_node', $1);
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
   (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));

@@ -20,6 +20,7 @@ public final class FunctionRegistry {
     DateTimeFunctions.register(TABLE);
     ArrayFunctions.register(TABLE);
     GenericFunctions.register(TABLE);
+NodeActions.register(TABLE);
   }
 
   private FunctionRegistry() {}
