@@ -13,6 +13,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.AggregateSignature;
 import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.function.TypeCoercion;
@@ -102,7 +103,8 @@ final class CallBinder {
           TypeResolver.resolveType(new TypeName(name)),
           CoercionContext.EXPLICIT);
     }
-    if (name.startsWith("json") || name.endsWith("_json") || name.endsWith("_jsonb")) {
+    if ((name.startsWith("json") || name.endsWith("_json") || name.endsWith("_jsonb"))
+        && !FunctionRegistry.containsFunction(name)) {
       throw SqlException.createUnsupported("the JSON function " + name);
     }
     return context.factory.createCall(name.equals("position") ? "strpos" : name, arguments);

@@ -70,6 +70,16 @@ final class FromBinder {
     return switch (item) {
       case FromItem.Table table ->
           createSource(bindTable(table.name()), table.name().name(), table.alias());
+      // A system view also serves as the table function of its name.
+      case FromItem.TableFunction function
+          when function.call().arguments().isEmpty()
+              && context
+                  .findView(new QualifiedName("pg_catalog", function.call().name()))
+                  .isPresent() ->
+          bindItem(
+              new FromItem.Table(
+                  new QualifiedName("pg_catalog", function.call().name()), function.alias()),
+              lateralScope);
       case FromItem.Derived derived ->
           createSource(
               QueryBinder.bindQuery(derived.isLateral() ? lateralScope : scope, derived.query()),

@@ -1,13 +1,14 @@
 package dev.convoy.server.activity;
 
-import java.util.UUID;
-
-import java.time.Duration;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a session that other threads see. */
 public final class SessionActivity {
@@ -18,14 +19,21 @@ public final class SessionActivity {
   private final QueryLog queryLog;
   private final Runnable disconnector;
   private final String key = UUID.randomUUID().toString();
-private final Instant startTime = Instant.now();
+  private final Instant startTime = Instant.now();
   private final Canceller canceller = new Canceller();
+  private final Set<String> portalNames = ConcurrentHashMap.newKeySet();
   private volatile String applicationName = "";
   private volatile String idleState = "idle";
   private volatile @Nullable StatementTrace currentTrace;
   private volatile @Nullable StatementTrace previousTrace;
 
-  SessionActivity(int processId, int secretKey, String userName, String clientAddress, QueryLog queryLog, Runnable disconnector) {
+  SessionActivity(
+      int processId,
+      int secretKey,
+      String userName,
+      String clientAddress,
+      QueryLog queryLog,
+      Runnable disconnector) {
     this.processId = processId;
     this.secretKey = secretKey;
     this.userName = userName;
@@ -34,19 +42,36 @@ private final Instant startTime = Instant.now();
     this.disconnector = disconnector;
   }
 
-  public int getProcessId() { return processId; }
+  public int getProcessId() {
+    return processId;
+  }
 
-  public int getSecretKey() { return secretKey; }
+  public int getSecretKey() {
+    return secretKey;
+  }
 
   /** Returns a text that identifies this session and that other users cannot guess. */
-public String getKey() { return key; }
+  public String getKey() {
+    return key;
+  }
 
-public String getUserName() { return userName; }
+  public String getUserName() {
+    return userName;
+  }
 
-  public Canceller getCanceller() { return canceller; }
+  /** Returns the names of the open portals, which the session keeps current. */
+  public Set<String> getPortalNames() {
+    return portalNames;
+  }
+
+  public Canceller getCanceller() {
+    return canceller;
+  }
 
   /** Returns the statement that {@code convoy.last_query} describes. */
-  public @Nullable StatementTrace getPreviousTrace() { return previousTrace; }
+  public @Nullable StatementTrace getPreviousTrace() {
+    return previousTrace;
+  }
 
   public StatementTrace startTrace(String sql) {
     StatementTrace trace = new StatementTrace(processId, userName, sql);
@@ -68,17 +93,26 @@ public String getUserName() { return userName; }
   }
 
   void cancelStatement() {
-    canceller.cancel(new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    canceller.cancel(
+        new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
   }
 
   void terminate() {
-    canceller.cancel(new SqlException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    canceller.cancel(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
     disconnector.run();
   }
 
   SessionStatus getStatus(int nodeId) {
     StatementTrace trace = currentTrace;
-    return new SessionStatus(nodeId, processId, userName, applicationName, clientAddress, toMicroseconds(startTime),
+    return new SessionStatus(
+        nodeId,
+        processId,
+        userName,
+        applicationName,
+        clientAddress,
+        toMicroseconds(startTime),
         trace == null ? null : toMicroseconds(trace.getStartTime()),
         trace != null && trace.isRunning() ? "active" : idleState,
         trace == null ? "" : trace.getSql());

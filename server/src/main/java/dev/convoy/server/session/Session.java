@@ -1,66 +1,79 @@
 package dev.convoy.server.session;
 
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
-import dev.convoy.server.statement.ClientChannel;
-import dev.convoy.plan.expression.Constant;
-import java.time.Duration;
-import dev.convoy.types.function.EvaluationContext;
-import java.util.function.Function;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import dev.convoy.server.statement.NodeServices;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.OptionalLong;
+import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.RoleWriter;
-import dev.convoy.server.activity.SessionActivity;
-import dev.convoy.server.settings.Setting;
-import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.StatementContext;
+import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
-import dev.convoy.parser.SqlParser;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.parser.syntax.Statement;
-import dev.convoy.server.statement.StatementContext;
-import dev.convoy.optimizer.binder.StatementDescription;
-import dev.convoy.server.statement.StatementResult;
-import dev.convoy.server.activity.StatementTrace;
-import static java.util.Objects.requireNonNull;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs the statements of one client. After any exception, the caller calls {@link #handleFailure}. */
+/**
+ * Runs the statements of one client. After any exception, the caller calls {@link #handleFailure}.
+ */
 public final class Session implements AutoCloseable {
   private static final Duration MAX_IDLE_TIME_WITH_RESOURCES = Duration.ofHours(1);
 
   private final NodeServices node;
   private final SessionActivity activity;
-  private final SessionObjects objects = new SessionObjects();
+  private final SessionObjects objects;
   private final TransactionState transactions;
   private final DataStatementRunner dataRunner;
   private final ControlStatementRunner controlRunner;
 
-  public Session(NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
+  public Session(
+      NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
     this.node = node;
     this.activity = activity;
+    objects = new SessionObjects(activity.getPortalNames());
     transactions = new TransactionState(node.cluster(), settings, objects::closeAllPortals);
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
     controlRunner = new ControlStatementRunner(transactions, settings, client);
   }
 
-  public SessionActivity getActivity() { return activity; }
+  public SessionActivity getActivity() {
+    return activity;
+  }
 
-  public SessionObjects getObjects() { return objects; }
+  public SessionObjects getObjects() {
+    return objects;
+  }
 
-  public Settings getSettings() { return transactions.getSettings(); }
+  public Settings getSettings() {
+    return transactions.getSettings();
+  }
 
-  public TransactionStatus getTransactionStatus() { return transactions.getStatus(); }
+  public TransactionStatus getTransactionStatus() {
+    return transactions.getStatus();
+  }
 
   /** Returns the context for converting values from and to text. */
   public EvaluationContext getFormatContext() {
@@ -70,8 +83,13 @@ public final class Session implements AutoCloseable {
 
   /** Returns how long the session may wait for its client; 0 for no limit. */
   public long getIdleTimeoutMillis() {
-    long timeout = getTransactionStatus() == TransactionStatus.IDLE ? 0 : getSettings().getMilliseconds(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
-    return timeout == 0 && (transactions.holdsResources() || objects.hasNamedPortals()) ? MAX_IDLE_TIME_WITH_RESOURCES.toMillis() : timeout;
+    long timeout =
+        getTransactionStatus() == TransactionStatus.IDLE
+            ? 0
+            : getSettings().getMilliseconds(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
+    return timeout == 0 && (transactions.holdsResources() || objects.hasNamedPortals())
+        ? MAX_IDLE_TIME_WITH_RESOURCES.toMillis()
+        : timeout;
   }
 
   /** Makes the work up to {@link #finishCommand} cancellable, and starts its timeout. */
@@ -94,12 +112,16 @@ public final class Session implements AutoCloseable {
   /** Infers the parameter types of {@code query}, and returns its result columns, if it has any. */
   public Optional<ResultColumns> describeQuery(PreparedQuery query) {
     ParsedStatement parsed = query.getParsed();
-    Optional<ResultColumns> columns = parsed == null ? Optional.empty() : describeStatement(parsed.statement(), query);
+    Optional<ResultColumns> columns =
+        parsed == null ? Optional.empty() : describeStatement(parsed.statement(), query);
     columns.ifPresent(query::checkResultTypes);
     return columns;
   }
 
-  /** Returns the result columns of {@code portal}. A query is started, so that it is bound only once. */
+  /**
+   * Returns the result columns of {@code portal}. A query is started, so that it is bound only
+   * once.
+   */
   public Optional<ResultColumns> describePortal(Portal portal) {
     ParsedStatement parsed = portal.getQuery().getParsed();
     if (parsed == null || isWithoutResult(parsed.statement())) {
@@ -108,13 +130,17 @@ public final class Session implements AutoCloseable {
     if (portal.getResult() == null && !(parsed.statement() instanceof Statement.Select)) {
       return describeQuery(portal.getQuery());
     }
-    return startPortal(portal, Successor.UNKNOWN) instanceof StatementResult.Rows rows ? Optional.of(rows.columns()) : Optional.empty();
+    return startPortal(portal, Successor.UNKNOWN) instanceof StatementResult.Rows rows
+        ? Optional.of(rows.columns())
+        : Optional.empty();
   }
 
   /** Runs the statement of {@code portal} up to its first row, unless that has been done. */
   public StatementResult startPortal(Portal portal, Successor successor) {
     ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
-    if (!(parsed.statement() instanceof Statement.Commit || parsed.statement() instanceof Statement.Rollback || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
+    if (!(parsed.statement() instanceof Statement.Commit
+        || parsed.statement() instanceof Statement.Rollback
+        || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
       transactions.checkNotFailed();
     }
     StatementResult result = portal.getResult();
@@ -155,12 +181,18 @@ public final class Session implements AutoCloseable {
   }
 
   private void publishIdleStatus() {
-    activity.setIdleStatus(getTransactionStatus().getActivityState(), getSettings().getValue(Setting.APPLICATION_NAME));
+    activity.setIdleStatus(
+        getTransactionStatus().getActivityState(),
+        getSettings().getValue(Setting.APPLICATION_NAME));
   }
 
-  private StatementResult runTraced(ParsedStatement parsed, List<Constant> parameters, Successor successor) {
-    boolean mayHavePassword = parsed.statement() instanceof Statement.CreateRole || parsed.statement() instanceof Statement.AlterRole;
-    StatementTrace trace = activity.startTrace(mayHavePassword ? hidePasswords(parsed.sql()) : parsed.sql());
+  private StatementResult runTraced(
+      ParsedStatement parsed, List<Constant> parameters, Successor successor) {
+    boolean mayHavePassword =
+        parsed.statement() instanceof Statement.CreateRole
+            || parsed.statement() instanceof Statement.AlterRole;
+    StatementTrace trace =
+        activity.startTrace(mayHavePassword ? hidePasswords(parsed.sql()) : parsed.sql());
     StatementResult result;
     try {
       transactions.startStatement(SessionActivity.toMicroseconds(trace.getStartTime()));
@@ -172,13 +204,16 @@ public final class Session implements AutoCloseable {
       throw failTrace(trace, failure);
     }
     if (result instanceof StatementResult.Rows rows) {
-      return rows.withSource(new ObservedSource(rows.source(), (rowCount, failure) -> {
-        trace.setRowCount(rowCount);
-        if (failure != null) {
-          trace.setFailure(failure);
-        }
-        activity.finishTrace(trace);
-      }));
+      return rows.withSource(
+          new ObservedSource(
+              rows.source(),
+              (rowCount, failure) -> {
+                trace.setRowCount(rowCount);
+                if (failure != null) {
+                  trace.setFailure(failure);
+                }
+                activity.finishTrace(trace);
+              }));
     }
     activity.finishTrace(trace);
     return result;
@@ -195,29 +230,53 @@ public final class Session implements AutoCloseable {
     return sql.replaceFirst("(?is)\\b(password)\\b.*", "$1 ...");
   }
 
-  private StatementResult runStatement(ParsedStatement parsed, List<Constant> parameters, StatementTrace trace, Successor successor) {
+  private StatementResult runStatement(
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      StatementTrace trace,
+      Successor successor) {
     Function<Function<RoleWriter, StatementResult>, StatementResult> roleRunner =
-        change -> dataRunner.runWrite(parsed.statement(), trace, successor, context -> change.apply(new RoleWriter(context)));
+        change ->
+            dataRunner.runWrite(
+                parsed.statement(),
+                trace,
+                successor,
+                context -> change.apply(new RoleWriter(context)));
     return switch (parsed.statement()) {
-      case Statement.Bindable statement -> dataRunner.runBindable(statement, parameters, trace, successor);
-      case Statement.Explain explain -> dataRunner.runRead(trace, context -> explainStatement(explain, parameters, context));
+      case Statement.Bindable statement ->
+          dataRunner.runBindable(statement, parameters, trace, successor);
+      case Statement.Explain explain ->
+          dataRunner.runRead(trace, context -> explainStatement(explain, parameters, context));
       case Statement.Begin begin -> controlRunner.beginBlock(begin);
       case Statement.Commit _ -> controlRunner.endBlock(true, trace);
       case Statement.Rollback _ -> controlRunner.endBlock(false, trace);
-      case Statement.Savepoint(String name) -> runCommand("SAVEPOINT", () -> transactions.createSavepoint(name));
-      case Statement.ReleaseSavepoint(String name) -> runCommand("RELEASE", () -> transactions.releaseSavepoint(name));
-      case Statement.RollbackToSavepoint(String name) -> runCommand("ROLLBACK", () -> transactions.rollBackToSavepoint(name));
-      case Statement.SetTransaction set -> runCommand("SET", () -> controlRunner.setModes(set.modes(), set.isSessionDefault()));
-      case Statement.SetSetting set -> runCommand("SET", () -> controlRunner.changeSetting(set.name(), set.value(), set.isLocal()));
-      case Statement.ResetSetting reset -> runCommand("RESET", () -> controlRunner.resetSetting(reset.name()));
+      case Statement.Savepoint(String name) ->
+          runCommand("SAVEPOINT", () -> transactions.createSavepoint(name));
+      case Statement.ReleaseSavepoint(String name) ->
+          runCommand("RELEASE", () -> transactions.releaseSavepoint(name));
+      case Statement.RollbackToSavepoint(String name) ->
+          runCommand("ROLLBACK", () -> transactions.rollBackToSavepoint(name));
+      case Statement.SetTransaction set ->
+          runCommand("SET", () -> controlRunner.setModes(set.modes(), set.isSessionDefault()));
+      case Statement.SetSetting set ->
+          runCommand(
+              "SET", () -> controlRunner.changeSetting(set.name(), set.value(), set.isLocal()));
+      case Statement.ResetSetting reset ->
+          runCommand("RESET", () -> controlRunner.resetSetting(reset.name()));
       case Statement.ShowSetting show -> controlRunner.showSetting(show);
-      case Statement.Discard(String target) -> runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
-      case Statement.Prepare prepare -> runCommand("PREPARE", () -> prepareStatement(prepare, parsed.sql()));
-      case Statement.Execute execute -> dataRunner.runBindable(getPreparedStatement(execute), evaluateArguments(execute), trace, successor);
+      case Statement.Discard(String target) ->
+          runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
+      case Statement.Prepare prepare ->
+          runCommand("PREPARE", () -> prepareStatement(prepare, parsed.sql()));
+      case Statement.Execute execute ->
+          dataRunner.runBindable(
+              getPreparedStatement(execute), evaluateArguments(execute), trace, successor);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
-      case Statement.DeclareCursor declare -> runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed.sql(), parameters));
+      case Statement.DeclareCursor declare ->
+          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed.sql(), parameters));
       case Statement.Fetch fetch -> fetchRows(fetch);
-      case Statement.CloseCursor close -> runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
+      case Statement.CloseCursor close ->
+          runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
       case Statement.CreateRole create -> roleRunner.apply(roles -> roles.createRole(create));
       case Statement.AlterRole alter -> roleRunner.apply(roles -> roles.alterRole(alter));
       case Statement.AlterRoleSetting alter -> roleRunner.apply(roles -> roles.alterSetting(alter));
@@ -231,12 +290,15 @@ public final class Session implements AutoCloseable {
     return new StatementResult.Command(tag);
   }
 
-  private StatementResult.Rows explainStatement(Statement.Explain explain, List<Constant> parameters, StatementContext context) {
-    BoundStatement bound = switch (explain.statement()) {
-      case Statement.Bindable statement -> context.bindStatement(statement, parameters);
-      case Statement.Execute execute -> context.bindStatement(getPreparedStatement(execute), evaluateArguments(execute));
-      default -> throw SqlException.createUnsupported("EXPLAIN of this kind of statement");
-    };
+  private StatementResult.Rows explainStatement(
+      Statement.Explain explain, List<Constant> parameters, StatementContext context) {
+    BoundStatement bound =
+        switch (explain.statement()) {
+          case Statement.Bindable statement -> context.bindStatement(statement, parameters);
+          case Statement.Execute execute ->
+              context.bindStatement(getPreparedStatement(execute), evaluateArguments(execute));
+          default -> throw SqlException.createUnsupported("EXPLAIN of this kind of statement");
+        };
     return new QueryRunner(context).runExplain(bound, explain.options());
   }
 
@@ -246,7 +308,8 @@ public final class Session implements AutoCloseable {
       case Statement.Update update -> update.returning().isEmpty();
       case Statement.Delete delete -> delete.returning().isEmpty();
       case Statement.Fetch fetch -> fetch.isMove();
-      case Statement.Select _, Statement.Explain _, Statement.ShowSetting _, Statement.Execute _ -> false;
+      case Statement.Select _, Statement.Explain _, Statement.ShowSetting _, Statement.Execute _ ->
+          false;
       default -> true;
     };
   }
@@ -254,9 +317,12 @@ public final class Session implements AutoCloseable {
   private Optional<ResultColumns> describeStatement(Statement statement, PreparedQuery query) {
     return switch (statement) {
       case Statement.Bindable bindable -> {
-        StatementDescription description = withBinder(binder -> binder.describe(bindable, query.getParameterTypes()));
+        StatementDescription description =
+            withBinder(binder -> binder.describe(bindable, query.getParameterTypes()));
         query.setParameterTypes(description.parameterTypes());
-        yield isWithoutResult(statement) ? Optional.empty() : Optional.of(new ResultColumns(description.columnNames(), description.columnTypes()));
+        yield isWithoutResult(statement)
+            ? Optional.empty()
+            : Optional.of(new ResultColumns(description.columnNames(), description.columnTypes()));
       }
       case Statement.Explain explain -> {
         var _ = describeStatement(explain.statement(), query);
@@ -268,7 +334,8 @@ public final class Session implements AutoCloseable {
       }
       case Statement.ShowSetting show -> Optional.of(controlRunner.showSetting(show).columns());
       case Statement.Execute execute -> describeQuery(objects.getPreparedQuery(execute.name()));
-      case Statement.Fetch fetch when !fetch.isMove() -> describePortal(objects.getPortal(fetch.name()));
+      case Statement.Fetch fetch when !fetch.isMove() ->
+          describePortal(objects.getPortal(fetch.name()));
       default -> Optional.empty();
     };
   }
@@ -280,7 +347,10 @@ public final class Session implements AutoCloseable {
   }
 
   private void prepareStatement(Statement.Prepare prepare, String sql) {
-    PreparedQuery query = new PreparedQuery(new ParsedStatement(prepare.statement(), sql), prepare.parameterTypes().stream().map(Binder::resolveType).toList());
+    PreparedQuery query =
+        new PreparedQuery(
+            new ParsedStatement(prepare.statement(), sql),
+            prepare.parameterTypes().stream().map(Binder::resolveType).toList());
     var _ = describeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
   }
@@ -296,9 +366,18 @@ public final class Session implements AutoCloseable {
   private List<Constant> evaluateArguments(Statement.Execute execute) {
     List<SqlType> types = objects.getPreparedQuery(execute.name()).getParameterTypes();
     if (types.size() != execute.arguments().size()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "prepared statement \"%s\" expects %d parameters but got %d".formatted(execute.name(), types.size(), execute.arguments().size()));
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "prepared statement \"%s\" expects %d parameters but got %d"
+              .formatted(execute.name(), types.size(), execute.arguments().size()));
     }
-    return withBinder(binder -> IntStream.range(0, types.size()).mapToObj(index -> binder.evaluateArgument(execute.arguments().get(index), types.get(index))).toList());
+    return withBinder(
+        binder ->
+            IntStream.range(0, types.size())
+                .mapToObj(
+                    index ->
+                        binder.evaluateArgument(execute.arguments().get(index), types.get(index)))
+                .toList());
   }
 
   private StatementResult deallocateStatement(@Nullable String name) {
@@ -309,9 +388,14 @@ public final class Session implements AutoCloseable {
     return runCommand("DEALLOCATE", () -> objects.removePreparedQuery(name));
   }
 
-  private void declareCursor(Statement.DeclareCursor declare, String sql, List<Constant> parameters) {
+  private void declareCursor(
+      Statement.DeclareCursor declare, String sql, List<Constant> parameters) {
     transactions.checkInBlock("DECLARE CURSOR");
-    Portal cursor = new Portal(new PreparedQuery(new ParsedStatement(declare.query(), sql), List.of()), parameters, List.of());
+    Portal cursor =
+        new Portal(
+            new PreparedQuery(new ParsedStatement(declare.query(), sql), List.of()),
+            parameters,
+            List.of());
     objects.addPortal(declare.name(), cursor);
     var _ = startPortal(cursor, Successor.UNKNOWN);
   }

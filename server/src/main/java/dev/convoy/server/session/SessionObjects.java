@@ -1,10 +1,11 @@
 package dev.convoy.server.session;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
+import java.util.Set;
 
 /** The prepared statements and portals of a session. The unnamed ones have the empty name. */
 public final class SessionObjects {
@@ -14,9 +15,17 @@ public final class SessionObjects {
   private final Map<String, PreparedQuery> preparedQueries = new HashMap<>();
   private final Map<String, Portal> portals = new HashMap<>();
 
+  private final Set<String> publishedPortalNames;
+
+  SessionObjects(Set<String> publishedPortalNames) {
+    this.publishedPortalNames = publishedPortalNames;
+  }
+
   public void addPreparedQuery(String name, PreparedQuery query) {
     if (!name.isEmpty() && preparedQueries.containsKey(name)) {
-      throw new SqlException(SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+      throw new SqlException(
+          SqlState.DUPLICATE_PREPARED_STATEMENT,
+          "prepared statement \"" + name + "\" already exists");
     }
     checkLimit(preparedQueries.size(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
     preparedQueries.put(name, query);
@@ -25,7 +34,9 @@ public final class SessionObjects {
   public PreparedQuery getPreparedQuery(String name) {
     PreparedQuery query = preparedQueries.get(name);
     if (query == null) {
-      throw new SqlException(SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement \"" + name + "\" does not exist");
+      throw new SqlException(
+          SqlState.INVALID_SQL_STATEMENT_NAME,
+          "prepared statement \"" + name + "\" does not exist");
     }
     return query;
   }
@@ -46,17 +57,20 @@ public final class SessionObjects {
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
     portals.put(name, portal);
+    publishedPortalNames.add(name);
   }
 
   public Portal getPortal(String name) {
     Portal portal = portals.get(name);
     if (portal == null) {
-      throw new SqlException(SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
     }
     return portal;
   }
 
   public void closePortal(String name) {
+    publishedPortalNames.remove(name);
     Portal portal = portals.remove(name);
     if (portal != null) {
       portal.close();
@@ -73,7 +87,9 @@ public final class SessionObjects {
 
   private static void checkLimit(int count, int limit, String description) {
     if (count >= limit) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have at most " + limit + " " + description);
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session may have at most " + limit + " " + description);
     }
   }
 }

@@ -1,26 +1,5 @@
 package dev.convoy.server.system;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import dev.convoy.plan.catalog.ColumnDescriptor;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.PhysicalType;
-import dev.convoy.types.format.PostgresTypes;
-import dev.convoy.server.security.Role;
-import dev.convoy.server.activity.SessionStatus;
-import java.util.Set;
-import dev.convoy.server.settings.Setting;
-import dev.convoy.types.SqlType;
-import java.util.stream.Stream;
-import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.types.TypeKind;
-import static java.util.Objects.requireNonNull;
-
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.INTEGER;
@@ -28,6 +7,27 @@ import static dev.convoy.types.SqlType.REAL;
 import static dev.convoy.types.SqlType.SMALLINT;
 import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.activity.SessionStatus;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.PostgresTypes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of {@code pg_catalog} that need the node's state; views.sql derives the others. The
@@ -39,7 +39,8 @@ final class PostgresTables {
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
   private static final SqlType SMALLINT_ARRAY = SqlType.createArray(SMALLINT);
   // These OIDs also appear in the SQL scripts.
-  private static final Map<String, Integer> SCHEMA_OIDS = Map.of(SCHEMA, 11, "public", 2200, "convoy", 13_001);
+  private static final Map<String, Integer> SCHEMA_OIDS =
+      Map.of(SCHEMA, 11, "public", 2200, "convoy", 13_001);
   private static final int ADMINISTRATOR_OID = 10;
   private static final int WRITER_ROLE_OID = 6182;
   private static final int DEFAULT_COLLATION_OID = 100;
@@ -47,12 +48,31 @@ final class PostgresTables {
 
   private record Attribute(long relationOid, int number, ColumnDescriptor column) {}
 
+  private record TypeRow(int oid, String name, String sqlName, int size, SqlType type) {
+    TypeRow(SqlType type) {
+      this(
+          PostgresTypes.getOid(type),
+          PostgresTypes.getName(type),
+          type.toString().replace("bpchar", "character"),
+          PostgresTypes.getSize(type),
+          type);
+    }
+  }
+
   private record RoleRow(long oid, Role role) {}
 
   private PostgresTables() {}
 
   static List<VirtualTable<?>> createTables() {
-    return List.of(createClassTable(), createAttributeTable(), createIndexTable(), createTypeTable(), createRoleTable(), createActivityTable(), createSettingsTable());
+    return List.of(
+        createClassTable(),
+        createAttributeTable(),
+        createIndexTable(),
+        createTypeTable(),
+        createRoleTable(),
+        createActivityTable(),
+        createSettingsTable(),
+        createCursorTable());
   }
 
   private static VirtualTable<CatalogRelation> createClassTable() {
@@ -63,13 +83,25 @@ final class PostgresTables {
         .addColumn("relkind", TEXT, CatalogRelation::kind)
         .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
         .addColumn("reltuples", REAL, relation -> (double) (float) relation.rowCount())
-        .addColumn("relhasindex", BOOLEAN, relation -> relation.kind().equals("r") && !requireNonNull(relation.table()).primaryKey().isEmpty())
-        .addColumn("reloptions", TEXT_ARRAY, relation -> relation.kind().equals("r") ? listOptions(requireNonNull(relation.table())) : null)
+        .addColumn(
+            "relhasindex",
+            BOOLEAN,
+            relation ->
+                relation.kind().equals("r")
+                    && !requireNonNull(relation.table()).primaryKey().isEmpty())
+        .addColumn(
+            "reloptions",
+            TEXT_ARRAY,
+            relation ->
+                relation.kind().equals("r") ? listOptions(requireNonNull(relation.table())) : null)
         .addColumn("reldefinition", TEXT, CatalogRelation::definition)
         .addConstants("relowner", OID, ADMINISTRATOR_OID)
         .addConstants("reltype reloftype relfilenode reltablespace reltoastrelid", OID, 0)
         .addConstants("relpages relchecks", INTEGER, 0)
-        .addConstants("relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", BOOLEAN, false)
+        .addConstants(
+            "relisshared relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition",
+            BOOLEAN,
+            false)
         .addConstants("relispopulated", BOOLEAN, true)
         .addConstants("relpersistence", TEXT, "p")
         .addConstants("relreplident", TEXT, "d")
@@ -78,7 +110,9 @@ final class PostgresTables {
   }
 
   private static List<String> listOptions(TableDescriptor table) {
-    return SchemaFormatter.getOptions(table).entrySet().stream().map(option -> option.getKey() + "=" + option.getValue()).toList();
+    return SchemaFormatter.getOptions(table).entrySet().stream()
+        .map(option -> option.getKey() + "=" + option.getValue())
+        .toList();
   }
 
   private static VirtualTable<Attribute> createAttributeTable() {
@@ -87,9 +121,14 @@ final class PostgresTables {
         .addColumn("attname", TEXT, attribute -> attribute.column().name())
         .addColumn("attnum", SMALLINT, Attribute::number)
         .addColumn("atttypid", OID, attribute -> PostgresTypes.getOid(attribute.column().type()))
-        .addColumn("atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
-        .addColumn("attlen", SMALLINT, attribute -> PostgresTypes.getSize(attribute.column().type()))
-        .addColumn("attndims", INTEGER, attribute -> attribute.column().type().elementType() == null ? 0 : 1)
+        .addColumn(
+            "atttypmod", INTEGER, attribute -> PostgresTypes.getModifier(attribute.column().type()))
+        .addColumn(
+            "attlen", SMALLINT, attribute -> PostgresTypes.getSize(attribute.column().type()))
+        .addColumn(
+            "attndims",
+            INTEGER,
+            attribute -> attribute.column().type().elementType() == null ? 0 : 1)
         .addColumn("attcollation", OID, attribute -> getCollationOid(attribute.column().type()))
         .addColumn("attnotnull", BOOLEAN, attribute -> !attribute.column().isNullable())
         .addColumn("atthasdef", BOOLEAN, attribute -> attribute.column().defaultSql() != null)
@@ -115,35 +154,74 @@ final class PostgresTables {
   }
 
   private static VirtualTable<CatalogRelation> createIndexTable() {
-    Function<CatalogRelation, List<Integer>> key = index -> requireNonNull(index.table()).primaryKey();
-    Function<CatalogRelation, @Nullable Object> zeros = index -> Collections.nCopies(key.apply(index).size(), 0);
-    return new VirtualTable<>(SCHEMA, "pg_index", context -> CatalogRelation.listAll(context).stream().filter(relation -> relation.kind().equals("i")).toList())
+    Function<CatalogRelation, List<Integer>> key =
+        index -> requireNonNull(index.table()).primaryKey();
+    Function<CatalogRelation, @Nullable Object> zeros =
+        index -> Collections.nCopies(key.apply(index).size(), 0);
+    return new VirtualTable<>(
+            SCHEMA,
+            "pg_index",
+            context ->
+                CatalogRelation.listAll(context).stream()
+                    .filter(relation -> relation.kind().equals("i"))
+                    .toList())
         .addColumn("indexrelid", OID, CatalogRelation::oid)
         .addColumn("indrelid", OID, CatalogRelation::tableOid)
         .addColumn("indnatts", SMALLINT, index -> key.apply(index).size())
         .addColumn("indnkeyatts", SMALLINT, index -> key.apply(index).size())
-        .addColumn("indkey", SMALLINT_ARRAY, index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
+        .addColumn(
+            "indkey",
+            SMALLINT_ARRAY,
+            index -> key.apply(index).stream().map(ordinal -> ordinal + 1).toList())
         .addColumn("indoption", SMALLINT_ARRAY, zeros)
         .addColumn("indclass", SqlType.createArray(OID), zeros)
         .addColumn("indcollation", SqlType.createArray(OID), zeros)
-        .addConstants("indisunique indisprimary indimmediate indisvalid indisready indislive", BOOLEAN, true)
-        .addConstants("indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident", BOOLEAN, false)
+        .addConstants(
+            "indisunique indisprimary indimmediate indisvalid indisready indislive", BOOLEAN, true)
+        .addConstants(
+            "indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident",
+            BOOLEAN,
+            false)
         .addConstants("indexprs indpred", TEXT, null);
   }
 
-  private static VirtualTable<SqlType> createTypeTable() {
-    List<SqlType> types = Arrays.stream(TypeKind.values()).filter(kind -> kind != TypeKind.ARRAY && kind != TypeKind.UNKNOWN)
-        .map(SqlType::of).flatMap(type -> Stream.of(type, SqlType.createArray(type))).toList();
+  private static VirtualTable<TypeRow> createTypeTable() {
+    List<TypeRow> types =
+        Stream.concat(
+                Arrays.stream(TypeKind.values())
+                    .filter(kind -> kind != TypeKind.ARRAY && kind != TypeKind.UNKNOWN)
+                    .map(SqlType::of)
+                    .flatMap(type -> Stream.of(type, SqlType.createArray(type)))
+                    .map(TypeRow::new),
+                Stream.of(
+                    new TypeRow(19, "name", "name", 64, TEXT),
+                    new TypeRow(26, "oid", "oid", 4, OID)))
+            .toList();
     return new VirtualTable<>(SCHEMA, "pg_type", _ -> types)
-        .addColumn("oid", OID, PostgresTypes::getOid)
-        .addColumn("typname", TEXT, PostgresTypes::getName)
-        .addColumn("typsqlname", TEXT, type -> type.toString().replace("bpchar", "character"))
-        .addColumn("typlen", SMALLINT, PostgresTypes::getSize)
-        .addColumn("typcategory", TEXT, PostgresTables::getCategory)
-        .addColumn("typelem", OID, type -> type.elementType() == null ? 0 : PostgresTypes.getOid(type.elementType()))
-        .addColumn("typarray", OID, type -> type.elementType() == null ? PostgresTypes.getOid(SqlType.createArray(type)) : 0)
-        .addColumn("typinput", TEXT, type -> type.elementType() == null ? PostgresTypes.getName(type) + "in" : "array_in")
-        .addColumn("typcollation", OID, PostgresTables::getCollationOid)
+        .addColumn("oid", OID, TypeRow::oid)
+        .addColumn("typname", TEXT, TypeRow::name)
+        .addColumn("typsqlname", TEXT, TypeRow::sqlName)
+        .addColumn("typlen", SMALLINT, TypeRow::size)
+        .addColumn("typcategory", TEXT, row -> getCategory(row.type()))
+        .addColumn(
+            "typelem",
+            OID,
+            row ->
+                row.type().elementType() == null
+                    ? 0
+                    : PostgresTypes.getOid(row.type().elementType()))
+        .addColumn(
+            "typarray",
+            OID,
+            row ->
+                row.type().elementType() == null
+                    ? PostgresTypes.getOid(SqlType.createArray(row.type()))
+                    : 0)
+        .addColumn(
+            "typinput",
+            TEXT,
+            row -> row.type().elementType() == null ? row.name() + "in" : "array_in")
+        .addColumn("typcollation", OID, row -> getCollationOid(row.type()))
         .addConstants("typnamespace", OID, SCHEMA_OIDS.get(SCHEMA))
         .addConstants("typowner", OID, ADMINISTRATOR_OID)
         .addConstants("typrelid typbasetype", OID, 0)
@@ -181,7 +259,13 @@ final class PostgresTables {
         .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
         .addColumn("rolcanlogin", BOOLEAN, row -> row.role().canLogin())
         .addColumn("rolcanwrite", BOOLEAN, row -> row.role().canWrite())
-        .addColumn("rolconfig", TEXT_ARRAY, row -> row.role().settings().isEmpty() ? null : row.role().settings().entrySet().stream().map(Object::toString).toList())
+        .addColumn(
+            "rolconfig",
+            TEXT_ARRAY,
+            row ->
+                row.role().settings().isEmpty()
+                    ? null
+                    : row.role().settings().entrySet().stream().map(Object::toString).toList())
         .addConstants("rolinherit", BOOLEAN, true)
         .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
         .addConstants("rolconnlimit", INTEGER, -1)
@@ -191,9 +275,19 @@ final class PostgresTables {
 
   private static List<RoleRow> listRoles(SystemContext context) {
     Set<Long> usedOids = new HashSet<>();
-    List<RoleRow> rows = new ArrayList<>(List.of(new RoleRow(WRITER_ROLE_OID, new Role(Role.WRITER_ROLE_NAME, false, false, true, null, Map.of()))));
+    List<RoleRow> rows =
+        new ArrayList<>(
+            List.of(
+                new RoleRow(
+                    WRITER_ROLE_OID,
+                    new Role(Role.WRITER_ROLE_NAME, false, false, true, null, Map.of()))));
     for (Role role : Role.listAll(context.snapshot())) {
-      rows.add(new RoleRow(role.name().equals(Role.ADMINISTRATOR.name()) ? ADMINISTRATOR_OID : CatalogRelation.allocateOid(role.name(), usedOids), role));
+      rows.add(
+          new RoleRow(
+              role.name().equals(Role.ADMINISTRATOR.name())
+                  ? ADMINISTRATOR_OID
+                  : CatalogRelation.allocateOid(role.name(), usedOids),
+              role));
     }
     return rows;
   }
@@ -216,12 +310,34 @@ final class PostgresTables {
   }
 
   private static List<SessionStatus> listSessions(SystemContext context) {
-    return context.sessions().listSessions(context.cluster().getStatus()).stream().filter(session -> context.canMonitor(session.userName())).toList();
+    return context.sessions().listSessions(context.cluster().getStatus()).stream()
+        .filter(session -> context.canMonitor(session.userName()))
+        .toList();
+  }
+
+  private static VirtualTable<String> createCursorTable() {
+    return new VirtualTable<String>(
+            SCHEMA,
+            "pg_cursors",
+            context ->
+                context.session().getPortalNames().stream()
+                    .filter(name -> !name.isEmpty())
+                    .toList())
+        .addColumn("name", TEXT, name -> name)
+        .addConstants("is_holdable is_binary is_scrollable", BOOLEAN, false);
   }
 
   private static VirtualTable<Map.Entry<String, String>> createSettingsTable() {
-    return new VirtualTable<Map.Entry<String, String>>(SCHEMA, "pg_settings",
-            context -> Arrays.stream(Setting.values()).map(setting -> Map.entry(setting.getParameterName(), context.settings().getValue(setting))).toList())
+    return new VirtualTable<Map.Entry<String, String>>(
+            SCHEMA,
+            "pg_settings",
+            context ->
+                Arrays.stream(Setting.values())
+                    .map(
+                        setting ->
+                            Map.entry(
+                                setting.getParameterName(), context.settings().getValue(setting)))
+                    .toList())
         .addColumn("name", TEXT, Map.Entry::getKey)
         .addColumn("setting", TEXT, Map.Entry::getValue)
         .addConstants("unit category short_desc", TEXT, null);

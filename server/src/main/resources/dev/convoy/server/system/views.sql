@@ -60,6 +60,10 @@ CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT oid AS relid, 'public' AS schemaname, relname, reltuples::bigint AS n_live_tup, 0::bigint AS n_dead_tup
 FROM pg_catalog.pg_class WHERE relkind = 'r' AND relnamespace = 2200;
 
+CREATE VIEW pg_catalog.pg_get_keywords AS
+SELECT word, 'R' AS catcode, 'reserved' AS catdesc
+FROM unnest('{analyse,analyze,do,ilike,isnull,limit,notnull,offset,returning}'::text[]) AS word;
+
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy' AS schema_owner FROM pg_catalog.pg_namespace;
 

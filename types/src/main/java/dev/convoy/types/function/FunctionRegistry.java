@@ -20,7 +20,8 @@ public final class FunctionRegistry {
     DateTimeFunctions.register(TABLE);
     ArrayFunctions.register(TABLE);
     GenericFunctions.register(TABLE);
-NodeActions.register(TABLE);
+    CatalogFunctions.register(TABLE);
+    NodeActions.register(TABLE);
   }
 
   private FunctionRegistry() {}

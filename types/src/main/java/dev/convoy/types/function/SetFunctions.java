@@ -70,6 +70,7 @@ public final class SetFunctions {
                               call.getZoneOf(0))))
           .markFailing();
     }
+    CatalogFunctions.registerSetFunctions(TABLE);
     TABLE.defineTemplate(
         "unnest",
         types -> {

@@ -1,0 +1,70 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterCommandTest {
+  @Test
+  void restartsAddsAndRemovesNodes() throws Exception {
+    try (TestCluster cluster = new TestCluster(3, 4)) {
+      String directory = "--directory=" + cluster.getDirectory();
+      String hosts = "--hosts=127.0.0.1:" + cluster.getSqlPort(1);
+      try (SqlClient client = new SqlClient(cluster.connect(1))) {
+        client.execute("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id");
+      }
+      long pid = cluster.getProcess(1).pid();
+      assertThat(TestCluster.runConvoy("cluster", "status", directory, "--json").getCheckedOutput())
+          .contains(
+              "{\"node_id\": 1, \"pid\": %d, \"state\": \"up\", \"sql_port\": %d, \"http_port\": %d, \"data_directory\": \"%s\"}"
+                  .formatted(
+                      pid,
+                      cluster.getSqlPort(1),
+                      cluster.getHttpPort(1),
+                      cluster.getDataDirectory(1)));
+      cluster.getProcess(2).destroyForcibly();
+      assertThat(TestCluster.runConvoy("cluster", "status", directory, "--json").getCheckedOutput())
+          .contains("{\"node_id\": 2, \"pid\": null, \"state\": \"down\"");
+      assertThat(TestCluster.runConvoy("cluster", "start", directory, "--shards=5").output())
+          .contains("--shards 5 differs from 4");
+      assertThat(
+              TestCluster.runConvoy("node", "--directory=" + cluster.getDataDirectory(1)).output())
+          .contains("another node is using the data directory");
+
+      cluster.startNodes("--nodes=4", "--cores=2");
+      assertThat(cluster.getProcess(1).pid()).isEqualTo(pid);
+      TestCluster.runConvoy("admin", "remove-node", "3", hosts).getCheckedOutput();
+      assertThat(
+              TestCluster.runConvoy("admin", "nodes", hosts)
+                  .getCheckedOutput()
+                  .lines()
+                  .skip(1)
+                  .map(line -> line.substring(0, 1)))
+          .containsExactly("1", "2", "4");
+      try (SqlClient client = new SqlClient(cluster.connect(4))) {
+        assertThat(client.queryValue("SELECT sum(id) FROM items")).isEqualTo("500500");
+      }
+    }
+  }
+
+  @Test
+  void runsTheDemo(@TempDir Path directory) {
+    try {
+      assertThat(
+              TestCluster.runConvoy(
+                      "demo",
+                      "--directory=" + directory,
+                      "--port=" + TestCluster.findFreePorts(),
+                      "--shipments-per-day=500")
+                  .getCheckedOutput())
+          .containsPattern(
+              "(?s)[1-9]\\d* rows in \\d+ ms.*round trips.*rows in \\d+ ms.*Connect: +psql.*cluster stop");
+    } finally {
+      TestCluster.runConvoy("cluster", "stop", "--directory=" + directory);
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package dev.convoy.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.server.NodeConfiguration;
+import dev.convoy.server.NodePorts;
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes with credentials, started as an operator starts them. They listen on loopback only. */
+class SecurityTest {
+  @TempDir static Path directory;
+  private static final List<Process> nodes = new ArrayList<>();
+  private static int port;
+
+  @BeforeAll
+  static void startNodes() throws Exception {
+    port = TestCluster.findFreePorts();
+    Path peers =
+        Files.writeString(
+            directory.resolve("peers"),
+            "1=127.0.0.1:%d\n2=127.0.0.1:%d\n".formatted(port, port + NodePorts.COUNT));
+    TestCluster.runConvoy(
+            "credentials",
+            "--directory",
+            directory.resolve("credentials").toString(),
+            "--peers-file",
+            peers.toString())
+        .getCheckedOutput();
+    for (int nodeId = 1; nodeId <= 2; nodeId++) {
+      ProcessBuilder builder =
+          new ProcessBuilder(
+              TestCluster.LAUNCHER.toString(),
+              "node",
+              "--directory=" + directory.resolve("node-" + nodeId),
+              "--node-id=" + nodeId,
+              "--peers-file=" + peers,
+              "--credentials=" + directory.resolve("credentials/node"),
+              "--memory=512m",
+              "--cores=1",
+              "--shards=2",
+              "--max-connections=4");
+      builder.environment().putAll(TestCluster.getLauncherEnvironment());
+      nodes.add(
+          builder
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("node-" + nodeId + ".log").toFile())
+              .start());
+    }
+    assertThat(
+            runCurl(
+                "/health", "--fail", "--retry", "90", "--retry-delay", "1", "--retry-all-errors"))
+        .endsWith("up\n200");
+  }
+
+  @AfterAll
+  static void stopNodes() throws InterruptedException {
+    for (Process node : nodes) {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void refusesToListenBeyondLoopbackWithoutCredentials() throws IOException {
+    assertThatThrownBy(
+            () ->
+                new NodeConfiguration(
+                    null, "test", InetAddress.ofLiteral("0.0.0.0"), new NodePorts(port), null, 1))
+        .hasMessageContaining("requires --credentials");
+  }
+
+  @Test
+  void runsQueriesOverVerifiedTls() throws Exception {
+    try (SqlClient client = connect("verify-full", "convoy", readPassword())) {
+      client.execute("CREATE TABLE secured AS SELECT generate_series(1, 100) AS id");
+      assertThat(client.queryValue("SELECT sum(id) FROM secured")).isEqualTo("5050");
+    }
+    assertThat(
+            CommandResult.run(
+                    Map.of("PGPASSWORD", readPassword()),
+                    List.of(
+                        "psql",
+                        "-XAtc",
+                        "SELECT 1",
+                        "host=localhost hostaddr=127.0.0.1 user=convoy sslmode=verify-full port="
+                            + port
+                            + " sslrootcert="
+                            + getRootCertificate()))
+                .getCheckedOutput())
+        .isEqualTo("1\n");
+  }
+
+  @Test
+  void refusesPlainTextAndWrongPasswords() throws Exception {
+    assertThatThrownBy(() -> connect("disable", "convoy", readPassword()))
+        .hasMessageContaining("requires TLS");
+    assertThatThrownBy(() -> connect("require", "convoy", "wrong"))
+        .hasMessageContaining("password authentication failed");
+    assertThatThrownBy(() -> connect("require", "nobody", readPassword()))
+        .hasMessageContaining("password authentication failed");
+  }
+
+  @Test
+  void limitsConnections() throws Exception {
+    List<SqlClient> clients = new ArrayList<>();
+    try {
+      assertThatThrownBy(
+              () -> {
+                while (clients.size() < 5) {
+                  clients.add(connect("require", "convoy", readPassword()));
+                }
+              })
+          .hasMessageContaining("too many clients");
+    } finally {
+      for (SqlClient client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  @Test
+  void refusesAnOversizedMessageAtOnce() throws IOException {
+    try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port)) {
+      new DataOutputStream(socket.getOutputStream()).writeInt(1 << 30);
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("08P01", "invalid message length");
+    }
+  }
+
+  @Test
+  void requiresAPasswordForHttp() throws IOException {
+    assertThat(runCurl("/metrics")).endsWith("401");
+    assertThat(runCurl("/", "--user", "convoy:wrong")).endsWith("401");
+    assertThat(runCurl("/metrics", "--user", "convoy:" + readPassword()))
+        .contains("convoy_round_trips_total")
+        .endsWith("200");
+    assertThat(
+            runCurl(
+                "/admin/abandon-node/2", "--request", "POST", "--user", "convoy:" + readPassword()))
+        .endsWith("403");
+  }
+
+  private static SqlClient connect(String sslMode, String user, String password)
+      throws SQLException {
+    return new SqlClient(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/convoy?sslmode=%s&sslrootcert=%s"
+                .formatted(port, sslMode, getRootCertificate()),
+            user,
+            password));
+  }
+
+  private static String runCurl(String path, String... options) {
+    return CommandResult.run(
+            Map.of(),
+            Stream.concat(
+                    Stream.of(
+                        "curl",
+                        "--silent",
+                        "--noproxy",
+                        "*",
+                        "--write-out",
+                        "%{http_code}",
+                        "--cacert",
+                        getRootCertificate().toString(),
+                        "https://127.0.0.1:" + new NodePorts(port).getHttpPort() + path),
+                    Stream.of(options))
+                .toList())
+        .getCheckedOutput();
+  }
+
+  private static Path getRootCertificate() {
+    return directory.resolve("credentials/node/ca.crt");
+  }
+
+  private static String readPassword() throws IOException {
+    return Files.readString(directory.resolve("credentials/password")).strip();
+  }
+}

@@ -1,0 +1,217 @@
+package dev.convoy.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransferTest {
+  private static final List<String> EXPECTED_ROWS =
+      List.of("1|Köln, Süd|1234.50|2026-02-01", "2|null|0.75|2026-12-31");
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    client = new SqlClient(cluster.connect(2));
+    client.execute(
+        "DROP TABLE IF EXISTS import_items, import_new, import_orders, \"Import Notes\" CASCADE; CREATE TABLE import_items (item_id integer PRIMARY KEY, city text, price numeric(9, 2), day date)");
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    client.close();
+  }
+
+  @Test
+  void importsCsvAsPeopleSaveIt() throws Exception {
+    String clean =
+        "item_id,city,price,day\n1,\"Köln, Süd\",1234.5,2026-02-01\n2,,0.75,2026-12-31\n";
+    assertImported(clean.getBytes(UTF_8));
+    assertImported(clean.getBytes(StandardCharsets.UTF_16));
+    assertImported(clean.getBytes(StandardCharsets.ISO_8859_1), "--encoding=latin1");
+    assertImported(
+        "\uFEFFPrice list;;;\r\n\r\nDay;CITY;Item ID;Price\r\n1.2.2026;Köln, Süd;1;1.234,5\r\n;;;\r\n31.12.2026;;2; 0,75\r\n"
+            .getBytes(UTF_8),
+        "--decimal-comma");
+    assertImported(
+        "1\tKöln, Süd\t1,234.50\t02/01/2026\n2\tNA\t.75\t12/31/2026".getBytes(UTF_8),
+        "--no-header",
+        "--date-order=mdy",
+        "--decimal-point",
+        "--null=NA");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "item_id,day\\n1,2026-01-01\\n\\n2,01/02/2026 | line 4, column day, value \"01/02/2026\": the order of day and month is unclear; use --date-order",
+        "item_id;price\\n1;1.234 | --decimal-comma",
+        "item_id,colour\\n1,red | no column \"colour\"",
+        "1,Bonn,2,2026-01-01 | --no-header",
+        "item_id,city\\n1,Köln | --encoding",
+        "item_id,city\\n1,a,b | line 2 has 3 fields",
+        "Title\\nitem_id,price\\n1,2\\n\\n2,free | line 5, column price: \"free\""
+      })
+  void namesTheCauseOfAnUnreadableFileAndStoresNothing(String content, String expectedMessage)
+      throws Exception {
+    CommandResult result =
+        importFile(
+            "import_items.csv", content.replace("\\n", "\n").getBytes(StandardCharsets.ISO_8859_1));
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains(expectedMessage).doesNotContain("Exception");
+    assertThat(client.queryRows("TABLE import_items")).isEmpty();
+  }
+
+  @Test
+  void createsATableWithInferredTypes() throws Exception {
+    String output =
+        importFile(
+                "Import New.csv",
+                "ID,Zip Code,Amount,Paid,Seen At\n1,01067,2.5,TRUE,2026-01-01 10:00\n2,80331,-10.25,,2026-01-02\n"
+                    .getBytes(UTF_8),
+                "--shard-key=import_new=zip_code")
+            .getCheckedOutput();
+    assertThat(output)
+        .contains(
+            "id bigint, zip_code text, amount numeric(18,2), paid boolean, seen_at timestamp",
+            "shard key zip_code, sort key seen_at");
+    assertThat(client.queryRows("SELECT * FROM import_new ORDER BY id"))
+        .containsExactly(
+            "1|01067|2.50|t|2026-01-01 10:00:00", "2|80331|-10.25|null|2026-01-02 00:00:00");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snappy", "zstd", "gzip", "lz4"})
+  void importsParquet(String compression) throws Exception {
+    Path file = directory.resolve("import_new.parquet");
+    try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:")) {
+      new SqlClient(duckdb)
+          .execute(
+              """
+          COPY (SELECT range AS id, CASE WHEN range > 0 THEN 'a"' || chr(10) END AS label, (range / 8)::decimal(20, 3) AS amount, 4000000000::uinteger AS wide, range / 2 AS half,
+            DATE '2026-01-01' AS day, TIMESTAMP '2026-01-01 10:00:00' AS seen_at, range = 1 AS flag FROM range(30000)) TO '%s' (COMPRESSION %s)"""
+                  .formatted(file, compression));
+    }
+    runCommand(cluster, "import", file.toString()).getCheckedOutput();
+    assertThat(client.queryValue("SELECT count(*), count(label), sum(amount) FROM import_new"))
+        .isEqualTo("30000|29999|56248125.000");
+    assertThat(client.queryValue("SELECT * FROM import_new WHERE id = 1"))
+        .isEqualTo("1|a\"\n|0.125|4000000000|0.5|2026-01-01|2026-01-01 10:00:00|t");
+  }
+
+  @Test
+  void importsADump() throws SQLException {
+    String output =
+        runCommand(
+                cluster,
+                "import",
+                "src/test/resources/clients/dump.sql",
+                "--replicate=Import Notes")
+            .getCheckedOutput();
+    assertThat(output)
+        .contains(
+            "table import_orders: shard key order_id, sort key placed_on",
+            "left out: CREATE SEQUENCE",
+            "left out: CREATE INDEX",
+            "FOREIGN KEY",
+            "CHECK",
+            "import_orders.details: the type jsonb; the column is text");
+    assertThat(client.queryRows("SELECT * FROM import_totals")).containsExactly("2|12.50");
+    assertThat(client.queryValue("SELECT \"Text\" FROM \"Import Notes\"")).isEqualTo("a;\nb");
+    client.assertFails(
+        "23505", "INSERT INTO import_orders (order_id, placed_on) VALUES (1, current_date)");
+    assertThat(
+            client.queryValue(
+                "INSERT INTO import_orders (order_id, placed_on) VALUES (9, current_date) RETURNING status"))
+        .isEqualTo("new;");
+  }
+
+  @Test
+  void restoresOneSnapshotIntoAnotherCluster() throws Exception {
+    try (TestCluster source = new TestCluster(1, 2);
+        TestCluster target = new TestCluster(1, 3);
+        SqlClient writer = new SqlClient(source.connect(1));
+        SqlClient reader = new SqlClient(target.connect(1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      writer.execute(
+          """
+          CREATE TABLE credits (id bigint PRIMARY KEY, "Note" text DEFAULT 'a''b', ratio float8) WITH (sort_key = 'Note'); CREATE TABLE debits (id bigint) WITH (distribution = 'replicated');
+          INSERT INTO credits SELECT id, E'line\\n' || id, 1.0::float8 / id FROM generate_series(1, 50000) id; INSERT INTO debits SELECT id FROM credits;
+          CREATE VIEW z_counts AS SELECT (SELECT count(*) FROM credits) c, (SELECT count(*) FROM debits) d; CREATE VIEW a_balance AS SELECT c - d FROM z_counts;
+          CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET statement_timeout = '1min'""");
+      AtomicBoolean isDone = new AtomicBoolean();
+      Future<?> writes =
+          executor.submit(
+              () -> {
+                for (int id = -1; !isDone.get(); id--) {
+                  writer.execute(
+                      "INSERT INTO credits (id) VALUES (%d); INSERT INTO debits VALUES (%d)"
+                          .formatted(id, id));
+                }
+                return true;
+              });
+      CommandResult backup = runCommand(source, "backup", "--directory", directory.toString());
+      isDone.set(true);
+      writes.get();
+      backup.getCheckedOutput();
+      runCommand(target, "restore", "--directory", directory.toString()).getCheckedOutput();
+      assertThat(reader.queryValue("TABLE a_balance")).isEqualTo("0");
+      for (String query :
+          List.of(
+              "SELECT * FROM credits WHERE id > 0 ORDER BY id",
+              "SELECT definition FROM convoy.definitions ORDER BY name")) {
+        assertThat(reader.queryRows(query)).isEqualTo(writer.queryRows(query));
+      }
+      assertThat(runCommand(target, "restore", "--directory", directory.toString()).output())
+          .contains("already exists");
+    }
+  }
+
+  private void assertImported(byte[] content, String... options) throws IOException, SQLException {
+    importFile("import_items.csv", content, options).getCheckedOutput();
+    assertThat(client.queryRows("DELETE FROM import_items RETURNING *"))
+        .containsExactlyInAnyOrderElementsOf(EXPECTED_ROWS);
+  }
+
+  private CommandResult importFile(String name, byte[] content, String... options)
+      throws IOException {
+    return runCommand(
+        cluster,
+        Stream.concat(
+                Stream.of("import", Files.write(directory.resolve(name), content).toString()),
+                Stream.of(options))
+            .toArray(String[]::new));
+  }
+
+  private static CommandResult runCommand(TestCluster target, String... arguments) {
+    return TestCluster.runConvoy(
+        Stream.concat(Stream.of(arguments), Stream.of("--hosts=127.0.0.1:" + target.getSqlPort(1)))
+            .toArray(String[]::new));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.convoy.types.function;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/** Functions that clients use in their catalog queries. */
+final class CatalogFunctions {
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\G\\s*(?:\"((?:[^\"]|\"\")++)\"|([\\p{L}_][\\p{L}\\p{N}_$]*))\\s*(?:\\.(?=.)|$)");
+
+  private CatalogFunctions() {}
+
+  static void register(FunctionTable table) {
+    table
+        .define(
+            "parse_ident",
+            SqlType.createArray(SqlType.TEXT),
+            List.of(SqlType.TEXT),
+            call -> splitQualifiedName(call.getText(0)))
+        .markFailing();
+    // Resolves, because SQLAlchemy calls it for objects that Convoy does not have.
+    table.defineTemplate(
+        "json_build_object",
+        types ->
+            new Overload(
+                    SqlType.TEXT,
+                    StringFunctions.typeUnknownsAsText(types),
+                    _ -> {
+                      throw SqlException.createUnsupported("the JSON function json_build_object");
+                    })
+                .acceptNulls()
+                .markFailing());
+  }
+
+  static void registerSetFunctions(FunctionTable table) {
+    table.defineTemplate(
+        "generate_subscripts",
+        types ->
+            types.size() != 2 || types.getFirst().elementType() == null
+                ? null
+                : new Overload(
+                    SqlType.INTEGER,
+                    List.of(types.getFirst(), SqlType.INTEGER),
+                    call ->
+                        LongStream.rangeClosed(
+                                1, call.getLong(1) == 1 ? call.getElements(0).size() : 0)
+                            .iterator()));
+  }
+
+  private static List<String> splitQualifiedName(String name) {
+    List<String> parts = new ArrayList<>();
+    Matcher matcher = NAME_PART.matcher(name);
+    int end = -1;
+    while (matcher.find()) {
+      parts.add(
+          matcher.group(1) != null
+              ? matcher.group(1).replace("\"\"", "\"")
+              : matcher.group(2).toLowerCase(Locale.ROOT));
+      end = matcher.end();
+    }
+    if (end != name.length()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"" + name + "\"");
+    }
+    return parts;
+  }
+}
