@@ -111,6 +111,11 @@
         <version>6.1.3</version>
       </dependency>
       <dependency>
+        <groupId>io.trino.tpch</groupId>
+        <artifactId>tpch</artifactId>
+        <version>1.4</version>
+      </dependency>
+      <dependency>
         <groupId>org.assertj</groupId>
         <artifactId>assertj-core</artifactId>
         <version>3.27.7</version>
@@ -218,6 +223,14 @@
     <!-- Error Prone on all code, NullAway on the main sources. -->
     <profile>
       <id>lint</id>
+      <dependencies>
+        <!-- The compiler warns unless it can read the annotations of the JDBC driver. -->
+        <dependency>
+          <groupId>org.checkerframework</groupId>
+          <artifactId>checker-qual</artifactId>
+          <version>3.55.1</version>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

@@ -239,6 +239,10 @@ final class ExpressionGenerator {
         });
   }
 
+  /**
+   * The coalesce keeps PostgreSQL 15 from assuming that NULL = ANY (an empty array) is NULL, by
+   * which it drops rows of outer joins.
+   */
   private Fragment createSubqueryPredicate(Scope scope) {
     return switch (random.nextInt(12)) {
       case 0, 1, 2 ->
@@ -273,7 +277,7 @@ final class ExpressionGenerator {
                   queries.createSingleRowQuery(scope, 2))
               : Fragment.of(
                   Kind.PREDICATE,
-                  "$ = ANY (ARRAY($))",
+                  "coalesce($, NULL) = ANY (ARRAY($))",
                   createValue(scope),
                   queries.createQuery(scope, 1));
       default ->

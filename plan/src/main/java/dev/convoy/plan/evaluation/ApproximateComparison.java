@@ -30,8 +30,8 @@ final class ApproximateComparison implements CompiledExpression {
     orderMask = ComparisonEvaluator.getOrderMask(comparison.operator());
     left = new Approximation(comparison.left(), compiler);
     right = new Approximation(comparison.right(), compiler);
-    exact =
-        compiler.compileSubset(comparison, subset -> new ComparisonEvaluator(comparison, subset));
+    RowSubset subset = new RowSubset(comparison, compiler);
+    exact = new SubsetEvaluator(subset, new ComparisonEvaluator(comparison, subset.getCompiler()));
   }
 
   static boolean isApplicable(Comparison comparison) {
@@ -55,7 +55,7 @@ final class ApproximateComparison implements CompiledExpression {
     result.reset(rowCount);
     FlatOperand.mergeNulls(leftVector, result);
     FlatOperand.mergeNulls(rightVector, result);
-    undecidedRows = SubsetEvaluator.reserve(undecidedRows, rowCount);
+    undecidedRows = RowSubset.reserve(undecidedRows, rowCount);
     int undecidedCount =
         decideRows(
             leftVector.getValues(), left.getErrors(), rightVector.getValues(), right.getErrors());

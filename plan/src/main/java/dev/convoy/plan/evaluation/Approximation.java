@@ -11,11 +11,14 @@ import dev.convoy.types.function.Casts;
 import dev.convoy.types.kernel.FlatOperand;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Set;
 
 /**
@@ -80,7 +83,7 @@ final class Approximation {
     }
     switch (source) {
       case Exact(CompiledExpression expression, FlatOperand operand) ->
-          convert(operand.flatten(expression.evaluate(batch)));
+          load(expression.evaluate(batch), operand);
       case Operation(char symbol, Approximation left, Approximation right) -> {
         FlatOperand.mergeNulls(left.evaluate(batch), result);
         FlatOperand.mergeNulls(right.evaluate(batch), result);
@@ -111,10 +114,20 @@ final class Approximation {
         && (cast.type().precision() < 0 || cast.type().scale() >= type.scale());
   }
 
-  private void convert(FlatVector vector) {
+  private void load(Vector vector, FlatOperand operand) {
     FlatOperand.mergeNulls(vector, result);
-    double[] values = result.getValues();
     int rowCount = result.getRowCount();
+    if (vector instanceof ConstantVector constant && rowCount > 0) {
+      convert(constant.getSingleRow(), 1);
+      Arrays.fill(result.getValues(), 1, rowCount, result.getValues()[0]);
+      Arrays.fill(errors, 1, rowCount, errors[0]);
+    } else {
+      convert(operand.flatten(vector), rowCount);
+    }
+  }
+
+  private void convert(FlatVector vector, int rowCount) {
+    double[] values = result.getValues();
     if (vector instanceof NumericVector numerics) {
       long[] unscaled = numerics.getUnscaled();
       byte[] scales = numerics.getScales();

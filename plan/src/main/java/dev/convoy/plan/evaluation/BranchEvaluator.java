@@ -66,9 +66,9 @@ final class BranchEvaluator implements CompiledExpression {
   public Vector evaluate(Batch batch) {
     int rowCount = batch.getRowCount();
     candidates.clear();
-    candidateIndexes = SubsetEvaluator.reserve(candidateIndexes, rowCount);
-    acceptedRows = SubsetEvaluator.reserve(acceptedRows, rowCount);
-    remainingRows = SubsetEvaluator.selectAll(remainingRows, rowCount);
+    candidateIndexes = RowSubset.reserve(candidateIndexes, rowCount);
+    acceptedRows = RowSubset.reserve(acceptedRows, rowCount);
+    remainingRows = RowSubset.selectAll(remainingRows, rowCount);
     int remainingCount = rowCount;
     for (int i = 0; i < branches.size() && remainingCount > 0; i++) {
       Branch branch = branches.get(i);

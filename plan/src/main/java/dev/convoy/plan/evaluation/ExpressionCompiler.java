@@ -9,7 +9,6 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
@@ -26,7 +25,6 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * Compiles expressions into trees of vector operations. {@code input} lists the columns of the
@@ -77,14 +75,16 @@ public final class ExpressionCompiler {
           compileKernel(
               FunctionRegistry.createKernel(
                   call.function(), ConstantEvaluator.getConstants(call.arguments()), context),
-              call.arguments());
+              call.arguments(),
+              call.function().isVolatile());
       case Cast cast ->
           Casts.isIdentity(cast.operand().type(), cast.type())
               ? compileValue(cast.operand())
               : compileKernel(
                   Casts.createKernel(
                       cast.operand().type(), cast.type(), cast.isExplicit(), context),
-                  cast.getOperands());
+                  cast.getOperands(),
+                  false);
       case Comparison comparison ->
           ApproximateComparison.isApplicable(comparison)
               ? new ApproximateComparison(comparison, this)
@@ -94,6 +94,8 @@ public final class ExpressionCompiler {
       case Not not -> compileNot(compileValue(not.operand()));
       case IsNull isNull -> compileIsNull(compileValue(isNull.operand()));
       case InList inList -> new InListEvaluator(inList, this);
+      case Case _, Coalesce _ when BlendEvaluator.isApplicable(expression) ->
+          new BlendEvaluator(expression, this);
       case Case searched -> BranchEvaluator.createForCase(searched, this);
       case Coalesce coalesce -> BranchEvaluator.createForCoalesce(coalesce, this);
     };
@@ -101,18 +103,12 @@ public final class ExpressionCompiler {
 
   /** Compiles {@code expression} for evaluation on some of the rows. */
   SubsetEvaluator compileSubset(Expression expression) {
-    return compileSubset(expression, compiler -> compiler.compileValue(expression));
+    RowSubset subset = new RowSubset(expression, this);
+    return new SubsetEvaluator(subset, subset.getCompiler().compileValue(expression));
   }
 
-  /**
-   * As above, with an evaluator that {@code factory} builds over the columns of {@code expression}.
-   */
-  SubsetEvaluator compileSubset(
-      Expression expression, Function<ExpressionCompiler, CompiledExpression> factory) {
-    List<Column> columns = List.copyOf(Expressions.getColumns(expression));
-    return new SubsetEvaluator(
-        columns.stream().mapToInt(this::getColumnIndex).toArray(),
-        factory.apply(new ExpressionCompiler(columns, context, usesDictionaries)));
+  ExpressionCompiler withInput(List<Column> columns) {
+    return new ExpressionCompiler(columns, context, usesDictionaries);
   }
 
   int getColumnIndex(Column column) {
@@ -123,15 +119,23 @@ public final class ExpressionCompiler {
     return index;
   }
 
-  private CompiledExpression compileKernel(FunctionKernel kernel, List<Expression> arguments) {
+  private CompiledExpression compileKernel(
+      FunctionKernel kernel, List<Expression> arguments, boolean isVolatile) {
     CompiledExpression[] operands =
         arguments.stream().map(this::compileValue).toArray(CompiledExpression[]::new);
     Vector[] vectors = new Vector[operands.length];
     return batch -> {
+      boolean isUniform = !isVolatile && batch.getRowCount() > 1;
       for (int i = 0; i < operands.length; i++) {
         vectors[i] = operands[i].evaluate(batch);
+        isUniform &= vectors[i] instanceof ConstantVector;
       }
-      return kernel.evaluate(vectors, batch.getRowCount());
+      if (!isUniform) {
+        return kernel.evaluate(vectors, batch.getRowCount());
+      }
+      Arrays.setAll(
+          vectors, i -> new ConstantVector(((ConstantVector) vectors[i]).getSingleRow(), 1));
+      return new ConstantVector(kernel.evaluate(vectors, 1), batch.getRowCount());
     };
   }
 

@@ -27,7 +27,7 @@ final class JunctionEvaluator implements CompiledExpression {
     int count = batch.getRowCount();
     result.reset(count);
     Arrays.fill(result.getValues(), 0, count, decidingValue ^ 1);
-    rows = SubsetEvaluator.selectAll(rows, count);
+    rows = RowSubset.selectAll(rows, count);
     for (int i = 0; i < operands.size() && count > 0; i++) {
       count =
           mergeOperand(

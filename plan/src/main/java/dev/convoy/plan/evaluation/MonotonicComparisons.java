@@ -36,9 +36,11 @@ final class MonotonicComparisons {
   private MonotonicComparisons() {}
 
   static Expression unwrap(Comparison comparison, EvaluationContext context) {
-    if (comparison.left() instanceof Constant && !(comparison.right() instanceof Constant)) {
-      Comparison commuted =
-          new Comparison(comparison.operator().commute(), comparison.right(), comparison.left());
+    if (comparison
+            instanceof
+            Comparison(ComparisonOperator operator, Constant constant, Expression operand)
+        && !(operand instanceof Constant)) {
+      Comparison commuted = new Comparison(operator.commute(), operand, constant);
       Expression unwrapped = unwrap(commuted, context);
       return unwrapped.equals(commuted) ? comparison : unwrapped;
     }

@@ -7,6 +7,7 @@ import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,8 @@ public final class FlatOperand {
       for (int row = 0; row < rowCount; row++) {
         nulls[row] |= sourceNulls[row];
       }
+    } else if (source instanceof ConstantVector) {
+      Arrays.fill(nulls, 0, rowCount, true);
     } else {
       for (int row = 0; row < rowCount; row++) {
         nulls[row] |= source.isNull(row);
