@@ -108,6 +108,12 @@ final class NodeCommand implements Callable<Integer> {
   private long maxLogMegabytes = ClusterConfig.DEFAULT_MAX_LOG_BYTES >> 20;
 
   @Option(
+      names = "--warm-up-rounds",
+      description =
+          "Rounds of a scratch workload that gets the engine compiled after the start; 0 for none.")
+  private int warmUpRoundCount = 150;
+
+  @Option(
       names = "--pid-file",
       description = "A file to hold the process id, locked while the node runs.")
   private @Nullable Path pidFile;
@@ -238,7 +244,8 @@ final class NodeCommand implements Callable<Integer> {
         listenAddress,
         ports,
         credentialsDirectory == null ? null : Credentials.load(credentialsDirectory),
-        maxConnectionCount);
+        maxConnectionCount,
+        warmUpRoundCount);
   }
 
   static void checkLayout(int dataNodeCount, int shardCount, int replicaCount) {

@@ -58,6 +58,7 @@ class SecurityTest {
               "--memory=512m",
               "--cores=1",
               "--shards=2",
+              "--warm-up-rounds=5",
               "--max-connections=4");
       builder.environment().putAll(TestCluster.getLauncherEnvironment());
       nodes.add(
@@ -84,7 +85,13 @@ class SecurityTest {
     assertThatThrownBy(
             () ->
                 new NodeConfiguration(
-                    null, "test", InetAddress.ofLiteral("0.0.0.0"), new NodePorts(port), null, 1))
+                    null,
+                    "test",
+                    InetAddress.ofLiteral("0.0.0.0"),
+                    new NodePorts(port),
+                    null,
+                    1,
+                    0))
         .hasMessageContaining("requires --credentials");
   }
 
@@ -117,6 +124,17 @@ class SecurityTest {
         .hasMessageContaining("password authentication failed");
     assertThatThrownBy(() -> connect("require", "nobody", readPassword()))
         .hasMessageContaining("password authentication failed");
+  }
+
+  @Test
+  @org.junit.jupiter.api.Timeout(180)
+  void finishesTheWarmUpAndRemovesItsFiles() throws Exception {
+    Path log = directory.resolve("node-2.log");
+    while (!Files.readString(log).contains("Warm-up")) {
+      Thread.sleep(200);
+    }
+    assertThat(log).content().contains("Warm-up finished");
+    assertThat(directory.resolve("node-2/warm-up")).doesNotExist();
   }
 
   @Test

@@ -103,7 +103,7 @@ public final class TestCluster implements AutoCloseable {
     runConvoy(
             Stream.concat(
                     Stream.of("cluster", "start", "--directory", directory.toString()),
-                    Stream.of(options))
+                    Stream.concat(Stream.of(options), Stream.of("--", "--warm-up-rounds=0")))
                 .toArray(String[]::new))
         .getCheckedOutput();
   }

@@ -1,21 +1,18 @@
 package dev.convoy.server;
 
-import dev.convoy.types.function.NodeActions;
-import dev.convoy.server.system.SystemActions;
-
-import dev.convoy.cluster.node.ClusterNode;
-import dev.convoy.execution.query.QueryCoordinator;
+import dev.convoy.cluster.Cluster;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.server.activity.QueryLog;
-import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;
 import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.SystemActions;
+import dev.convoy.server.warmup.WarmUp;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
+import dev.convoy.types.function.NodeActions;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -31,6 +28,7 @@ public final class Node implements AutoCloseable {
   private final SqlListener sqlListener;
   private final Transport transport;
   private final NodeServices services;
+  private final WarmUp warmUp;
   private final HttpEndpoint httpEndpoint;
 
   /** Starts the node, which is RECOVERING until it has reached its peers. */
@@ -39,6 +37,7 @@ public final class Node implements AutoCloseable {
     InetAddress address = configuration.listenAddress();
     NodePorts ports = configuration.ports();
     Credentials credentials = configuration.credentials();
+    var tlsFiles = credentials == null ? null : credentials.tlsFiles();
     Path directory = configuration.cluster().dataDirectory();
     sqlListener = new SqlListener(new InetSocketAddress(address, ports.sqlPort()));
     transport =
@@ -47,40 +46,39 @@ public final class Node implements AutoCloseable {
                 nodeId,
                 configuration.clusterName(),
                 new InetSocketAddress(address, ports.getClusterPort()),
-                credentials == null ? null : credentials.tlsFiles()));
+                tlsFiles));
     NodeResources resources =
         new NodeResources(
             Runtime.getRuntime().availableProcessors(),
             (long) (Runtime.getRuntime().maxMemory() * QUERY_MEMORY_FRACTION),
             directory.resolve("spill"),
             (long) (Files.getFileStore(directory).getUsableSpace() * SPILL_DISK_FRACTION));
-    ClusterNode cluster = ClusterNode.start(configuration.cluster(), transport, resources);
     PrometheusRegistry registry = new PrometheusRegistry();
-    QueryLog queryLog = new QueryLog(registry);
-    services =
-        new NodeServices(
-            nodeId,
-            cluster,
+    services = NodeServices.start(configuration.cluster(), transport, resources, registry);
+    Cluster cluster = services.cluster();
+    warmUp =
+        new WarmUp(
+            directory.resolve("warm-up"),
+            tlsFiles,
+            configuration.warmUpRoundCount(),
             resources,
-            new QueryCoordinator(transport, resources, cluster::openShard),
-            queryLog,
-            new SessionRegistry(transport, queryLog));
-    registry.register(new NodeMetrics(services, transport.getCounters()));
+            services.coordinator()::getStartedAttemptCount);
+    registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
-AccessPolicy policy = new AccessPolicy(cluster, credentials);
+    AccessPolicy policy = new AccessPolicy(cluster, credentials);
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     httpEndpoint =
         new HttpEndpoint(
             new InetSocketAddress(address, ports.getHttpPort()), services, policy, registry);
+    warmUp.start(cluster);
   }
 
   @Override
   public void close() throws IOException {
     httpEndpoint.close();
     sqlListener.close();
-    services.sessions().terminateAll();
-    services.coordinator().close();
-    services.cluster().close();
+    warmUp.close();
+    services.close();
     transport.close();
   }
 }

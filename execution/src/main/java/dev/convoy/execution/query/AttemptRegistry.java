@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,8 @@ final class AttemptRegistry {
   private final AggregateCache cache;
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
+
+  private final LongAdder startedCount = new LongAdder();
 
   AttemptRegistry(Transport transport, NodeResources resources, ShardOpener shardOpener) {
     this.transport = transport;
@@ -69,6 +72,7 @@ final class AttemptRegistry {
     // Without an exchange no message can arrive.
     Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
     running.add(attempt);
+    startedCount.increment();
     slot.attach(attempt);
     var _ =
         attempt
@@ -80,6 +84,10 @@ final class AttemptRegistry {
                 });
     attempt.startTasks(readTokens, shardOpener);
     return attempt;
+  }
+
+  long getStartedCount() {
+    return startedCount.sum();
   }
 
   int getRunningCount() {

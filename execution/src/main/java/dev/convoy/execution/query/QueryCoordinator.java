@@ -62,6 +62,11 @@ public final class QueryCoordinator implements AutoCloseable {
     return registry.getRunningCount();
   }
 
+  /** Returns the number of attempts that have had tasks on this node. */
+  public long getStartedAttemptCount() {
+    return registry.getStartedCount();
+  }
+
   public int getWaitingQueryCount() {
     return admissionQueue.getWaitingCount();
   }

@@ -1,10 +1,14 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.execution.query.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.transport.Transport;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** What all sessions of a node share. */
 public record NodeServices(
@@ -13,4 +17,29 @@ public record NodeServices(
     NodeResources resources,
     QueryCoordinator coordinator,
     QueryLog queryLog,
-    SessionRegistry sessions) {}
+    SessionRegistry sessions)
+    implements AutoCloseable {
+  /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
+  public static NodeServices start(
+      ClusterConfig config,
+      Transport transport,
+      NodeResources resources,
+      PrometheusRegistry registry) {
+    ClusterNode cluster = ClusterNode.start(config, transport, resources);
+    QueryLog queryLog = new QueryLog(registry);
+    return new NodeServices(
+        transport.getLocalNodeId(),
+        cluster,
+        resources,
+        new QueryCoordinator(transport, resources, cluster::openShard),
+        queryLog,
+        new SessionRegistry(transport, queryLog));
+  }
+
+  @Override
+  public void close() {
+    sessions.terminateAll();
+    coordinator.close();
+    cluster.close();
+  }
+}

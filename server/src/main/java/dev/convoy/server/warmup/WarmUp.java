@@ -1,0 +1,214 @@
+package dev.convoy.server.warmup;
+
+import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.ClusterConfig;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.Resources;
+import dev.convoy.transport.Transport;
+import dev.convoy.transport.TransportConfiguration;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a generic workload on a scratch cluster of two nodes within this process. It shares no data,
+ * port or counter with the real node, and pauses while that one runs queries.
+ */
+public final class WarmUp implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final int SHARD_COUNT = 4;
+  private static final long MAX_LOG_BYTES = 32 << 20;
+  private static final int KEY_COUNT = 1500;
+  private static final int RANDOM_PLAN_PERIOD = 5;
+  // While the node is in use, each statement is followed by a pause of this many times its
+  // duration.
+  private static final int BUSY_PAUSE_FACTOR = 40;
+  private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
+
+  private final Path directory;
+  private final TransportConfiguration.@Nullable TlsFiles tls;
+  private final NodeResources nodeResources;
+  private final LongSupplier attemptCounter;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final AtomicInteger remainingRoundCount;
+  private long attemptCount;
+  private long busyUntilNanos = System.nanoTime();
+
+  /** {@code attemptCounter} counts the queries that the real node has taken part in. */
+  public WarmUp(
+      Path directory,
+      TransportConfiguration.@Nullable TlsFiles tls,
+      int roundCount,
+      NodeResources nodeResources,
+      LongSupplier attemptCounter) {
+    this.directory = directory;
+    this.tls = tls;
+    this.nodeResources = nodeResources;
+    this.attemptCounter = attemptCounter;
+    remainingRoundCount = new AtomicInteger(roundCount);
+  }
+
+  /** Starts the workload in the background, once {@code cluster} is up. */
+  public void start(Cluster cluster) {
+    Thread.ofVirtual()
+        .name("warm-up")
+        .start(
+            () -> {
+              try {
+                deleteDirectory();
+                if (getRemainingRoundCount() > 0) {
+                  waitUntilUp(cluster);
+                  long startNanos = System.nanoTime();
+                  runScratchCluster();
+                  deleteDirectory();
+                  LOGGER.info(
+                      "Warm-up finished after {} s",
+                      TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+                }
+              } catch (IOException | InterruptedException | RuntimeException failure) {
+                LOGGER.warn("Warm-up failed; the node works without it", failure);
+              } finally {
+                close();
+              }
+            });
+  }
+
+  public int getRemainingRoundCount() {
+    return Math.max(0, remainingRoundCount.get());
+  }
+
+  @Override
+  public void close() {
+    remainingRoundCount.set(0);
+  }
+
+  private void runScratchCluster() throws IOException, InterruptedException {
+    String clusterName = UUID.randomUUID().toString();
+    try (Transport first = startTransport(SessionRegistry.MAX_NODE_ID - 1, clusterName);
+        Transport second = startTransport(SessionRegistry.MAX_NODE_ID, clusterName)) {
+      List<NodeDescriptor> nodes =
+          List.of(
+              describeNode(first, NodeRole.DATA),
+              describeNode(second, NodeRole.DATA, NodeRole.METADATA));
+      try (NodeServices gateway = startNode(first, nodes.getFirst(), nodes);
+          NodeServices other = startNode(second, nodes.getLast(), nodes);
+          ScratchClient client = new ScratchClient(gateway)) {
+        waitUntilUp(gateway.cluster());
+        waitUntilUp(other.cluster());
+        runWorkload(client);
+      }
+    }
+  }
+
+  private void runWorkload(ScratchClient client) throws InterruptedException {
+    for (String sql : readStatements("schema.sql")) {
+      client.runStatement(sql);
+    }
+    List<String> workload = readStatements("workload.sql");
+    for (int round = 1;
+        remainingRoundCount.get() > 0;
+        round++, remainingRoundCount.decrementAndGet()) {
+      // Random plans reach the operators and exchanges that only large tables get by cost.
+      client.runStatement(
+          "SET convoy.cost_noise_seed = %d; SET convoy.enable_cache = %b"
+              .formatted(round % RANDOM_PLAN_PERIOD == 0 ? round : 0, round % 2 == 0));
+      for (String template : workload) {
+        long startNanos = System.nanoTime();
+        client.runStatement(
+            template
+                .replace(
+                    ":day", "DATE '" + LocalDate.of(2020, 1, 20).plusDays(random.nextInt(20)) + "'")
+                .replace(":key", Integer.toString(1 + random.nextInt(KEY_COUNT)))
+                .replace(":round", Integer.toString(round)));
+        pauseIfNodeIsBusy(System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  private void pauseIfNodeIsBusy(long statementNanos) throws InterruptedException {
+    long count = attemptCounter.getAsLong();
+    if (count != attemptCount) {
+      attemptCount = count;
+      busyUntilNanos = System.nanoTime() + BUSY_PERIOD.toNanos();
+    }
+    if (System.nanoTime() < busyUntilNanos) {
+      Thread.sleep(Duration.ofNanos(statementNanos * BUSY_PAUSE_FACTOR));
+    }
+  }
+
+  private Transport startTransport(int nodeId, String clusterName) {
+    return Transport.start(
+        new TransportConfiguration(
+            nodeId, clusterName, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls));
+  }
+
+  private static NodeDescriptor describeNode(Transport transport, NodeRole... roles) {
+    InetSocketAddress address = transport.getListenAddress();
+    return new NodeDescriptor(
+        transport.getLocalNodeId(),
+        address.getAddress().getHostAddress(),
+        address.getPort(),
+        List.of(roles));
+  }
+
+  private NodeServices startNode(
+      Transport transport, NodeDescriptor node, List<NodeDescriptor> nodes) throws IOException {
+    Path dataDirectory =
+        Files.createDirectories(directory.resolve(Integer.toString(node.nodeId())));
+    ClusterConfig config =
+        new ClusterConfig(
+            node,
+            dataDirectory,
+            nodes,
+            SHARD_COUNT,
+            1,
+            ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
+            ClusterConfig.DEFAULT_REPLACEMENT_DELAY,
+            MAX_LOG_BYTES);
+    return NodeServices.start(
+        config,
+        transport,
+        nodeResources,
+        new io.prometheus.metrics.model.registry.PrometheusRegistry());
+  }
+
+  private static void waitUntilUp(Cluster cluster) throws InterruptedException {
+    while (cluster.getState() != NodeState.UP) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static List<String> readStatements(String scriptName) {
+    return Resources.readText(WarmUp.class, scriptName)
+        .transform(script -> List.of(script.split(";\n")));
+  }
+
+  private void deleteDirectory() throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.deleteIfExists(path);
+        }
+      }
+    }
+  }
+}
