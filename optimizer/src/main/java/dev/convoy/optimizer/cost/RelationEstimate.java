@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The estimated size of a relation. {@code columns} has exactly its output columns. {@code isTable}
@@ -29,6 +30,15 @@ public record RelationEstimate(
 
   public boolean containsColumn(Column column) {
     return columns.containsKey(column);
+  }
+
+  public RelationEstimate selectColumns(Predicate<Column> isSelected) {
+    if (columns.keySet().stream().allMatch(isSelected)) {
+      return this;
+    }
+    Map<Column, ColumnEstimate> selected = new LinkedHashMap<>(columns);
+    selected.keySet().removeIf(isSelected.negate());
+    return new RelationEstimate(rowCount, selected);
   }
 
   public ColumnEstimate getColumn(Column column) {

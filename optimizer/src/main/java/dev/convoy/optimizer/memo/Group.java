@@ -36,9 +36,6 @@ final class Group {
   final boolean isDeterministic;
   boolean isExplored;
 
-  /** Whether the expressions already are the join orders of a block. */
-  boolean isJoinOrdered;
-
   Group(PlanNode node, RelationEstimate estimate, List<Group> inputs) {
     this.node = node;
     this.estimate = estimate;

@@ -24,13 +24,13 @@ final class JoinEnumerator {
 
   private final JoinGraph graph;
   private final Memo memo;
-  private final Group root;
+
   private final long allRelations;
   private final Map<Long, Group> groups = new LinkedHashMap<>();
 
-  private JoinEnumerator(JoinGraph graph, Group root, Memo memo) {
+  private JoinEnumerator(JoinGraph graph, Memo memo) {
     this.graph = graph;
-    this.root = root;
+
     this.memo = memo;
     allRelations = (1L << graph.relations.size()) - 1;
     for (int index = 0; index < graph.relations.size(); index++) {
@@ -39,25 +39,25 @@ final class JoinEnumerator {
   }
 
   /**
-   * Replaces the expressions of {@code root} by its join orders, if it is the root of a block of
-   * three or more relations.
+   * Returns the group of the join orders of {@code root}, or null unless it is a block of three or
+   * more relations.
    */
-  static void enumerateOrders(Group root, Memo memo) {
-    if (root.node instanceof Project || !JoinGraph.isBlock(root.node)) {
-      return;
+  static @Nullable Group enumerateOrders(PlanNode root, Memo memo) {
+    if (root instanceof Project || !JoinGraph.isBlock(root)) {
+      return null;
     }
-    JoinGraph graph = new JoinGraph(root.node);
+    JoinGraph graph = new JoinGraph(root);
     if (graph.relations.size() < 3) {
-      return;
+      return null;
     }
-    root.expressions.clear();
-    JoinEnumerator enumerator = new JoinEnumerator(graph, root, memo);
+    JoinEnumerator enumerator = new JoinEnumerator(graph, memo);
     List<Split> splits = enumerator.findSplits();
     if (splits.isEmpty()) {
       enumerator.addGreedyOrder();
     } else {
       splits.forEach(enumerator::addSplit);
     }
+    return enumerator.groups.get(enumerator.allRelations);
   }
 
   /**
@@ -94,11 +94,9 @@ final class JoinEnumerator {
   private void addSplit(Split split) {
     long set = split.left() | split.right();
     PlanNode join = createJoin(split);
-    Group group = set == allRelations ? root : groups.get(set);
+    Group group = groups.get(set);
     if (group == null) {
-      group = memo.getGroup(join);
-      group.isJoinOrdered = true;
-      groups.put(set, group);
+      groups.put(set, memo.insertNode(join, graph.getUsedColumns(set)::contains));
     } else {
       memo.addExpression(group, join);
     }
@@ -112,7 +110,7 @@ final class JoinEnumerator {
             split.right(),
             requireNonNull(groups.get(split.right())).node);
     if (join instanceof Filter filter) {
-      memo.getGroup(filter.input()).isJoinOrdered = true;
+      memo.insertNode(filter.input(), _ -> true);
     }
     return join;
   }
@@ -143,7 +141,8 @@ final class JoinEnumerator {
             && graph.canJoin(left, right, allowsProduct)) {
           Split split = new Split(left, right);
           double rowCount =
-              rowCounts.computeIfAbsent(split, _ -> memo.getEstimate(createJoin(split)).rowCount());
+              rowCounts.computeIfAbsent(
+                  split, _ -> memo.insertNode(createJoin(split), _ -> false).estimate.rowCount());
           if (best == null || rowCount < bestRowCount) {
             best = split;
             bestRowCount = rowCount;

@@ -17,6 +17,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,10 +41,29 @@ final class JoinGraph {
   final List<Relation> relations = new ArrayList<>();
   private final List<Conjunct> conjuncts = new ArrayList<>();
   private final Map<Column, Long> columnRelations = new HashMap<>();
+  private final List<Column> outputColumns;
   private int joinCount;
 
   JoinGraph(PlanNode root) {
+    outputColumns = root.getOutputColumns();
     addSubtree(root);
+  }
+
+  /** Returns the columns that are still read once the relations of {@code set} are joined. */
+  Set<Column> getUsedColumns(long set) {
+    Set<Column> columns = new HashSet<>(outputColumns);
+    for (Conjunct conjunct : conjuncts) {
+      if ((conjunct.relations() & ~set) != 0) {
+        Expressions.collectColumns(conjunct.predicate(), columns);
+      }
+    }
+    for (int index = 0; index < relations.size(); index++) {
+      Join join = relations.get(index).join();
+      if (join != null && (set & (1L << index)) == 0) {
+        columns.addAll(NodeExpressions.getReadColumns(join));
+      }
+    }
+    return columns;
   }
 
   static boolean isBlock(PlanNode node) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The groups of one search, and its task budget. */
 final class Memo {
@@ -43,28 +44,40 @@ final class Memo {
   Group getGroup(PlanNode node) {
     Group group = groups.get(node);
     if (group == null) {
-      List<PlanNode> sources =
-          switch (node) {
-            case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
-            case Choice choice -> List.of(choice.forms().getLast());
-            case With with -> {
-              spools.putIfAbsent(with.spoolId(), with);
-              context.properties().registerSpool(with.spoolId(), with.producer());
-              yield List.of(with.body());
-            }
-            default -> node.getInputs();
-          };
-      List<Group> inputs = new ArrayList<>();
-      List<RelationEstimate> estimates = new ArrayList<>();
-      for (PlanNode source : sources) {
-        inputs.add(getGroup(source));
-        estimates.add(inputs.getLast().estimate);
-      }
-      group = new Group(node, estimator.estimateNode(node, estimates), inputs);
+      group = JoinEnumerator.enumerateOrders(node, this);
+      group = group == null ? insertNode(node, _ -> true) : group;
       groups.put(node, group);
-      groupCount++;
-      addExpression(group, node);
     }
+    return group;
+  }
+
+  /**
+   * Creates a group for {@code node} in its present join order. Its consumers read only columns
+   * that are {@code isUsed}.
+   */
+  Group insertNode(PlanNode node, Predicate<Column> isUsed) {
+    List<PlanNode> sources =
+        switch (node) {
+          case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
+          case Choice choice -> List.of(choice.forms().getLast());
+          case With with -> {
+            spools.putIfAbsent(with.spoolId(), with);
+            context.properties().registerSpool(with.spoolId(), with.producer());
+            yield List.of(with.body());
+          }
+          default -> node.getInputs();
+        };
+    List<Group> inputs = new ArrayList<>();
+    List<RelationEstimate> estimates = new ArrayList<>();
+    for (PlanNode source : sources) {
+      inputs.add(getGroup(source));
+      estimates.add(inputs.getLast().estimate);
+    }
+    Group group =
+        new Group(node, estimator.estimateNode(node, estimates).selectColumns(isUsed), inputs);
+    groups.put(node, group);
+    groupCount++;
+    addExpression(group, node);
     return group;
   }
 

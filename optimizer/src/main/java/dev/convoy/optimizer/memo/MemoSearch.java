@@ -114,9 +114,6 @@ public final class MemoSearch {
       return;
     }
     group.isExplored = true;
-    if (!group.isJoinOrdered) {
-      JoinEnumerator.enumerateOrders(group, memo);
-    }
     // Each rule runs once, on the original expressions and on those that earlier rules have added.
     for (ExplorationRule rule : RULES) {
       for (PlanNode expression : List.copyOf(group.expressions)) {

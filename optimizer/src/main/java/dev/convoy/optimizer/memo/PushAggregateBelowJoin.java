@@ -14,6 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Eager aggregation:
@@ -29,6 +30,9 @@ import java.util.Set;
 final class PushAggregateBelowJoin implements ExplorationRule {
   private static final double MAX_GROUP_FRACTION = 0.3;
 
+  /** Input {@code side} of {@code join}, to be grouped by {@code keys}. */
+  private record Target(Join join, int side, List<Column> keys, double removedRowCount) {}
+
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     if (!(expression instanceof Aggregate aggregate)
@@ -36,21 +40,26 @@ final class PushAggregateBelowJoin implements ExplorationRule {
         || !aggregate.aggregates().stream().allMatch(AggregateSplit::isSplittable)) {
       return List.of();
     }
-    PlanNode input = Memo.skipColumnSelections(aggregate.input());
-    if (!(input instanceof Join join)
-        || join.kind() == JoinKind.FULL
-        || !Determinism.isDeterministic(join)) {
-      return List.of();
+    // Only the input that shrinks most is tried. The new aggregate can move further down from
+    // there.
+    Target best = null;
+    for (PlanNode input : memo.getGroup(Memo.skipColumnSelections(aggregate.input())).expressions) {
+      if (input instanceof Join join
+          && join.kind() != JoinKind.FULL
+          && Determinism.isDeterministic(join)) {
+        for (int side = 0; side < (join.kind() == JoinKind.INNER ? 2 : 1); side++) {
+          Target target = findTarget(aggregate, join, side, memo);
+          if (target != null
+              && (best == null || target.removedRowCount() > best.removedRowCount())) {
+            best = target;
+          }
+        }
+      }
     }
-    List<PlanNode> alternatives = new ArrayList<>();
-    for (int side = 0; side < (join.kind() == JoinKind.INNER ? 2 : 1); side++) {
-      addAlternatives(aggregate, join, side, memo, alternatives);
-    }
-    return alternatives;
+    return best == null ? List.of() : createAlternatives(aggregate, best, memo);
   }
 
-  private static void addAlternatives(
-      Aggregate aggregate, Join join, int side, Memo memo, List<PlanNode> alternatives) {
+  private static @Nullable Target findTarget(Aggregate aggregate, Join join, int side, Memo memo) {
     PlanNode source = join.getInputs().get(side);
     RelationEstimate estimate = memo.getEstimate(source);
     Set<Column> arguments =
@@ -62,18 +71,27 @@ final class PushAggregateBelowJoin implements ExplorationRule {
     // Without keys, an empty input would yield a row.
     if (keys.isEmpty()
         || !arguments.stream().allMatch(estimate::containsColumn)
-        || !keys.stream().allMatch(key -> key.type().isEqualityIdentity())
-        || !memo.isPromising(
-            estimate.getGroupCount(keys, 1) <= MAX_GROUP_FRACTION * estimate.rowCount())) {
-      return;
+        || !keys.stream().allMatch(key -> key.type().isEqualityIdentity())) {
+      return null;
     }
+    double groupCount = estimate.getGroupCount(keys, 1);
+    return memo.isPromising(groupCount <= MAX_GROUP_FRACTION * estimate.rowCount())
+        ? new Target(join, side, keys, estimate.rowCount() - groupCount)
+        : null;
+  }
+
+  private static List<PlanNode> createAlternatives(Aggregate aggregate, Target target, Memo memo) {
+    List<PlanNode> alternatives = new ArrayList<>();
     AggregateSplit split =
         requireNonNull(AggregateSplit.splitCalls(aggregate.aggregates(), memo.context.ids()));
     for (boolean isPartial : new boolean[] {false, true}) {
-      List<PlanNode> inputs = new ArrayList<>(join.getInputs());
-      inputs.set(side, new Aggregate(source, keys, split.partialCalls(), isPartial));
-      alternatives.add(
-          new Aggregate(join.withInputs(inputs), aggregate.keys(), split.mergingCalls(), false));
+      List<PlanNode> inputs = new ArrayList<>(target.join().getInputs());
+      inputs.set(
+          target.side(),
+          new Aggregate(inputs.get(target.side()), target.keys(), split.partialCalls(), isPartial));
+      Group join = memo.insertNode(target.join().withInputs(inputs), _ -> true);
+      alternatives.add(new Aggregate(join.node, aggregate.keys(), split.mergingCalls(), false));
     }
+    return alternatives;
   }
 }
