@@ -201,10 +201,14 @@ public final class ColumnReader {
           count,
           selectedCodes.getValues());
       if (getNullCount(block) > 0) {
-        boolean[] nulls = selectedCodes.getWritableNulls();
-        for (int i = start; i < start + count; i++) {
-          nulls[i] = ((chunk[rows[i] >>> 3] >>> (rows[i] & 7)) & 1) != 0;
-        }
+        NullRows.readSelected(
+            chunk,
+            getNullCount(block),
+            getSegment().getBlockRowCount(block),
+            rows,
+            start,
+            count,
+            selectedCodes.getWritableNulls());
       }
       return;
     }
@@ -212,15 +216,13 @@ public final class ColumnReader {
     selectedCodes.appendSelected(blockCodes, rows, start, count);
   }
 
-  /** Copies a block to {@code chunk}, and returns a reader after its NULL bitmap. */
+  /** Copies a block to {@code chunk}, and returns a reader after its NULL rows. */
   private ByteReader loadBlock(int block) {
     int length = getDirectoryInt(block, 20);
     chunk = getSegment().readChunk(getDirectoryInt(block, 16), length, chunk);
-    int bitmapBytes =
-        getNullCount(block) == 0
-            ? 0
-            : Math.ceilDiv(getSegment().getBlockRowCount(block), Long.SIZE) * Long.BYTES;
-    return new ByteReader(chunk, bitmapBytes, length - bitmapBytes);
+    int nullBytes =
+        NullRows.getByteCount(getNullCount(block), getSegment().getBlockRowCount(block));
+    return new ByteReader(chunk, nullBytes, length - nullBytes);
   }
 
   private void decodeCodes(int block, ByteReader input) {
@@ -233,16 +235,8 @@ public final class ColumnReader {
   private void resetToBlock(FlatVector vector, int block) {
     int rowCount = getSegment().getBlockRowCount(block);
     vector.reset(rowCount);
-    if (getNullCount(block) == 0) {
-      return;
-    }
-    boolean[] nulls = vector.getWritableNulls();
-    for (int start = 0; start < rowCount; start += Long.SIZE) {
-      for (long word = (long) PackedLongs.LONGS.get(chunk, start >>> 3);
-          word != 0;
-          word &= word - 1) {
-        nulls[start + Long.numberOfTrailingZeros(word)] = true;
-      }
+    if (getNullCount(block) > 0) {
+      NullRows.read(chunk, getNullCount(block), rowCount, vector.getWritableNulls());
     }
   }
 

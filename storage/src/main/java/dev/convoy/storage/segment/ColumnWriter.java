@@ -12,7 +12,6 @@ import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes one column of a segment. */
 final class ColumnWriter {
@@ -24,6 +23,7 @@ final class ColumnWriter {
   private final ByteWriter output;
   private final LongBlockCodec codec = new LongBlockCodec();
   private final long[] blockCodes = new long[Batch.MAX_ROW_COUNT];
+  private final int[] nullRows = new int[Batch.MAX_ROW_COUNT];
   private final long[] hashes;
   private long blockMinimum;
   private long blockMaximum;
@@ -57,7 +57,7 @@ final class ColumnWriter {
     for (int end : layout.blockEnds()) {
       int offset = output.getSize();
       int nullCount = writeNulls(vector, start, end - start);
-      gatherCodes(encoding.codes(), nullCount == 0 ? null : vector.getNulls(), start, end - start);
+      gatherCodes(encoding.codes(), nullCount, start, end - start);
       writeValues(vector, encoding.format(), role, start, end - start);
       Chunk chunk = Chunk.finish(output, offset);
       entries.writeLong(blockMinimum);
@@ -161,24 +161,19 @@ final class ColumnWriter {
     return text.isNull(row) ? 0 : text.getOffsets()[row + 1] - text.getOffsets()[row];
   }
 
-  /** Writes the NULL bitmap of a block, unless it is empty, and returns the NULL count. */
+  /** Writes the NULL rows of a block, also to {@code nullRows}, and returns their count. */
   private int writeNulls(FlatVector vector, int start, int count) {
     boolean[] nulls = vector.getNulls();
     if (nulls == null) {
       return 0;
     }
     int[] rows = layout.rows();
-    long[] words = new long[Math.ceilDiv(count, Long.SIZE)];
     int nullCount = 0;
     for (int i = 0; i < count; i++) {
-      if (nulls[rows[start + i]]) {
-        words[i >>> 6] |= 1L << i;
-        nullCount++;
-      }
+      nullRows[nullCount] = i;
+      nullCount += nulls[rows[start + i]] ? 1 : 0;
     }
-    for (int i = 0; nullCount > 0 && i < words.length; i++) {
-      output.writeLong(words[i]);
-    }
+    NullRows.write(nullRows, nullCount, count, output);
     return nullCount;
   }
 
@@ -186,32 +181,23 @@ final class ColumnWriter {
    * Fills {@code blockCodes} and the block's range. A NULL repeats its neighbour, which keeps runs
    * and ranges.
    */
-  private void gatherCodes(long[] codes, boolean @Nullable [] nulls, int start, int count) {
+  private void gatherCodes(long[] codes, int nullCount, int start, int count) {
     int[] rows = layout.rows();
     long[] gathered = blockCodes;
     for (int i = 0; i < count; i++) {
       gathered[i] = codes[rows[start + i]];
     }
-    blockMinimum = Long.MAX_VALUE;
-    blockMaximum = Long.MIN_VALUE;
-    if (nulls != null) {
-      int first = 0;
-      while (first < count && nulls[rows[start + first]]) {
-        first++;
-      }
-      Arrays.fill(gathered, 0, first, first < count ? gathered[first] : 0);
-      if (first == count) {
-        return;
-      }
-      for (int i = first + 1; i < count; i++) {
-        if (nulls[rows[start + i]]) {
-          gathered[i] = gathered[i - 1];
-        }
-      }
+    int leadingCount = 0;
+    while (leadingCount < nullCount && nullRows[leadingCount] == leadingCount) {
+      leadingCount++;
+    }
+    Arrays.fill(gathered, 0, leadingCount, leadingCount < count ? gathered[leadingCount] : 0);
+    for (int i = leadingCount; i < nullCount; i++) {
+      gathered[nullRows[i]] = gathered[nullRows[i] - 1];
     }
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
+    for (int i = leadingCount; i < count; i++) {
       minimum = Math.min(minimum, gathered[i]);
       maximum = Math.max(maximum, gathered[i]);
     }

@@ -4,6 +4,7 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.TextVector;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,18 @@ public record DigitPattern(byte[] prefix, int digitCount) {
 
   private static final int MAX_DIGIT_COUNT = 18;
   private static final int MAX_PREFIX_BYTES = 256;
+  private static final int GROUP_BASE = 10_000;
+  // The four ASCII digits of each number, in little-endian order.
+  private static final int[] DIGIT_GROUPS =
+      IntStream.range(0, GROUP_BASE)
+          .map(
+              n ->
+                  0x30303030
+                      | (n / 1000)
+                      | ((n / 100 % 10) << 8)
+                      | ((n / 10 % 10) << 16)
+                      | ((n % 10) << 24))
+          .toArray();
 
   /**
    * Returns a pattern that all non-NULL rows match and writes their numbers to {@code codes}, or
@@ -118,29 +131,20 @@ public record DigitPattern(byte[] prefix, int digitCount) {
     return count;
   }
 
-  /**
-   * Writes {@code count} digits, most significant first, and may overwrite the 8 bytes after them.
-   */
+  /** Writes {@code count} digits at {@code position}, and returns their end. */
   private static int writeDigits(long number, int count, byte[] bytes, int position) {
-    if (count > 16) {
-      writeUpToEightDigits(number / 10_000_000_000_000_000L, count - 16, bytes, position);
-      writeUpToEightDigits(number / 100_000_000 % 100_000_000, 8, bytes, position + count - 16);
-    } else if (count > 8) {
-      writeUpToEightDigits(number / 100_000_000, count - 8, bytes, position);
+    long remaining = number;
+    int end = position + count;
+    while (end - position >= 4) {
+      long quotient = remaining / GROUP_BASE;
+      end -= 4;
+      PackedLongs.INTS.set(bytes, end, DIGIT_GROUPS[(int) (remaining - quotient * GROUP_BASE)]);
+      remaining = quotient;
     }
-    writeUpToEightDigits(
-        number % 100_000_000, Math.min(count, 8), bytes, position + Math.max(0, count - 8));
+    for (int digits = DIGIT_GROUPS[(int) remaining]; end > position; digits <<= 8) {
+      bytes[--end] = (byte) (digits >>> 24);
+    }
     return position + count;
-  }
-
-  // Splits the number into 2, 4 and then 8 lanes of one long, dividing by multiplication.
-  private static void writeUpToEightDigits(long number, int count, byte[] bytes, int position) {
-    long halves = (number / 10_000) | ((number % 10_000) << 32);
-    long hundreds = ((halves * 10_486) >>> 20) & 0x0000007F0000007FL;
-    long pairs = hundreds | ((halves - hundreds * 100) << 16);
-    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
-    long digits = tens | ((pairs - tens * 10) << 8) | 0x3030303030303030L;
-    PackedLongs.LONGS.set(bytes, position, digits >>> (8 * (8 - count)));
   }
 
   void write(ByteWriter output) {

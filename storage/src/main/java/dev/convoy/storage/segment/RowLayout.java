@@ -29,6 +29,12 @@ import java.util.stream.IntStream;
 public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clusteringOrdinal) {
   public static final int NONE = -1;
   private static final int MIN_DAY_ROW_COUNT = 1024;
+  // Ordering each key's rows by the next best key speeds up grouping by both by about 20%. It is
+  // off because
+  // range joins then have to sort by time, which costs them 25-50%. Turn it on for a workload
+  // without
+  // range joins. See "A second clustering key" in journal/storage.md.
+  private static final boolean CLUSTERS_BY_SECOND_KEY = false;
   private static final int SAMPLE_SIZE = 8192;
   private static final double MIN_SAMPLE_RUN_LENGTH = 2.5;
 
@@ -55,9 +61,18 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
     int clusteringOrdinal =
         days.isEmpty()
             ? NONE
-            : clusteringHint != NONE ? clusteringHint : chooseClusteringKey(table, batch, rows);
+            : clusteringHint != NONE
+                ? clusteringHint
+                : chooseClusteringKey(table, batch, rows, NONE);
+    int secondOrdinal =
+        clusteringOrdinal == NONE || !CLUSTERS_BY_SECOND_KEY
+            ? NONE
+            : chooseClusteringKey(table, batch, rows, clusteringOrdinal);
     int position = 0;
     for (int[] day : days) {
+      if (secondOrdinal != NONE) {
+        RowSorter.sortRows(batch.getVector(secondOrdinal).flatten(), rows, day[0], day[1]);
+      }
       if (clusteringOrdinal != NONE) {
         RowSorter.sortRows(batch.getVector(clusteringOrdinal).flatten(), rows, day[0], day[1]);
       }
@@ -135,12 +150,14 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
    * more groups a key has, the less of its aggregation state fits the cache, so the more its order
    * gains.
    */
-  private static int chooseClusteringKey(TableDescriptor table, Batch batch, int[] rows) {
+  private static int chooseClusteringKey(
+      TableDescriptor table, Batch batch, int[] rows, int excludedOrdinal) {
     int bestOrdinal = NONE;
     int bestDistinctCount = 1;
     for (int ordinal = 0; ordinal < table.columns().size(); ordinal++) {
       if (batch.getVector(ordinal).flatten() instanceof LongVector keys
-          && keys.getType().isInteger()) {
+          && keys.getType().isInteger()
+          && ordinal != excludedOrdinal) {
         int distinctCount =
             countDistinctInSample(
                 rows.length,

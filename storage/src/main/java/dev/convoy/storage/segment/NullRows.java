@@ -1,0 +1,85 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The NULL rows at the start of a block's chunk: 16-bit row indexes if they are few, else a bitmap.
+ * Indexes decode faster, because their loop has no branch to mispredict.
+ */
+final class NullRows {
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private NullRows() {}
+
+  private static boolean isList(int nullCount, int rowCount) {
+    return nullCount * Short.SIZE <= rowCount;
+  }
+
+  static int getByteCount(int nullCount, int rowCount) {
+    return isList(nullCount, rowCount)
+        ? nullCount * Short.BYTES
+        : Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES;
+  }
+
+  /** Writes the ascending {@code nullRows[0, nullCount)} of a block with {@code rowCount} rows. */
+  static void write(int[] nullRows, int nullCount, int rowCount, ByteWriter output) {
+    int offset = output.extend(getByteCount(nullCount, rowCount));
+    byte[] bytes = output.getBuffer();
+    Arrays.fill(bytes, offset, output.getSize(), (byte) 0);
+    for (int i = 0; i < nullCount; i++) {
+      if (isList(nullCount, rowCount)) {
+        SHORTS.set(bytes, offset + i * Short.BYTES, (short) nullRows[i]);
+      } else {
+        bytes[offset + (nullRows[i] >>> 3)] |= (byte) (1 << (nullRows[i] & 7));
+      }
+    }
+  }
+
+  /** Sets the flags of the NULL rows in {@code nulls}, and leaves the others. */
+  static void read(byte[] chunk, int nullCount, int rowCount, boolean[] nulls) {
+    if (isList(nullCount, rowCount)) {
+      for (int i = 0; i < nullCount; i++) {
+        nulls[(short) SHORTS.get(chunk, i * Short.BYTES)] = true;
+      }
+      return;
+    }
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      for (long word = (long) PackedLongs.LONGS.get(chunk, start >>> 3);
+          word != 0;
+          word &= word - 1) {
+        nulls[start + Long.numberOfTrailingZeros(word)] = true;
+      }
+    }
+  }
+
+  /**
+   * Sets {@code nulls[i]} to whether {@code rows[i]} is NULL, for {@code count} indexes from {@code
+   * offset}.
+   */
+  static void readSelected(
+      byte[] chunk,
+      int nullCount,
+      int rowCount,
+      int[] rows,
+      int offset,
+      int count,
+      boolean[] nulls) {
+    byte[] bitmap = chunk;
+    if (isList(nullCount, rowCount)) {
+      bitmap = new byte[Batch.MAX_ROW_COUNT / Byte.SIZE];
+      for (int i = 0; i < nullCount; i++) {
+        int row = (short) SHORTS.get(chunk, i * Short.BYTES);
+        bitmap[row >>> 3] |= (byte) (1 << (row & 7));
+      }
+    }
+    for (int i = offset; i < offset + count; i++) {
+      nulls[i] = ((bitmap[rows[i] >>> 3] >>> (rows[i] & 7)) & 1) != 0;
+    }
+  }
+}
