@@ -84,13 +84,16 @@ public final class OperatorContext {
   /**
    * Returns the value that the first worker on this node computes for {@code key}; the others wait
    * for it. Workers on one node share the plan's objects, so {@code key} is a plan node, compared
-   * by identity. A worker that waits runs {@code beforeWaiting} first, to close the input that it would have read.
+   * by identity. A worker that waits runs {@code beforeWaiting} first, to close the input that it
+   * would have read.
    */
-  public <T> T shareOnNode(Object key, Class<T> type, Supplier<T> supplier, Runnable beforeWaiting) {
+  public <T> T shareOnNode(
+      Object key, Class<T> type, Supplier<T> supplier, Runnable beforeWaiting) {
     CompletableFuture<Object> created = new CompletableFuture<>();
     CompletableFuture<Object> existing = nodeValues.putIfAbsent(new IdentityKey(key), created);
     if (existing != null) {
-      beforeWaiting.run(); return type.cast(task.await(existing));
+      beforeWaiting.run();
+      return type.cast(task.await(existing));
     }
     try {
       T value = supplier.get();

@@ -1,25 +1,25 @@
 package dev.convoy.execution.aggregate;
 
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.hash.HashTables;
+import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
-import java.util.ArrayDeque;
+import dev.convoy.runtime.SpillFile;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.execution.ColumnLayout;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import dev.convoy.execution.hash.HashTables;
 import java.util.List;
-import dev.convoy.types.MemoryReservation;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.runtime.SpillFile;
-import dev.convoy.execution.hash.SpillPartitions;
 
 /**
  * Hash aggregation. When memory runs out, the table stops accepting new groups: rows of its groups
- * are still aggregated, and the others are spilled by hash, to be aggregated one partition at a time.
- * So no state is ever serialized, and each group receives its rows in input order.
+ * are still aggregated, and the others are spilled by hash, to be aggregated one partition at a
+ * time. So no state is ever serialized, and each group receives its rows in input order.
  */
 public final class AggregateOperator implements BatchSource {
   // A spilled partition may always use this much, so that every pass completes some groups.
@@ -44,8 +44,13 @@ public final class AggregateOperator implements BatchSource {
   }
 
   public static BatchSource create(Aggregate node, BatchSource input, OperatorContext context) {
-    boolean canFlush = node.isPartial() && !node.keys().isEmpty() && node.aggregates().stream().noneMatch(AggregateCall::isDistinct);
-    return canFlush ? new PartialAggregateOperator(node, input, context) : new AggregateOperator(node, input, context, 0);
+    boolean canFlush =
+        node.isPartial()
+            && !node.keys().isEmpty()
+            && node.aggregates().stream().noneMatch(AggregateCall::isDistinct);
+    return canFlush
+        ? new PartialAggregateOperator(node, input, context)
+        : new AggregateOperator(node, input, context, 0);
   }
 
   @Override
@@ -65,7 +70,9 @@ public final class AggregateOperator implements BatchSource {
     }
     while (!pendingPartitions.isEmpty()) {
       if (partitionOperator == null) {
-        partitionOperator = new AggregateOperator(node, pendingPartitions.getFirst().openReader(), context, depth + 1);
+        partitionOperator =
+            new AggregateOperator(
+                node, pendingPartitions.getFirst().openReader(), context, depth + 1);
       }
       Batch batch = partitionOperator.readBatch();
       if (batch != null) {
@@ -97,7 +104,12 @@ public final class AggregateOperator implements BatchSource {
 
   private void spillRemainingInput(AggregationTable groups) {
     List<Column> columns = node.input().getOutputColumns();
-    SpillPartitions partitions = new SpillPartitions(ColumnLayout.getTypes(columns), ColumnLayout.getIndexes(columns, node.keys()), depth, context);
+    SpillPartitions partitions =
+        new SpillPartitions(
+            ColumnLayout.getTypes(columns),
+            ColumnLayout.getIndexes(columns, node.keys()),
+            depth,
+            context);
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
       context.checkpoint();
       partitions.writeBatch(groups.addRowsOfExistingGroups(batch));

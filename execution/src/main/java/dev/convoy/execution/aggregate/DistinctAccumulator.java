@@ -1,18 +1,21 @@
 package dev.convoy.execution.aggregate;
 
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.Accumulator;
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.execution.hash.GroupIdTable;
-import java.util.List;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
-/** Passes on the first occurrence of each argument tuple in each group. Cannot merge or reset groups. */
+/**
+ * Passes on the first occurrence of each argument tuple in each group. Cannot merge or reset
+ * groups.
+ */
 final class DistinctAccumulator implements Accumulator {
   private final Accumulator accumulator;
   private final GroupIdTable seenTuples;
@@ -41,7 +44,8 @@ final class DistinctAccumulator implements Accumulator {
       groupIdVector.getValues()[row] = groupIds[row];
     }
     Vector[] tuple = new Vector[arguments.getColumnCount() + 1];
-    Arrays.setAll(tuple, i -> i < arguments.getColumnCount() ? arguments.getVector(i) : groupIdVector);
+    Arrays.setAll(
+        tuple, i -> i < arguments.getColumnCount() ? arguments.getVector(i) : groupIdVector);
     int previousCount = seenTuples.getGroupCount();
     seenTuples.insertGroups(new Batch(rowCount, tuple), ids);
     int newCount = seenTuples.getGroupCount() - previousCount;

@@ -1,17 +1,17 @@
 package dev.convoy.execution.aggregate;
 
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.execution.ColumnLayout;
 import dev.convoy.types.vector.FlatVector;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.convoy.types.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.execution.OperatorContext;
 import dev.convoy.types.vector.Vector;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregation before an exchange, which may return a group more than once. It never spills: it
@@ -44,7 +44,10 @@ final class PartialAggregateOperator implements BatchSource {
     List<Column> columns = node.input().getOutputColumns();
     this.keyIndexes = ColumnLayout.getIndexes(columns, node.keys());
     this.rowStates = new GroupStates(node.aggregates(), columns);
-    this.rowResults = node.aggregates().stream().map(call -> FlatVector.create(call.output().type())).toArray(FlatVector[]::new);
+    this.rowResults =
+        node.aggregates().stream()
+            .map(call -> FlatVector.create(call.output().type()))
+            .toArray(FlatVector[]::new);
   }
 
   @Override
@@ -86,7 +89,8 @@ final class PartialAggregateOperator implements BatchSource {
       rowCount += batch.getRowCount();
       long byteCount = groups.getRetainedBytes();
       boolean isFull = byteCount > MAX_TABLE_BYTES || !reservation.tryResize(byteCount);
-      if ((isFull || groups.getGroupCount() >= SAMPLE_GROUP_COUNT) && groups.getGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
+      if ((isFull || groups.getGroupCount() >= SAMPLE_GROUP_COUNT)
+          && groups.getGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
         remainingBypassRowCount = nextBypassRowCount;
         nextBypassRowCount *= 2;
         break;

@@ -1,8 +1,8 @@
 package dev.convoy.execution.hash;
 
+import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
-import dev.convoy.types.vector.VectorHasher;
 
 /** One thread's temporary arrays for one table. */
 final class KeyScratch {

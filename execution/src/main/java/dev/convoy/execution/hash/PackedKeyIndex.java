@@ -11,7 +11,9 @@ sealed interface PackedKeyIndex permits DenseKeyIndex, SparseKeyIndex {
   /** Fills an empty index with {@code keys[i]} as the key of group {@code i}. */
   void addDistinctKeys(long[] keys, int groupCount);
 
-  /** Writes the group ids, or {@link GroupIdTable#NOT_FOUND}. Keys may be {@link KeyPacker#ABSENT}. */
+  /**
+   * Writes the group ids, or {@link GroupIdTable#NOT_FOUND}. Keys may be {@link KeyPacker#ABSENT}.
+   */
   void findKeys(long[] keys, int rowCount, int[] groupIds);
 
   long getRetainedBytes();

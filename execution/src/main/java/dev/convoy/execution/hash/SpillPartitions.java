@@ -1,18 +1,18 @@
 package dev.convoy.execution.hash;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
-import java.util.List;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * Writes rows to spill files by the hash of their keys. Each {@code depth} uses an independent hash,
- * so that a partition can be partitioned again.
+ * Writes rows to spill files by the hash of their keys. Each {@code depth} uses an independent
+ * hash, so that a partition can be partitioned again.
  */
 public final class SpillPartitions implements AutoCloseable {
   public static final int PARTITION_COUNT = 32;
@@ -29,7 +29,8 @@ public final class SpillPartitions implements AutoCloseable {
   private BatchBuilder[] buffers = new BatchBuilder[PARTITION_COUNT];
 
   /** Without {@code keyIndexes}, all rows go to partition 0. */
-  public SpillPartitions(List<SqlType> types, int[] keyIndexes, int depth, OperatorContext context) {
+  public SpillPartitions(
+      List<SqlType> types, int[] keyIndexes, int depth, OperatorContext context) {
     this.keyIndexes = keyIndexes;
     this.seed = VectorHasher.hashLong(depth + 1L);
     Arrays.setAll(files, _ -> context.createSpillFile(types));
@@ -50,7 +51,8 @@ public final class SpillPartitions implements AutoCloseable {
       if (buffers[partition].getRowCount() + count > BUFFERED_ROW_COUNT) {
         flushBuffer(partition);
       }
-      buffers[partition].appendSelected(batch, partitioner.getRows(), partitioner.getOffset(partition), count);
+      buffers[partition].appendSelected(
+          batch, partitioner.getRows(), partitioner.getOffset(partition), count);
     }
   }
 

@@ -1,14 +1,14 @@
 package dev.convoy.execution.join;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.RowSelector;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.RowSelector;
-import dev.convoy.types.SqlType;
 
 /** Groups the build rows by some leading columns of their layout. */
 final class BuildIndex {
@@ -51,7 +51,9 @@ final class BuildIndex {
     table.insertGroups(batch.selectColumns(columnIndexes), batchGroupIds);
     int newCount = table.getGroupCount() - rowCount;
     rowCount += newCount;
-    return newCount == batch.getRowCount() ? batch : selector.selectRows(batch, table.getNewRows(), newCount);
+    return newCount == batch.getRowCount()
+        ? batch
+        : selector.selectRows(batch, table.getNewRows(), newCount);
   }
 
   private int[] getRowGroupIds() {
@@ -68,6 +70,7 @@ final class BuildIndex {
 
   /** Returns the heap size, including the chains that will be created. */
   long getRetainedBytes() {
-    return table.getRetainedBytes() + (rowGroupIds == null ? 0 : 8L * rowGroupIds.length + 4L * table.getGroupCount());
+    return table.getRetainedBytes()
+        + (rowGroupIds == null ? 0 : 8L * rowGroupIds.length + 4L * table.getGroupCount());
   }
 }

@@ -1,17 +1,17 @@
 package dev.convoy.execution.join;
 
-import java.util.ArrayDeque;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.hash.HashTables;
+import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.runtime.SpillFile;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayDeque;
 import java.util.Deque;
-import dev.convoy.plan.node.HashJoin;
-import dev.convoy.execution.hash.HashTables;
 import java.util.List;
-import dev.convoy.types.MemoryReservation;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.runtime.SpillFile;
-import dev.convoy.execution.hash.SpillPartitions;
 
 /**
  * A hash join of any kind. If the build side exceeds its memory, both sides are spilled by hash and
@@ -41,7 +41,8 @@ public final class HashJoinOperator implements BatchSource {
   private record SpilledBuild(List<SpillFile> files) implements Build {}
 
   /** Other workers may be reading {@code build} if {@code isBuildShared}. */
-  private record Partition(SpillFile build, SpillFile probe, int depth, boolean canSplit, boolean isBuildShared) {
+  private record Partition(
+      SpillFile build, SpillFile probe, int depth, boolean canSplit, boolean isBuildShared) {
     void deleteFiles() {
       probe.close();
       if (!isBuildShared) {
@@ -50,7 +51,8 @@ public final class HashJoinOperator implements BatchSource {
     }
   }
 
-  private HashJoinOperator(JoinLayout layout, BatchSource buildInput, BatchSource probeInput, OperatorContext context) {
+  private HashJoinOperator(
+      JoinLayout layout, BatchSource buildInput, BatchSource probeInput, OperatorContext context) {
     this.layout = layout;
     this.buildInput = layout.build().convertSource(buildInput, context.getEvaluationContext());
     this.probeInput = layout.probe().convertSource(probeInput, context.getEvaluationContext());
@@ -58,8 +60,13 @@ public final class HashJoinOperator implements BatchSource {
     this.reservation = context.createReservation();
   }
 
-  public static BatchSource create(HashJoin node, BatchSource left, BatchSource right, OperatorContext context) {
-    return new HashJoinOperator(JoinLayout.create(node), node.buildsLeft() ? left : right, node.buildsLeft() ? right : left, context);
+  public static BatchSource create(
+      HashJoin node, BatchSource left, BatchSource right, OperatorContext context) {
+    return new HashJoinOperator(
+        JoinLayout.create(node),
+        node.buildsLeft() ? left : right,
+        node.buildsLeft() ? right : left,
+        context);
   }
 
   @Override
@@ -89,7 +96,14 @@ public final class HashJoinOperator implements BatchSource {
   private void startInputs() {
     boolean isShared = layout.node().isBuildShared() && !layout.tracksBuildRows();
     // A shared table outlives this operator, so its reservation lasts until the query ends.
-    Build build = isShared ? context.shareOnNode(layout.node(), Build.class, () -> readBuild(buildInput, 0, context.createReservation()), buildInput::close) : readBuild(buildInput, 0, reservation);
+    Build build =
+        isShared
+            ? context.shareOnNode(
+                layout.node(),
+                Build.class,
+                () -> readBuild(buildInput, 0, context.createReservation()),
+                buildInput::close)
+            : readBuild(buildInput, 0, reservation);
     buildInput.close();
     startProbe(build, probeInput, 0, isShared);
   }
@@ -111,7 +125,8 @@ public final class HashJoinOperator implements BatchSource {
   }
 
   /** Adds rows until memory runs out. Returns whether {@code source} has ended. */
-  private boolean fillTable(BuildTable table, BatchSource source, int depth, MemoryReservation memory) {
+  private boolean fillTable(
+      BuildTable table, BatchSource source, int depth, MemoryReservation memory) {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       context.checkpoint();
       table.addRows(batch);
@@ -149,7 +164,8 @@ public final class HashJoinOperator implements BatchSource {
         long buildRowCount = buildFiles.stream().mapToLong(SpillFile::getRowCount).sum();
         for (int i = 0; i < buildFiles.size(); i++) {
           boolean canSplit = buildFiles.get(i).getRowCount() <= buildRowCount * 0.9;
-          pendingPartitions.push(new Partition(buildFiles.get(i), probeFiles.get(i), depth + 1, canSplit, isShared));
+          pendingPartitions.push(
+              new Partition(buildFiles.get(i), probeFiles.get(i), depth + 1, canSplit, isShared));
         }
       }
     }
@@ -167,14 +183,21 @@ public final class HashJoinOperator implements BatchSource {
     }
     boolean hasBuildRows = next.build().getRowCount() > 0;
     boolean hasProbeRows = next.probe().getRowCount() > 0;
-    if (!(hasBuildRows && hasProbeRows) && !(hasBuildRows && layout.returnsUnmatchedBuildRows()) && !(hasProbeRows && layout.returnsUnmatchedProbeRows())) {
+    if (!(hasBuildRows && hasProbeRows)
+        && !(hasBuildRows && layout.returnsUnmatchedBuildRows())
+        && !(hasProbeRows && layout.returnsUnmatchedProbeRows())) {
       return true;
     }
     if (next.canSplit()) {
-      startProbe(readBuild(next.build().openReader(), next.depth(), reservation), next.probe().openReader(), next.depth(), false);
+      startProbe(
+          readBuild(next.build().openReader(), next.depth(), reservation),
+          next.probe().openReader(),
+          next.depth(),
+          false);
     } else {
       remainingBlocks = next.build().openReader();
-      carriedStates = new byte[layout.tracksProbeRows() ? Math.toIntExact(next.probe().getRowCount()) : 0];
+      carriedStates =
+          new byte[layout.tracksProbeRows() ? Math.toIntExact(next.probe().getRowCount()) : 0];
     }
     return true;
   }
@@ -184,7 +207,8 @@ public final class HashJoinOperator implements BatchSource {
     boolean isLast = fillTable(table, blocks, current.depth(), reservation);
     table.finish();
     reservation.resize(table.getRetainedBytes() + carriedStates.length);
-    JoinProbe.CarriedStates carried = layout.tracksProbeRows() ? new JoinProbe.CarriedStates(carriedStates, isLast) : null;
+    JoinProbe.CarriedStates carried =
+        layout.tracksProbeRows() ? new JoinProbe.CarriedStates(carriedStates, isLast) : null;
     probe = new JoinProbe(layout, table, current.probe().openReader(), carried, context);
     if (isLast) {
       remainingBlocks = null;

@@ -1,17 +1,17 @@
 package dev.convoy.execution.join;
 
-import java.util.ArrayList;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.HashJoin;
-import java.util.HashSet;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -31,19 +31,35 @@ record JoinLayout(HashJoin node, JoinSide build, JoinSide probe, Expression pair
     Set<Column> readColumns = new HashSet<>(node.columns());
     Expressions.collectColumns(node.residual(), readColumns);
     Expressions.collectColumns(pairTest, readColumns);
-    JoinSide left = new JoinSide(leftInput, node.keys().stream().map(JoinKey::left).toList(), equalities.stream().map(Comparison::left).toList(), leftInput.stream().filter(readColumns::contains).distinct().toList());
-    JoinSide right = new JoinSide(rightInput, node.keys().stream().map(JoinKey::right).toList(), equalities.stream().map(Comparison::right).toList(), rightInput.stream().filter(readColumns::contains).distinct().toList());
-    return node.buildsLeft() ? new JoinLayout(node, left, right, pairTest) : new JoinLayout(node, right, left, pairTest);
+    JoinSide left =
+        new JoinSide(
+            leftInput,
+            node.keys().stream().map(JoinKey::left).toList(),
+            equalities.stream().map(Comparison::left).toList(),
+            leftInput.stream().filter(readColumns::contains).distinct().toList());
+    JoinSide right =
+        new JoinSide(
+            rightInput,
+            node.keys().stream().map(JoinKey::right).toList(),
+            equalities.stream().map(Comparison::right).toList(),
+            rightInput.stream().filter(readColumns::contains).distinct().toList());
+    return node.buildsLeft()
+        ? new JoinLayout(node, left, right, pairTest)
+        : new JoinLayout(node, right, left, pairTest);
   }
 
   /** Returns the conjuncts of {@code test} as left = right, or none unless all can be hashed. */
-  private static List<Comparison> findEqualities(Expression test, List<Column> left, List<Column> right) {
+  private static List<Comparison> findEqualities(
+      Expression test, List<Column> left, List<Column> right) {
     if (ExpressionFailures.canFail(test) || Expressions.isVolatile(test)) {
       return List.of();
     }
     List<Comparison> equalities = new ArrayList<>();
     for (Expression conjunct : Expressions.getConjuncts(test)) {
-      if (!(conjunct instanceof Comparison(ComparisonOperator operator, Expression first, Expression second)) || operator != ComparisonOperator.EQUAL) {
+      if (!(conjunct
+              instanceof
+              Comparison(ComparisonOperator operator, Expression first, Expression second))
+          || operator != ComparisonOperator.EQUAL) {
         return List.of();
       }
       if (readsOnly(first, left) && readsOnly(second, right)) {
@@ -92,7 +108,10 @@ record JoinLayout(HashJoin node, JoinSide build, JoinSide probe, Expression pair
 
   /** Returns whether one build row can stand for all with equal keys and operands. */
   boolean ignoresDuplicates() {
-    return !returnsPairs() && !node.buildsLeft() && !hasResidual() && (hasHashedTest() || pairTest.equals(Constant.TRUE));
+    return !returnsPairs()
+        && !node.buildsLeft()
+        && !hasResidual()
+        && (hasHashedTest() || pairTest.equals(Constant.TRUE));
   }
 
   boolean returnsUnmatchedProbeRows() {

@@ -1,13 +1,13 @@
 package dev.convoy.execution.join;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.node.JoinKind;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Joins a stream of probe rows with one build table. */
 final class JoinProbe implements BatchSource {
@@ -30,13 +30,20 @@ final class JoinProbe implements BatchSource {
   private final RowPairs pairs = new RowPairs();
   private final byte[] probeStates = new byte[Batch.MAX_ROW_COUNT];
   private final byte[] buildStates;
+  // With unique build keys, a probe row has at most one candidate, and these joins need no states.
   private final boolean extendsProbeRows;
+  private final boolean filtersProbeRows;
   private @Nullable Batch probe;
   private boolean isProbeFinished;
   private int carriedOffset;
   private int nextBuildRow;
 
-  JoinProbe(JoinLayout layout, BuildTable table, BatchSource source, @Nullable CarriedStates carried, OperatorContext context) {
+  JoinProbe(
+      JoinLayout layout,
+      BuildTable table,
+      BatchSource source,
+      @Nullable CarriedStates carried,
+      OperatorContext context) {
     this.layout = layout;
     this.table = table;
     this.source = source;
@@ -44,11 +51,17 @@ final class JoinProbe implements BatchSource {
     this.context = context;
     this.conditions = new PairConditions(layout, context.getEvaluationContext());
     this.output = new JoinOutput(layout);
-    this.matcher = layout.returnsPairs() ? null : new ExistenceMatcher(layout, table, conditions, context);
+    this.matcher =
+        layout.returnsPairs() ? null : new ExistenceMatcher(layout, table, conditions, context);
     this.lookup = new ProbeLookup(layout, table.getKeyTable(), layout.probe().getKeyIndexes());
     this.buildStates = new byte[layout.tracksBuildRows() ? table.getRowCount() : 0];
-    this.extendsProbeRows = layout.returnsPairs() && layout.tracksProbeRows() && !layout.tracksBuildRows() && !layout.hasResidual() && table.getKeyChains().isIdentity() && carried == null;
-    this.isProbeFinished = table.getRowCount() == 0 && !layout.returnsUnmatchedProbeRows() && carried == null;
+    boolean isStateless =
+        table.getKeyChains().isIdentity() && !layout.tracksBuildRows() && carried == null;
+    this.extendsProbeRows =
+        isStateless && layout.returnsPairs() && layout.tracksProbeRows() && !layout.hasResidual();
+    this.filtersProbeRows = isStateless && !layout.returnsUnmatchedProbeRows();
+    this.isProbeFinished =
+        table.getRowCount() == 0 && !layout.returnsUnmatchedProbeRows() && carried == null;
   }
 
   @Override
@@ -82,6 +95,13 @@ final class JoinProbe implements BatchSource {
     if (extendsProbeRows) {
       return extendProbeRows(batch);
     }
+    if (filtersProbeRows) {
+      pairs.setUniqueMatches(lookup.findGroups(batch), rowCount);
+      conditions.applyResidual(batch, table.getPayload(), pairs);
+      return pairs.count == 0
+          ? null
+          : output.createPairs(batch, pairs.probeRows, table, pairs.buildRows, pairs.count);
+    }
     if (carried == null) {
       Arrays.fill(probeStates, 0, rowCount, MatchState.FALSE);
     } else {
@@ -96,7 +116,9 @@ final class JoinProbe implements BatchSource {
     return null;
   }
 
-  /** An outer join with unique build keys returns each probe row once, so its vectors pass through. */
+  /**
+   * An outer join with unique build keys returns each probe row once, so its vectors pass through.
+   */
   private Batch extendProbeRows(Batch batch) {
     int[] buildRows = lookup.findGroups(batch);
     int nullRow = table.getRowCount();
@@ -119,7 +141,9 @@ final class JoinProbe implements BatchSource {
     if (layout.tracksBuildRows()) {
       markMatches(pairs.buildRows, buildStates);
     }
-    return pairs.count == 0 ? null : output.createPairs(batch, pairs.probeRows, table, pairs.buildRows, pairs.count);
+    return pairs.count == 0
+        ? null
+        : output.createPairs(batch, pairs.probeRows, table, pairs.buildRows, pairs.count);
   }
 
   private void markMatches(int[] rows, byte[] states) {
@@ -129,7 +153,9 @@ final class JoinProbe implements BatchSource {
       states[rows[i]] = MatchState.TRUE;
     }
     if (previousStates != 0 && layout.getKind() == JoinKind.SINGLE) {
-      throw new SqlException(SqlState.CARDINALITY_VIOLATION, "more than one row returned by a subquery used as an expression");
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
     }
   }
 
@@ -138,7 +164,9 @@ final class JoinProbe implements BatchSource {
       System.arraycopy(probeStates, 0, carried.states(), carriedOffset, batch.getRowCount());
       carriedOffset += batch.getRowCount();
     }
-    return layout.tracksProbeRows() && (carried == null || carried.isLastTable()) ? output.createProbeRows(batch, probeStates, table) : null;
+    return layout.tracksProbeRows() && (carried == null || carried.isLastTable())
+        ? output.createProbeRows(batch, probeStates, table)
+        : null;
   }
 
   @Override

@@ -1,28 +1,29 @@
 package dev.convoy.execution.join;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.evaluation.CompiledExpression;
-import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The layout of one input's rows inside the join and in its spill files: the keys, then the operands
- * of a hashed mark test, then the payload.
+ * The layout of one input's rows inside the join and in its spill files: the keys, then the
+ * operands of a hashed mark test, then the payload.
  *
  * @param payload the columns that the output or a condition reads
  */
-record JoinSide(List<Column> input, List<Column> keys, List<Expression> operands, List<Column> payload) {
+record JoinSide(
+    List<Column> input, List<Column> keys, List<Expression> operands, List<Column> payload) {
   List<Expression> getExpressions() {
     List<Expression> expressions = new ArrayList<>(keys);
     expressions.addAll(operands);

@@ -63,7 +63,7 @@ final class PairProjection {
   Batch gatherPairs(
       Batch probe, int @Nullable [] probeRows, Batch buildPayload, int[] buildRows, int count) {
     Batch probeColumns = probe.selectColumns(probeIndexes);
-    if (probeRows != null && !isIdentity(probeRows, count, probe.getRowCount())) {
+    if (probeRows != null && !RowPairs.isIdentity(probeRows, count, probe.getRowCount())) {
       probeColumns = probeSelector.selectRows(probeColumns, probeRows, count);
     }
     return probeColumns.appendColumns(gatherBuildColumns(buildPayload, buildRows, count));
@@ -103,17 +103,5 @@ final class PairProjection {
       }
     }
     return new Batch(count, vectors);
-  }
-
-  private static boolean isIdentity(int[] rows, int count, int rowCount) {
-    if (count != rowCount) {
-      return false;
-    }
-    for (int i = 0; i < count; i++) {
-      if (rows[i] != i) {
-        return false;
-      }
-    }
-    return true;
   }
 }

@@ -1,11 +1,11 @@
 package dev.convoy.execution.join;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.node.JoinKey;
-import java.util.List;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
 
 /** Finds the build groups of probe rows. A NULL finds nothing, except in a null-safe key. */
 final class ProbeLookup {
@@ -20,10 +20,19 @@ final class ProbeLookup {
     Batch groupKeys = table.getGroupKeys();
     this.finder = table.createFinder();
     this.columnIndexes = columnIndexes;
-    this.strictIndexes = Arrays.stream(columnIndexes).filter(index -> groupKeys.getVector(index).mayHaveNulls() && (index >= keys.size() || !keys.get(index).isNullSafe())).toArray();
+    this.strictIndexes =
+        Arrays.stream(columnIndexes)
+            .filter(
+                index ->
+                    groupKeys.getVector(index).mayHaveNulls()
+                        && (index >= keys.size() || !keys.get(index).isNullSafe()))
+            .toArray();
   }
 
-  /** Returns the group id of each row or {@link GroupIdTable#NOT_FOUND}, borrowed until the next call. */
+  /**
+   * Returns the group id of each row or {@link GroupIdTable#NOT_FOUND}, borrowed until the next
+   * call.
+   */
   int[] findGroups(Batch probe) {
     finder.findGroups(probe.selectColumns(columnIndexes), groupIds);
     for (int index : strictIndexes) {

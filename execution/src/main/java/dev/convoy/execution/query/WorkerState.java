@@ -106,7 +106,10 @@ final class WorkerState {
         () -> {
           try (BatchSource input = createOperator(definition.producer(), context)) {
             return new Spool(
-                input, ColumnLayout.getTypes(definition.producer().getOutputColumns()), context); } }, () -> {});
+                input, ColumnLayout.getTypes(definition.producer().getOutputColumns()), context);
+          }
+        },
+        () -> {});
   }
 
   private OperatorContext createContext(TaskContext task) {

@@ -83,8 +83,12 @@ final class RangeIndex {
         0,
         sorted.rows().length);
     sortedRows = builder.toBatch();
-    positions = FlatVector.create(position.type());
-    positions.appendSelected(unsortedPositions, sorted.rows(), 0, sorted.rows().length);
+    if (payload.contains(position)) {
+      positions = builder.getVector(payload.indexOf(position));
+    } else {
+      positions = FlatVector.create(position.type());
+      positions.appendSelected(unsortedPositions, sorted.rows(), 0, sorted.rows().length);
+    }
   }
 
   Batch getSortedRows() {

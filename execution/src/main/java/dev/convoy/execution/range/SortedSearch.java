@@ -11,6 +11,8 @@ import java.util.List;
 
 /** Binary search in a sorted vector. */
 public final class SortedSearch {
+  private static final int NEIGHBOURHOOD_RADIUS = 32;
+
   private SortedSearch() {}
 
   /**
@@ -70,6 +72,17 @@ public final class SortedSearch {
       FlatVector values =
           left.getVector(ColumnLayout.getIndex(leftLayout, bound.column())).flatten();
       int[] narrowed = isStart ? starts : ends;
+      if (sorted instanceof LongVector longs) {
+        searchLongs(
+            longs.getValues(),
+            isDescending,
+            (LongVector) values,
+            isStart == bound.isInclusive(),
+            starts,
+            ends,
+            narrowed);
+        continue;
+      }
       for (int row = 0; row < left.getRowCount(); row++) {
         if (values.isNull(row)) {
           ends[row] = starts[row];
@@ -84,6 +97,46 @@ public final class SortedSearch {
                   row,
                   isStart == bound.isInclusive());
         }
+      }
+    }
+  }
+
+  /**
+   * As {@link #findBoundary} for all rows of {@code targets}; a NULL target empties its range.
+   * Targets are often nearly sorted, so a large range is first searched around the previous
+   * boundary.
+   */
+  private static void searchLongs(
+      long[] values,
+      boolean isDescending,
+      LongVector targets,
+      boolean stopsAtEqual,
+      int[] starts,
+      int[] ends,
+      int[] boundaries) {
+    long inversion = isDescending ? -1 : 0;
+    long[] targetValues = targets.getValues();
+    int previous = 0;
+    for (int row = 0; row < targets.getRowCount(); row++) {
+      long target = targetValues[row] ^ inversion;
+      int from = starts[row];
+      int to = ends[row];
+      if (targets.isNull(row)) {
+        ends[row] = from;
+      } else if (!stopsAtEqual && target == Long.MAX_VALUE) {
+        boundaries[row] = to;
+      } else {
+        long limit = stopsAtEqual ? target : target + 1;
+        int low = previous - NEIGHBOURHOOD_RADIUS;
+        int high = previous + NEIGHBOURHOOD_RADIUS;
+        boolean isNear =
+            low > from
+                && high < to
+                && (values[low - 1] ^ inversion) < limit
+                && (values[high] ^ inversion) >= limit;
+        previous =
+            findFirstAtLeast(values, isNear ? low : from, isNear ? high : to, inversion, limit);
+        boundaries[row] = previous;
       }
     }
   }

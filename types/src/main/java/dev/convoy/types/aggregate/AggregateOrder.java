@@ -1,4 +1,6 @@
 package dev.convoy.types.aggregate;
 
-/** One sort key of an aggregate's input: the vector at {@code columnIndex} of the argument batch. */
+/**
+ * One sort key of an aggregate's input: the vector at {@code columnIndex} of the argument batch.
+ */
 public record AggregateOrder(int columnIndex, boolean isDescending, boolean isNullsFirst) {}

@@ -234,22 +234,34 @@ public final class AggregateRegistry {
     SqlType type = signature.argumentTypes().getFirst();
     boolean isLong = type.getPhysicalType() == PhysicalType.LONG;
     return switch (name) {
-      case "sum", "avg", SUM_BIGINTS, SUM_COUNTS -> createSumAccumulator(name, type, signature.resultType());
-      case "min", "bool_and", "every" -> isLong ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MIN) : new ExtremeAccumulator(type, -1);
-      case "max", "bool_or" -> isLong ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MAX) : new ExtremeAccumulator(type, 1);
+      case "sum", "avg", SUM_BIGINTS, SUM_COUNTS ->
+          createSumAccumulator(name, type, signature.resultType());
+      case "min", "bool_and", "every" ->
+          isLong
+              ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MIN)
+              : new ExtremeAccumulator(type, -1);
+      case "max", "bool_or" ->
+          isLong
+              ? new LongReductionAccumulator(LongReductionAccumulator.Operation.MAX)
+              : new ExtremeAccumulator(type, 1);
       case "any_value" -> new ExtremeAccumulator(type, 0);
       case "bit_and" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.AND);
       case "bit_or" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.OR);
       case "bit_xor" -> new LongReductionAccumulator(LongReductionAccumulator.Operation.XOR);
-      default -> type.getPhysicalType() == PhysicalType.DOUBLE ? new MomentAccumulator(name) : new ExactVarianceAccumulator(name, type);
+      default ->
+          type.getPhysicalType() == PhysicalType.DOUBLE
+              ? new MomentAccumulator(name)
+              : new ExactVarianceAccumulator(name, type);
     };
   }
 
   /**
-   * Creates the accumulator of any call. Its batches hold the arguments, then the sort keys, to which
-   * {@code order} refers. DISTINCT without ORDER BY sorts by the arguments, as PostgreSQL does.
+   * Creates the accumulator of any call. Its batches hold the arguments, then the sort keys, to
+   * which {@code order} refers. DISTINCT without ORDER BY sorts by the arguments, as PostgreSQL
+   * does.
    */
-  public static Accumulator createAccumulator(AggregateSignature signature, List<AggregateOrder> order, boolean isDistinct) {
+  public static Accumulator createAccumulator(
+      AggregateSignature signature, List<AggregateOrder> order, boolean isDistinct) {
     String name = signature.name();
     if (order.isEmpty() && !isDistinct && !isHolistic(name)) {
       return createAccumulator(signature);
@@ -260,7 +272,11 @@ public final class AggregateRegistry {
     for (int i = 0; isDistinct && i < signature.argumentTypes().size(); i++) {
       completeOrder.add(new AggregateOrder(i, false, false));
     }
-    GroupFinisher finisher = isHolistic(name) ? GroupFinishers.createHolistic(name) : GroupFinishers.createDelegating(createAccumulator(signature), signature.argumentTypes());
+    GroupFinisher finisher =
+        isHolistic(name)
+            ? GroupFinishers.createHolistic(name)
+            : GroupFinishers.createDelegating(
+                createAccumulator(signature), signature.argumentTypes());
     return new CollectingAccumulator(types, completeOrder, isDistinct, finisher);
   }
 
@@ -272,11 +288,12 @@ public final class AggregateRegistry {
     if (type.getPhysicalType() == PhysicalType.DOUBLE) {
       return new DoubleSumAccumulator(isAverage, resultType);
     }
-    ExactSumAccumulator.Result result = switch (name) {
-      case "avg" -> ExactSumAccumulator.Result.AVERAGE;
-      case SUM_COUNTS -> ExactSumAccumulator.Result.SUM_OR_ZERO;
-      default -> ExactSumAccumulator.Result.SUM;
-    };
+    ExactSumAccumulator.Result result =
+        switch (name) {
+          case "avg" -> ExactSumAccumulator.Result.AVERAGE;
+          case SUM_COUNTS -> ExactSumAccumulator.Result.SUM_OR_ZERO;
+          default -> ExactSumAccumulator.Result.SUM;
+        };
     return new ExactSumAccumulator(type, result);
   }
 }

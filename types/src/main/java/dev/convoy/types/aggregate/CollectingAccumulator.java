@@ -1,11 +1,11 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
+import java.util.Arrays;
 import java.util.List;
-import dev.convoy.types.SqlType;
 
 /** Keeps the rows of each group, and sorts and deduplicates them when the result is read. */
 final class CollectingAccumulator implements Accumulator {
@@ -24,7 +24,8 @@ final class CollectingAccumulator implements Accumulator {
   private long liveRowCount;
 
   /** If {@code isDistinct}, rows that are equal in {@code order} count once. */
-  CollectingAccumulator(List<SqlType> types, List<AggregateOrder> order, boolean isDistinct, GroupFinisher finisher) {
+  CollectingAccumulator(
+      List<SqlType> types, List<AggregateOrder> order, boolean isDistinct, GroupFinisher finisher) {
     this.types = types;
     this.order = order.toArray(AggregateOrder[]::new);
     this.isDistinct = isDistinct;
@@ -51,7 +52,8 @@ final class CollectingAccumulator implements Accumulator {
 
   private void linkRow(int groupId, int row) {
     if (row >= previousRows.length) {
-      previousRows = Arrays.copyOf(previousRows, GroupCapacity.grow(previousRows.length, rows.getRowCount()));
+      previousRows =
+          Arrays.copyOf(previousRows, GroupCapacity.grow(previousRows.length, rows.getRowCount()));
     }
     previousRows[row] = rowCounts[groupId] == 0 ? END : lastRows[groupId];
     lastRows[groupId] = row;
@@ -111,7 +113,8 @@ final class CollectingAccumulator implements Accumulator {
       if (order.length > 0) {
         sortRows(groupRows.clone(), groupRows, 0, groupRows.length);
       }
-      finisher.appendResult(rows.toBatch(), isDistinct ? removeDuplicates(groupRows) : groupRows, output);
+      finisher.appendResult(
+          rows.toBatch(), isDistinct ? removeDuplicates(groupRows) : groupRows, output);
     }
   }
 
@@ -126,7 +129,8 @@ final class CollectingAccumulator implements Accumulator {
     int left = start;
     int right = middle;
     for (int i = start; i < end; i++) {
-      boolean takesLeft = right == end || (left < middle && compareRows(source[left], source[right]) <= 0);
+      boolean takesLeft =
+          right == end || (left < middle && compareRows(source[left], source[right]) <= 0);
       target[i] = source[takesLeft ? left++ : right++];
     }
   }

@@ -1,13 +1,13 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.DoubleVector;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.FlatVector;
+import java.util.Arrays;
 
 /** Sums and averages of floating-point values. A sum of reals rounds to real at each step. */
 final class DoubleSumAccumulator implements Accumulator {
@@ -76,7 +76,8 @@ final class DoubleSumAccumulator implements Accumulator {
       if (counts[groupId] == 0) {
         output.appendNull();
       } else {
-        ((DoubleVector) output).appendDouble(isAverage ? sums[groupId] / (double) counts[groupId] : sums[groupId]);
+        ((DoubleVector) output)
+            .appendDouble(isAverage ? sums[groupId] / (double) counts[groupId] : sums[groupId]);
       }
     }
   }

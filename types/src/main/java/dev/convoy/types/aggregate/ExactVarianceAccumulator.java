@@ -1,18 +1,21 @@
 package dev.convoy.types.aggregate;
 
-import dev.convoy.types.vector.Batch;
-import java.math.BigDecimal;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.vector.NumericVector;
-import dev.convoy.types.SqlType;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
-/** Variance and standard deviation of integers and numerics, from exact sums of values and squares. */
+/**
+ * Variance and standard deviation of integers and numerics, from exact sums of values and squares.
+ */
 final class ExactVarianceAccumulator implements Accumulator {
   private final ExactSumAccumulator sums;
-  private final ExactSumAccumulator squareSums = new ExactSumAccumulator(SqlType.NUMERIC, ExactSumAccumulator.Result.SUM);
+  private final ExactSumAccumulator squareSums =
+      new ExactSumAccumulator(SqlType.NUMERIC, ExactSumAccumulator.Result.SUM);
   private final NumericVector squares = new NumericVector(SqlType.NUMERIC);
   private final boolean isSample;
   private final boolean isDeviation;
@@ -86,11 +89,14 @@ final class ExactVarianceAccumulator implements Accumulator {
       return null;
     }
     BigDecimal valueCount = BigDecimal.valueOf(count);
-    BigDecimal numerator = valueCount.multiply(squareSums.getSum(groupId)).subtract(sums.getSum(groupId).pow(2));
+    BigDecimal numerator =
+        valueCount.multiply(squareSums.getSum(groupId)).subtract(sums.getSum(groupId).pow(2));
     if (numerator.signum() <= 0) {
       return BigDecimal.ZERO;
     }
-    BigDecimal variance = Decimals.divide(numerator, valueCount.multiply(BigDecimal.valueOf(isSample ? count - 1 : count)));
+    BigDecimal variance =
+        Decimals.divide(
+            numerator, valueCount.multiply(BigDecimal.valueOf(isSample ? count - 1 : count)));
     return isDeviation ? Decimals.sqrt(variance, variance.scale()) : variance;
   }
 

@@ -1,10 +1,10 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.SqlType;
+import java.util.Arrays;
 
 /**
  * Minimum, maximum or first non-NULL value of any type. Each new extreme is appended to a vector,
@@ -48,7 +48,10 @@ final class ExtremeAccumulator implements Accumulator {
 
   private void addValue(int groupId, FlatVector vector, int row) {
     int valueRow = valueRows[groupId];
-    if (vector.isNull(row) || (valueRow != 0 && (direction == 0 || Integer.signum(vector.compareRows(row, values, valueRow)) != direction))) {
+    if (vector.isNull(row)
+        || (valueRow != 0
+            && (direction == 0
+                || Integer.signum(vector.compareRows(row, values, valueRow)) != direction))) {
       return;
     }
     valueRows[groupId] = values.getRowCount();

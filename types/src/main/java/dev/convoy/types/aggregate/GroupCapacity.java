@@ -4,7 +4,9 @@ package dev.convoy.types.aggregate;
 final class GroupCapacity {
   private GroupCapacity() {}
 
-  /** Returns the new capacity of an array that has {@code capacity} and needs {@code groupCount}. */
+  /**
+   * Returns the new capacity of an array that has {@code capacity} and needs {@code groupCount}.
+   */
   static int grow(int capacity, int groupCount) {
     return Math.max(groupCount, capacity + (capacity >> 1));
   }

@@ -1,19 +1,20 @@
 package dev.convoy.types.aggregate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.FlatVector;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.types.Interval;
-import dev.convoy.types.time.Intervals;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.Intervals;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.TextVector;
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The aggregates that need all rows of a group. */
 final class GroupFinishers {
@@ -24,8 +25,10 @@ final class GroupFinishers {
       case "string_agg" -> GroupFinishers::appendConcatenation;
       case "array_agg" -> GroupFinishers::appendArray;
       case "mode" -> GroupFinishers::appendMode;
-      case "percentile_cont" -> (arguments, rows, output) -> appendPercentiles(arguments, rows, true, output);
-      case "percentile_disc" -> (arguments, rows, output) -> appendPercentiles(arguments, rows, false, output);
+      case "percentile_cont" ->
+          (arguments, rows, output) -> appendPercentiles(arguments, rows, true, output);
+      case "percentile_disc" ->
+          (arguments, rows, output) -> appendPercentiles(arguments, rows, false, output);
       default -> throw new IllegalArgumentException("not a holistic aggregate: " + name);
     };
   }
@@ -39,7 +42,8 @@ final class GroupFinishers {
       accumulator.resetGroup(0);
       for (int offset = 0; offset < rows.length; offset += groupIds.length) {
         selected.clear();
-        selected.appendSelected(arguments, rows, offset, Math.min(groupIds.length, rows.length - offset));
+        selected.appendSelected(
+            arguments, rows, offset, Math.min(groupIds.length, rows.length - offset));
         accumulator.addRows(selected.toBatch(), groupIds);
       }
       accumulator.appendResults(0, 1, output);
@@ -90,7 +94,8 @@ final class GroupFinishers {
     output.appendValue(rows.length == 0 ? null : values.getValue(rows[longestStart]));
   }
 
-  private static void appendPercentiles(Batch arguments, int[] allRows, boolean isContinuous, FlatVector output) {
+  private static void appendPercentiles(
+      Batch arguments, int[] allRows, boolean isContinuous, FlatVector output) {
     FlatVector values = arguments.getVector(1).flatten();
     int[] rows = removeNulls(values, allRows);
     Object fractions = allRows.length == 0 ? null : arguments.getVector(0).getValue(allRows[0]);
@@ -105,9 +110,12 @@ final class GroupFinishers {
     }
   }
 
-  private static @Nullable Object computePercentile(FlatVector values, int[] rows, @Nullable Double fraction, boolean isContinuous) {
+  private static @Nullable Object computePercentile(
+      FlatVector values, int[] rows, @Nullable Double fraction, boolean isContinuous) {
     if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value " + fraction + " is not between 0 and 1");
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "percentile value " + fraction + " is not between 0 and 1");
     }
     if (fraction == null || rows.length == 0) {
       return null;
@@ -123,11 +131,16 @@ final class GroupFinishers {
     }
     Object upper = requireNonNull(values.getValue(rows[(int) position + 1]));
     return lower instanceof Interval interval
-        ? Intervals.add(Intervals.multiply(Intervals.add((Interval) upper, Intervals.negate(interval)), proportion), interval)
+        ? Intervals.add(
+            Intervals.multiply(
+                Intervals.add((Interval) upper, Intervals.negate(interval)), proportion),
+            interval)
         : (Double) lower + proportion * ((Double) upper - (Double) lower);
   }
 
   private static int[] removeNulls(FlatVector values, int[] rows) {
-    return values.mayHaveNulls() ? Arrays.stream(rows).filter(row -> !values.isNull(row)).toArray() : rows;
+    return values.mayHaveNulls()
+        ? Arrays.stream(rows).filter(row -> !values.isNull(row)).toArray()
+        : rows;
   }
 }

@@ -1,10 +1,10 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.Interval;
 import dev.convoy.types.time.Intervals;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Sums and averages of intervals. */
@@ -58,7 +58,8 @@ final class IntervalSumAccumulator implements Accumulator {
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
       Interval sum = sums[groupId];
-      output.appendValue(sum != null && isAverage ? Intervals.divide(sum, (double) counts[groupId]) : sum);
+      output.appendValue(
+          sum != null && isAverage ? Intervals.divide(sum, (double) counts[groupId]) : sum);
     }
   }
 

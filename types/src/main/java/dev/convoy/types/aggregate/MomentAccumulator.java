@@ -1,10 +1,10 @@
 package dev.convoy.types.aggregate;
 
-import java.util.Arrays;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,9 @@ final class MomentAccumulator implements Accumulator {
   public void ensureGroupCount(int groupCount) {
     int capacity = states.length / STATE_LENGTH;
     if (groupCount > capacity) {
-      states = Arrays.copyOf(states, Math.multiplyExact(STATE_LENGTH, GroupCapacity.grow(capacity, groupCount)));
+      states =
+          Arrays.copyOf(
+              states, Math.multiplyExact(STATE_LENGTH, GroupCapacity.grow(capacity, groupCount)));
     }
   }
 
@@ -126,7 +128,8 @@ final class MomentAccumulator implements Accumulator {
       case "regr_syy" -> yy;
       case "regr_sxy" -> xy;
       case "regr_slope" -> xx == 0 ? null : xy / xx;
-      case "regr_intercept" -> xx == 0 ? null : (states[base + SUM_Y] - states[base + SUM_X] * xy / xx) / count;
+      case "regr_intercept" ->
+          xx == 0 ? null : (states[base + SUM_Y] - states[base + SUM_X] * xy / xx) / count;
       case "regr_r2" -> xx == 0 ? null : yy == 0 ? 1 : xy * xy / (xx * yy);
       default -> throw new IllegalArgumentException("not a moment aggregate: " + name);
     };

@@ -1,19 +1,26 @@
 package dev.convoy.types.function;
 
-import java.util.List;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
+import java.util.List;
 
-/** The function {@code convoy_call}, through which system functions act on the node that evaluates them. */
+/**
+ * The function {@code convoy_call}, through which system functions act on the node that evaluates
+ * them.
+ */
 public final class NodeActions {
-  /** Runs an action for the session that {@code sessionKey} identifies, and returns whether it found its target. */
+  /**
+   * Runs an action for the session that {@code sessionKey} identifies, and returns whether it found
+   * its target.
+   */
   public interface Handler {
     boolean runAction(String sessionKey, String action, int target);
   }
 
-  private static volatile Handler handler = (_, action, _) -> {
-    throw SqlException.createUnsupported(action + " outside a node");
-  };
+  private static volatile Handler handler =
+      (_, action, _) -> {
+        throw SqlException.createUnsupported(action + " outside a node");
+      };
 
   private NodeActions() {}
 
@@ -23,7 +30,12 @@ public final class NodeActions {
   }
 
   static void register(FunctionTable table) {
-    table.define("convoy_call", SqlType.BOOLEAN, List.of(SqlType.TEXT, SqlType.TEXT, SqlType.INTEGER),
-        call -> handler.runAction(call.getText(0), call.getText(1), (int) call.getLong(2))).markVolatile();
+    table
+        .define(
+            "convoy_call",
+            SqlType.BOOLEAN,
+            List.of(SqlType.TEXT, SqlType.TEXT, SqlType.INTEGER),
+            call -> handler.runAction(call.getText(0), call.getText(1), (int) call.getLong(2)))
+        .markVolatile();
   }
 }

@@ -1,7 +1,6 @@
 package dev.convoy.types.vector;
 
 import dev.convoy.types.SqlType;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -51,11 +50,14 @@ public final class Batch {
     return new Batch(rowCount, selected);
   }
 
-  public List<SqlType> getTypes() { return Arrays.stream(vectors).map(Vector::getType).toList(); }
+  public List<SqlType> getTypes() {
+    return Arrays.stream(vectors).map(Vector::getType).toList();
+  }
 
   /** Returns a view of these columns followed by those of {@code other}, which has as many rows. */
   public Batch appendColumns(Batch other) {
-    Vector[] combined = Arrays.copyOf(vectors, vectors.length + other.vectors.length, Vector[].class);
+    Vector[] combined =
+        Arrays.copyOf(vectors, vectors.length + other.vectors.length, Vector[].class);
     System.arraycopy(other.vectors, 0, combined, vectors.length, other.vectors.length);
     return new Batch(rowCount, combined);
   }
@@ -63,15 +65,23 @@ public final class Batch {
   /** Returns a copy that the caller owns, with dictionaries shared and constants kept. */
   public Batch copyEncoded() {
     Vector[] copies = new Vector[vectors.length];
-    Arrays.setAll(copies, i -> switch (vectors[i]) {
-      case DictionaryVector encoded -> new DictionaryVector(encoded.getDictionary(), Arrays.copyOf(encoded.getIndexes(), rowCount), rowCount);
-      case ConstantVector constant -> ConstantVector.of(constant.getType(), constant.getValue(0), rowCount);
-      case FlatVector flat -> {
-        FlatVector copy = FlatVector.create(flat.getType());
-        copy.appendRange(flat, 0, rowCount);
-        yield copy;
-      }
-    });
+    Arrays.setAll(
+        copies,
+        i ->
+            switch (vectors[i]) {
+              case DictionaryVector encoded ->
+                  new DictionaryVector(
+                      encoded.getDictionary(),
+                      Arrays.copyOf(encoded.getIndexes(), rowCount),
+                      rowCount);
+              case ConstantVector constant ->
+                  ConstantVector.of(constant.getType(), constant.getValue(0), rowCount);
+              case FlatVector flat -> {
+                FlatVector copy = FlatVector.create(flat.getType());
+                copy.appendRange(flat, 0, rowCount);
+                yield copy;
+              }
+            });
     return new Batch(rowCount, copies);
   }
 

@@ -2,7 +2,6 @@ package dev.convoy.types.vector;
 
 import java.util.Iterator;
 import java.util.List;
-
 import org.jspecify.annotations.Nullable;
 
 /** A single-threaded iterator over batches: a scan, an operator, or a query result. */
@@ -11,9 +10,13 @@ public interface BatchSource extends AutoCloseable {
   static BatchSource of(List<Batch> batches) {
     Iterator<Batch> remaining = batches.iterator();
     return new BatchSource() {
-      @Override public @Nullable Batch readBatch() { return remaining.hasNext() ? remaining.next() : null; }
+      @Override
+      public @Nullable Batch readBatch() {
+        return remaining.hasNext() ? remaining.next() : null;
+      }
 
-      @Override public void close() {}
+      @Override
+      public void close() {}
     };
   }
 

@@ -35,7 +35,9 @@ public final class TextVector extends FlatVector {
   /** Returns the byte array for the owner to write, grown to at least {@code byteCount}. */
   public byte[] reserveBytes(int byteCount) {
     if (byteCount > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(byteCount, bytes.length + (bytes.length >> 1)));
+      bytes =
+          Arrays.copyOf(
+              bytes, Math.max(byteCount, SHORT_LENGTH + bytes.length + (bytes.length >> 1)));
     }
     return bytes;
   }
@@ -73,6 +75,12 @@ public final class TextVector extends FlatVector {
     int length = offsets[row + 1] - start;
     if (length != other.offsets[otherRow + 1] - otherStart) {
       return false;
+    }
+    if (length < Long.BYTES
+        && start <= bytes.length - Long.BYTES
+        && otherStart <= other.bytes.length - Long.BYTES) {
+      long difference = (long) LONGS.get(bytes, start) ^ (long) LONGS.get(other.bytes, otherStart);
+      return (difference & ((1L << (Byte.SIZE * length)) - 1)) == 0;
     }
     if (length < Long.BYTES || length > SHORT_LENGTH) {
       return Arrays.equals(

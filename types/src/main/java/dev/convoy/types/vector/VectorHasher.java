@@ -137,6 +137,11 @@ public final class VectorHasher {
         hash ^= hash >>> 29;
       }
       last = (long) LONGS.get(bytes, end - Long.BYTES);
+    } else if (end > start && start <= bytes.length - Long.BYTES) {
+      // The same value as the loop below, whose varying length is mispredicted.
+      last =
+          Long.reverseBytes((long) LONGS.get(bytes, start))
+              >>> (Long.SIZE - Byte.SIZE * (end - start));
     } else {
       for (int position = start; position < end; position++) {
         last = (last << 8) | (bytes[position] & 0xFF);
