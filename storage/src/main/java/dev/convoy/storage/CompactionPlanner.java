@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.types.Interval;
 import dev.convoy.types.TypeKind;
@@ -54,12 +55,15 @@ final class CompactionPlanner {
   Optional<ShardCommand.Compact> planMerge() {
     List<StoredSegment> committed =
         table.getSegments().stream().filter(stored -> stored.stamp().isCommitted()).toList();
-    List<StoredSegment> small =
+    // Newest first: those are read most, and merges lag behind a large load.
+    List<Candidate> small =
         committed.stream()
-            .filter(stored -> getFill(stored) < SMALL_FILL)
+            .map(this::createCandidate)
+            .filter(candidate -> candidate.fill() < SMALL_FILL)
             .sorted(
-                Comparator.comparingLong((StoredSegment stored) -> getOrderRange(stored)[0])
-                    .thenComparingLong(StoredSegment::id))
+                Comparator.comparingLong(Candidate::lastDay)
+                    .thenComparingLong(candidate -> candidate.stored().id())
+                    .reversed())
             .toList();
     return findNeighbours(small, true)
         .or(() -> findNeighbours(small, false))
@@ -71,7 +75,7 @@ final class CompactionPlanner {
     return new ShardCommand.Compact(
         state.compactionCount,
         table.getDescriptor().tableId(),
-        inputs.stream().mapToLong(StoredSegment::id).toArray(),
+        inputs.stream().mapToLong(StoredSegment::id).sorted().toArray(),
         recentRowsVersion,
         RowLayout.NONE);
   }
@@ -85,63 +89,63 @@ final class CompactionPlanner {
         && stored.marks().count(stamp -> stamp.isCommittedThrough(state.horizon)) >= threshold;
   }
 
-  private static double getFill(StoredSegment stored) {
-    return Math.max(
-        (double) stored.segment().getRowCount() / MAX_MERGED_ROW_COUNT,
-        (double) stored.segment().getDecodedByteCount() / MAX_MERGED_BYTES);
-  }
-
   /**
-   * Returns the first and last day of a segment that is ordered by time, or the range of another
-   * order column.
+   * A segment that may be merged.
+   *
+   * @param fill its share of the limits of one job
+   * @param firstDay with {@code lastDay}, the range of the column that it is ordered by, in days if
+   *     that is a time
    */
-  private long[] getOrderRange(StoredSegment stored) {
-    int ordinal = stored.segment().getOrderOrdinal();
+  private record Candidate(StoredSegment stored, double fill, long firstDay, long lastDay) {}
+
+  private Candidate createCandidate(StoredSegment stored) {
+    Segment segment = stored.segment();
+    double fill =
+        Math.max(
+            (double) segment.getRowCount() / MAX_MERGED_ROW_COUNT,
+            (double) segment.getDecodedByteCount() / MAX_MERGED_BYTES);
+    int ordinal = segment.getOrderOrdinal();
     if (ordinal == RowLayout.NONE) {
-      return new long[] {0, 0};
+      return new Candidate(stored, fill, 0, 0);
     }
-    ColumnHeader column = stored.segment().getColumn(ordinal);
+    ColumnHeader column = segment.getColumn(ordinal);
     TypeKind kind = table.getDescriptor().columns().get(ordinal).type().kind();
     long unit =
         kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
             ? Interval.MICROSECONDS_PER_DAY
             : 1;
-    return new long[] {
-      Math.floorDiv(column.minimum(), unit), Math.floorDiv(column.maximum(), unit)
-    };
+    return new Candidate(
+        stored, fill, Math.floorDiv(column.minimum(), unit), Math.floorDiv(column.maximum(), unit));
   }
 
   /**
    * Returns consecutive segments of {@code small} that are worth merging. The largest is at most
-   * half of the result, so a row is rewritten a logarithmic number of times.
+   * two thirds of the result, so a row is rewritten a logarithmic number of times.
    */
   private Optional<List<StoredSegment>> findNeighbours(
-      List<StoredSegment> small, boolean requiresContiguity) {
+      List<Candidate> small, boolean requiresContiguity) {
     for (int start = 0; start < small.size(); start++) {
       double fill = 0;
       double largestFill = 0;
-      long lastDay = getOrderRange(small.get(start))[1];
+      long firstDay = small.get(start).firstDay();
       boolean isSettled = true;
       int end = start;
-      for (;
-          end < small.size()
-              && end - start < MAX_INPUT_COUNT
-              && fill + getFill(small.get(end)) <= 1;
-          end++) {
-        StoredSegment next = small.get(end);
-        if (requiresContiguity && (double) getOrderRange(next)[0] - lastDay > 1) {
+      for (; end < small.size() && end - start < MAX_INPUT_COUNT; end++) {
+        Candidate next = small.get(end);
+        if (fill + next.fill() > 1
+            || (requiresContiguity && (double) firstDay - next.lastDay() > 1)) {
           break;
         }
-        fill += getFill(next);
-        largestFill = Math.max(largestFill, getFill(next));
-        lastDay = Math.max(lastDay, getOrderRange(next)[1]);
-        isSettled &= next.creationNanos() - settledBeforeNanos <= 0;
+        fill += next.fill();
+        largestFill = Math.max(largestFill, next.fill());
+        firstDay = Math.min(firstDay, next.firstDay());
+        isSettled &= next.stored().creationNanos() - settledBeforeNanos <= 0;
       }
       int count = end - start;
       boolean isFull = count == MAX_INPUT_COUNT || (requiresContiguity && fill > 1 - SMALL_FILL);
-      if (largestFill * 2 <= fill
+      if (largestFill * 3 <= fill * 2
           && (isFull || (isSettled && (count >= 4 || fill >= SMALL_FILL)))) {
-        return Optional.of(small.subList(start, end));
+        return Optional.of(small.subList(start, end).stream().map(Candidate::stored).toList());
       }
     }
     return Optional.empty();

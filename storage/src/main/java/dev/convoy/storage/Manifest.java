@@ -43,6 +43,7 @@ record Manifest(
   record TransactionEntry(
       TransactionId id,
       long version,
+      long heapBytes,
       Map<Integer, Integer> stampsByWriteNumber,
       List<ShardCommand.Rollback> rollbacks,
       List<ShardCommand.PayloadChunk> chunks,
@@ -95,6 +96,7 @@ record Manifest(
               new TransactionEntry(
                   id,
                   transaction.version,
+                  transaction.heapBytes,
                   writes,
                   List.copyOf(transaction.rollbacks),
                   chunks,
@@ -168,6 +170,7 @@ record Manifest(
       transaction.rollbacks.addAll(entry.rollbacks());
       transaction.segmentTableIds.addAll(entry.segmentTableIds());
       transaction.version = entry.version();
+      transaction.heapBytes = entry.heapBytes();
       state.transactions.put(entry.id(), transaction);
     }
     for (TableEntry entry : tables) {

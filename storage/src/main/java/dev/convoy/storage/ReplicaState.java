@@ -81,6 +81,14 @@ final class ReplicaState {
           SqlState.SERIALIZATION_FAILURE,
           prepare.transaction() + " ended before write " + prepare.writeNumber());
     }
+    long heapBytes = transaction.heapBytes + TransactionState.estimateHeapBytes(payload);
+    if (heapBytes > TransactionState.MAX_HEAP_BYTES) {
+      return new CommandResult.Failed(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the small writes of one transaction exceed "
+              + (TransactionState.MAX_HEAP_BYTES >> 20)
+              + " MB on one shard: commit more often, or use COPY");
+    }
     StoredTable table =
         tables.computeIfAbsent(
             prepare.table().tableId(), _ -> new StoredTable(prepare.table(), files));
@@ -95,6 +103,7 @@ final class ReplicaState {
     }
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
+      transaction.heapBytes = heapBytes;
       transaction.chunksByWriteNumber.remove(prepare.writeNumber());
       transactions.put(prepare.transaction(), transaction);
     } else {

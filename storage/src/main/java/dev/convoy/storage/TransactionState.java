@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
  * What a replica knows about a transaction, from its first command until it is aborted or resolved.
  */
 final class TransactionState {
+  /**
+   * Small writes stay on the heap until they commit. Without a limit, a replay of the log could
+   * exhaust it again and again.
+   */
+  static final long MAX_HEAP_BYTES = 64 << 20;
+
+  private static final int WRITE_OVERHEAD_BYTES = 128;
+
   final Map<Integer, WriteStamp> stampsByWriteNumber = new TreeMap<>();
   final List<ShardCommand.Rollback> rollbacks = new ArrayList<>();
   final Map<Integer, Map<Integer, ShardCommand.PayloadChunk>> chunksByWriteNumber = new TreeMap<>();
@@ -23,6 +31,14 @@ final class TransactionState {
 
   /** The commit version, or {@link WriteStamp#PENDING}. */
   volatile long version = WriteStamp.PENDING;
+
+  /** An estimate of the heap that the accepted writes take. */
+  long heapBytes;
+
+  static long estimateHeapBytes(byte[] payload) {
+    return WRITE_OVERHEAD_BYTES
+        + (payload.length == 0 || PayloadEncoder.isSegment(payload) ? 0 : 2L * payload.length);
+  }
 
   boolean isPending() {
     return version == WriteStamp.PENDING;

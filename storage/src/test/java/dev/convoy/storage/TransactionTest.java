@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -187,6 +188,20 @@ class TransactionTest {
     assertThat(shard.apply(prepare)).isEqualTo(CommandResult.ACCEPTED);
     shard.commit(transaction);
     assertSameRows(shard.scan(requestAll(TABLE)), createKeys(0, 5000));
+  }
+
+  @Test
+  void limitsTheHeapOfOneTransaction() {
+    TableDescriptor table = createTable(List.of(), List.of(), SqlType.TEXT);
+    List<List<Object>> rows = List.of(createRow("x".repeat(200_000)));
+    TransactionId transaction = shard.begin();
+    List<CommandResult> results =
+        Stream.generate(() -> shard.prepare(transaction, table, rows)).limit(200).toList();
+    assertThat(results.subList(0, 160)).containsOnly(CommandResult.ACCEPTED);
+    assertThat(results.getLast())
+        .isInstanceOfSatisfying(
+            CommandResult.Failed.class,
+            failure -> assertThat(failure.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
   }
 
   @Test
