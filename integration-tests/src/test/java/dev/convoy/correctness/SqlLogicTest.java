@@ -38,7 +38,7 @@ final class SqlLogicTest {
   }
 
   static Stream<Arguments> listRuns() {
-    return Stream.of("subquery_traps", "reported_faults", "binding")
+    return Stream.of("subquery_traps", "reported_faults", "range_correlation", "binding")
         .flatMap(
             name ->
                 Stream.concat(

@@ -3,7 +3,6 @@ package dev.convoy.optimizer.physical;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -18,7 +17,6 @@ import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,6 @@ record JoinCondition(
     List<Assignment> leftAssignments,
     List<Assignment> rightAssignments,
     List<Comparison> testKeys) {
-  private static final Set<String> OVERFLOWING_OPERATORS = Set.of("+", "-", "*");
 
   static JoinCondition analyzeJoin(
       Join join, RelationEstimate left, RelationEstimate right, PlanningContext context) {
@@ -67,7 +64,7 @@ record JoinCondition(
             .anyMatch(
                 conjunct ->
                     JoinEstimator.findEquality(conjunct, left, right) != null
-                        && canOnlyOverflow(conjunct));
+                        && ExpressionFailures.canOnlyOverflow(conjunct));
     List<JoinKey> keys = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
     List<Assignment> leftAssignments = new ArrayList<>();
@@ -76,7 +73,7 @@ record JoinCondition(
       Comparison equality = JoinEstimator.findEquality(conjunct, left, right);
       if (equality == null
           || Expressions.isVolatile(conjunct)
-          || (hasSafeKey && !canOnlyOverflow(conjunct))) {
+          || (hasSafeKey && !ExpressionFailures.canOnlyOverflow(conjunct))) {
         residual.add(conjunct);
         continue;
       }
@@ -111,19 +108,6 @@ record JoinCondition(
         leftAssignments,
         rightAssignments,
         testKeys);
-  }
-
-  /**
-   * Returns whether {@code expression} fails at most by overflow. The order of conjuncts is
-   * unspecified, so any equality may be a key, but users rely on one key to protect a division or
-   * cast in another conjunct.
-   */
-  private static boolean canOnlyOverflow(Expression expression) {
-    if ((expression instanceof Call call && OVERFLOWING_OPERATORS.contains(call.function().name()))
-        || expression instanceof Comparison) {
-      return expression.getOperands().stream().allMatch(JoinCondition::canOnlyOverflow);
-    }
-    return !ExpressionFailures.canFail(expression);
   }
 
   /**

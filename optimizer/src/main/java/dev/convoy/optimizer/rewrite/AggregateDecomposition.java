@@ -21,9 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Expresses avg of numbers, and variance and stddev of exact numbers, by sums and counts, which
- * merge across shards and ranges. The formulas are those of PostgreSQL, so the results agree in
- * every digit.
+ * Expresses avg, and variance and stddev of exact numbers, by sums and counts, which merge across
+ * shards and ranges. The formulas are those of PostgreSQL, so the results agree in every digit.
  */
 final class AggregateDecomposition {
   private static final Set<String> VARIANCE_NAMES =
@@ -54,18 +53,19 @@ final class AggregateDecomposition {
   }
 
   private static boolean isDecomposable(AggregateCall call) {
-    TypeKind kind = call.output().type().kind();
     return call.name().equals("avg")
-        ? kind == TypeKind.NUMERIC || kind == TypeKind.DOUBLE
-        : VARIANCE_NAMES.contains(call.name()) && kind == TypeKind.NUMERIC && !call.isDistinct();
+        || (VARIANCE_NAMES.contains(call.name())
+            && call.output().type().kind() == TypeKind.NUMERIC
+            && !call.isDistinct());
   }
 
   private Expression createResult(AggregateCall call, Projection input, List<AggregateCall> calls) {
     Column argument = call.arguments().getFirst();
-    if (call.output().type().kind() == TypeKind.DOUBLE) {
+    if (call.output().type().kind() != TypeKind.NUMERIC) {
       Column value =
           input.addColumn(
-              "value", context.factory.coerce(argument, SqlType.DOUBLE, CoercionContext.IMPLICIT));
+              "value",
+              context.factory.coerce(argument, call.output().type(), CoercionContext.IMPLICIT));
       return context.createTotalCall(
           "/", addCall("sum", value, call, calls), addCall("count", value, call, calls));
     }
@@ -92,11 +92,16 @@ final class AggregateDecomposition {
             "-",
             context.createTotalCall("*", count, squares),
             context.createTotalCall("*", sum, sum));
+    // Later passes may evaluate the division outside the CASE below, so its divisor is never zero.
     Expression denominator =
-        context.createTotalCall(
-            "*",
-            count,
-            toNumeric(context.createTotalCall("-", rowCount, Predicates.createBigint(correction))));
+        Predicates.createGuarded(
+            new Comparison(
+                ComparisonOperator.GREATER, rowCount, Predicates.createBigint(correction)),
+            context.createTotalCall(
+                "*",
+                count,
+                toNumeric(
+                    context.createTotalCall("-", rowCount, Predicates.createBigint(correction)))));
     Expression variance = context.createTotalCall("/", numerator, denominator);
     Constant zero = new Constant(SqlType.NUMERIC, BigDecimal.ZERO);
     return new Case(

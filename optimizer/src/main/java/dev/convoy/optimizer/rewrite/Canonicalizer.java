@@ -23,7 +23,8 @@ import java.util.Set;
 
 /**
  * The first pass. It replaces renamed columns by their sources, drops sorts that do not order the
- * result, decomposes aggregates and makes the correlation of volatile subqueries explicit.
+ * result, decomposes aggregates, hoists nested subqueries and makes the correlation of volatile
+ * subqueries explicit.
  */
 final class Canonicalizer {
   private final RewriteContext context;
@@ -70,6 +71,7 @@ final class Canonicalizer {
           when context.properties.isCorrelated(apply.right())
               && context.properties.isVolatile(apply.right()) ->
           correlateByRowId(apply);
+      case Apply apply -> new SubqueryHoisting(context).hoistNested(apply);
       default -> node;
     };
   }

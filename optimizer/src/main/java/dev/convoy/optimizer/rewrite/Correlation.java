@@ -9,6 +9,7 @@ import dev.convoy.plan.expression.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,20 @@ record Correlation(
     List<Comparison> equalities = new ArrayList<>();
     List<Comparison> inequalities = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
+    boolean hasSafeKey =
+        conjuncts.stream()
+            .map(conjunct -> findOrientedComparison(conjunct, innerColumns))
+            .anyMatch(
+                key ->
+                    key != null
+                        && Predicates.isEquality(key.operator())
+                        && ExpressionFailures.canOnlyOverflow(key.left()));
     for (Expression conjunct : conjuncts) {
       Comparison comparison = findOrientedComparison(conjunct, innerColumns);
-      if (comparison != null) {
+      // An inner operand is evaluated for all keys, so a division or cast is accepted only if no
+      // key could protect it.
+      if (comparison != null
+          && (!hasSafeKey || ExpressionFailures.canOnlyOverflow(comparison.left()))) {
         (Predicates.isEquality(comparison.operator()) ? equalities : inequalities).add(comparison);
       } else if (Predicates.readsAny(conjunct, innerColumns) || !Predicates.isPure(conjunct)) {
         residual.add(conjunct);
@@ -61,7 +73,6 @@ record Correlation(
     return !leftColumns.isEmpty()
             && innerColumns.containsAll(leftColumns)
             && !Predicates.readsAny(comparison.right(), innerColumns)
-            && Predicates.isPure(comparison.left())
         ? comparison
         : null;
   }
@@ -83,6 +94,26 @@ record Correlation(
     return equalities.stream()
         .map(key -> new Comparison(key.operator(), inner.addColumn("key", key.left()), key.right()))
         .toList();
+  }
+
+  /**
+   * Turns the inner operands that can fail into columns of {@code inner}, so that they count as
+   * errors of the inner plan.
+   */
+  Correlation projectFailingOperands(Projection inner) {
+    UnaryOperator<Comparison> projector =
+        comparison ->
+            ExpressionFailures.canFail(comparison.left())
+                ? new Comparison(
+                    comparison.operator(),
+                    inner.addColumn("operand", comparison.left()),
+                    comparison.right())
+                : comparison;
+    return new Correlation(
+        outerConjuncts,
+        equalities.stream().map(projector).toList(),
+        inequalities.stream().map(projector).toList(),
+        residual);
   }
 
   static List<Column> getInnerKeys(List<Comparison> projectedEqualities) {

@@ -144,11 +144,24 @@ final class CorrelationSplitting {
 
   private Optional<PlanNode> splitByTerms(
       Apply apply, Aggregate aggregate, CorrelationLifter.Lifted lifted) {
-    boolean isInvertible =
-        aggregate.aggregates().stream().allMatch(PartialAggregates::isInvertible);
-    if (!isInvertible
-        && !aggregate.aggregates().stream().allMatch(PartialAggregates::isIdempotent)) {
+    List<AggregateCall> sums =
+        aggregate.aggregates().stream().filter(PartialAggregates::isInvertible).toList();
+    List<AggregateCall> extremes =
+        aggregate.aggregates().stream().filter(PartialAggregates::isIdempotent).toList();
+    if (sums.size() + extremes.size() < aggregate.aggregates().size()) {
       return Optional.empty();
+    }
+    boolean isInvertible = !sums.isEmpty();
+    if (isInvertible && !extremes.isEmpty()) {
+      // Sums and extremes split into different terms.
+      Aggregate rest =
+          copyKeepingOutputs(Plans.createAggregate(aggregate.input(), List.of(), extremes));
+      return splitByTerms(apply, Plans.createAggregate(aggregate.input(), List.of(), sums), lifted)
+          .map(
+              left ->
+                  split(
+                      new Apply(JoinKind.LEFT, left, rest, Constant.TRUE, null, apply.guard()),
+                      rest));
     }
     List<Term> terms = new ArrayList<>();
     if (!expand(

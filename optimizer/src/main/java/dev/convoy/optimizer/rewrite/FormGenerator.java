@@ -124,10 +124,12 @@ final class FormGenerator {
     List<Expression> conjuncts = new ArrayList<>(Expressions.getConjuncts(apply.guard()));
     conjuncts.addAll(lifted.conjuncts());
     conjuncts.addAll(Expressions.getConjuncts(apply.condition()));
+    Projection operands = context.createProjection(lifted.plan());
     Correlation correlation =
         Correlation.classify(conjuncts, properties.getOutputColumns(lifted.plan()))
-            .guardOuterOperands();
-    PlanNode inner = suppressUnreachedErrors(lifted.plan());
+            .guardOuterOperands()
+            .projectFailingOperands(operands);
+    PlanNode inner = suppressUnreachedErrors(operands.build());
     List<Form> forms = new ArrayList<>();
     if (!canSummarize(inner, correlation)) {
       addJoinForms(inner, correlation, forms);

@@ -3,6 +3,7 @@ package dev.convoy.optimizer.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -10,15 +11,18 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -114,9 +118,16 @@ final class JoinPushdown {
       leftConjuncts.addAll(removeMovable(above, this::belongsToLeft, true));
       if (kind == JoinKind.INNER && !(isDependent && Plans.hasExactlyOneRow(original.right()))) {
         condition.addAll(removeMovable(above, _ -> true, !isDependent));
+        // A failing equality must be in the condition to serve as a key; otherwise the join is a
+        // cross product.
+        List<Expression> keys =
+            above.stream().filter(conjunct -> !isDependent && isJoinKey(conjunct)).toList();
+        above.removeAll(keys);
+        condition.addAll(keys);
       }
       if (filtersLeft) {
         leftConjuncts.addAll(deriveFromDisjunctions(original.left()));
+        leftConjuncts.addAll(deriveNotNull(original.left()));
       }
       PlanNode left = pushdown.push(original.left(), leftConjuncts, scope);
       convertNegatedMark(left);
@@ -129,6 +140,7 @@ final class JoinPushdown {
       rightConjuncts.addAll(
           pushdown.infer(condition, context.ranges.getRanges(left), original.right()));
       rightConjuncts.addAll(deriveFromDisjunctions(original.right()));
+      rightConjuncts.addAll(deriveNotNull(original.right()));
       PlanNode right = pushdown.push(original.right(), rightConjuncts, rightScope);
 
       List<Expression> inferred =
@@ -190,6 +202,40 @@ final class JoinPushdown {
       constantMark.add(new Assignment(mark.output(), value));
       kind = newKind;
       mark = null;
+    }
+
+    private boolean isJoinKey(Expression conjunct) {
+      Comparison key =
+          Correlation.findOrientedComparison(
+              conjunct, properties.getOutputColumns(original.right()));
+      return key != null
+          && Predicates.isEquality(key.operator())
+          && context.readsOutput(key.right(), original.left());
+    }
+
+    /**
+     * Returns IS NOT NULL for the columns that an outer join in {@code input} extends and the
+     * condition rejects, which makes that join inner.
+     */
+    private List<Expression> deriveNotNull(PlanNode input) {
+      Set<Column> rejected = new LinkedHashSet<>();
+      Nullability.addRejected(Expressions.createConjunction(condition), rejected);
+      return rejected.stream()
+          .filter(column -> context.isComputable(column, input) && isNullExtended(column, input))
+          .map(Predicates::createIsNotNull)
+          .toList();
+    }
+
+    private boolean isNullExtended(Column column, PlanNode node) {
+      if (node instanceof Join join
+          && (join.kind() == JoinKind.FULL
+              || (join.kind() == JoinKind.LEFT && context.isComputable(column, join.right())))) {
+        return true;
+      }
+      return (node instanceof Join || node instanceof Filter || node instanceof Project)
+          && node.getInputs().stream()
+              .anyMatch(
+                  input -> context.isComputable(column, input) && isNullExtended(column, input));
     }
 
     private boolean belongsToLeft(Expression conjunct) {

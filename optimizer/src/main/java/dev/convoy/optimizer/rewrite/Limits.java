@@ -25,6 +25,9 @@ import java.util.OptionalLong;
 
 /** Rewrites LIMIT and OFFSET into forms that apply to each key separately. */
 final class Limits {
+  /** Above this count, sorting a whole partition is about as fast as keeping its leading rows. */
+  private static final long MAX_TOP_COUNT = 1000;
+
   private Limits() {}
 
   static boolean isConstant(Limit limit) {
@@ -112,5 +115,34 @@ final class Limits {
   static WindowCall createRanking(String name, RewriteContext context) {
     return new WindowCall(
         context.ids.createColumn(name, SqlType.BIGINT), name, List.of(), null, WindowFrame.DEFAULT);
+  }
+
+  /**
+   * Returns {@code window} over only the leading rows of each partition, if {@code conjuncts} bound
+   * its row number.
+   */
+  static Window limitRowNumber(Window window, List<Expression> conjuncts) {
+    WindowCall call = window.calls().getFirst();
+    if (window.calls().size() > 1
+        || !call.name().equals("row_number")
+        || window.input() instanceof TopNPerKey) {
+      return window;
+    }
+    for (Expression conjunct : conjuncts) {
+      if (conjunct
+              instanceof
+              Comparison(ComparisonOperator operator, Column column, Constant(_, Long count))
+          && column.equals(call.output())
+          && (operator == ComparisonOperator.EQUAL || Predicates.isUpperBound(operator))
+          && count > 0
+          && count <= MAX_TOP_COUNT) {
+        return new Window(
+            new TopNPerKey(window.input(), window.partitionKeys(), window.order(), count),
+            window.partitionKeys(),
+            window.order(),
+            window.calls());
+      }
+    }
+    return window;
   }
 }

@@ -9,7 +9,6 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.AggregateCall;
-import dev.convoy.types.TypeKind;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.List;
 
@@ -23,10 +22,7 @@ final class PartialAggregates {
    */
   static boolean isMergeable(AggregateCall call) {
     return isIdempotent(call)
-        || (!call.isDistinct()
-            && (isCount(call)
-                || (call.name().equals("sum")
-                    && call.output().type().kind() != TypeKind.INTERVAL)));
+        || (!call.isDistinct() && (isCount(call) || call.name().equals("sum")));
   }
 
   /** Returns whether the subsets may overlap. */

@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -34,8 +35,10 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -46,6 +49,7 @@ import java.util.stream.Collectors;
 final class PredicatePushdown {
   private final RewriteContext context;
   private final JoinPushdown joins;
+  private final boolean movesFailingConjuncts;
 
   /**
    * @param movesFailingConjuncts whether a conjunct that can fail moves below a join, as it does in
@@ -54,6 +58,7 @@ final class PredicatePushdown {
    */
   PredicatePushdown(RewriteContext context, boolean movesFailingConjuncts) {
     this.context = context;
+    this.movesFailingConjuncts = movesFailingConjuncts;
     this.joins = new JoinPushdown(context, this, movesFailingConjuncts);
   }
 
@@ -82,7 +87,9 @@ final class PredicatePushdown {
           aggregate.keys().isEmpty()
               ? stopAt(node, conjuncts, scope)
               : pushByKeys(node, aggregate.keys(), conjuncts, scope);
-      case Window window -> pushByKeys(node, window.partitionKeys(), conjuncts, scope);
+      case Window window ->
+          pushByKeys(
+              Limits.limitRowNumber(window, conjuncts), window.partitionKeys(), conjuncts, scope);
       case TopNPerKey top -> pushByKeys(node, top.keys(), conjuncts, scope);
       case Limit limit ->
           Limits.isConstant(limit)
@@ -198,13 +205,25 @@ final class PredicatePushdown {
 
   private PlanNode pushIntoProject(Project project, List<Expression> conjuncts, OuterScope scope) {
     Map<Column, Expression> definitions = Plans.getDefinitions(project);
+    // A failing select list must stay above the correlation that selects its rows.
+    Set<Column> pinned = new HashSet<>();
+    if (!movesFailingConjuncts || context.properties.isCorrelated(project.input())) {
+      definitions.forEach(
+          (column, definition) -> {
+            if (ExpressionFailures.canFail(definition)) {
+              pinned.add(column);
+            }
+          });
+    }
     List<Expression> moved = new ArrayList<>();
     List<Expression> kept = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       Expression inlined = Expressions.substitute(conjunct, definitions);
       if (inlined.equals(conjunct) && !Expressions.isVolatile(conjunct)) {
         moved.add(conjunct);
-      } else if (!Expressions.isVolatile(inlined) && Predicates.isSmall(inlined)) {
+      } else if (!Expressions.isVolatile(inlined)
+          && !Predicates.readsAny(conjunct, pinned)
+          && Predicates.isSmall(inlined)) {
         moved.addAll(context.simplifier.simplifyToConjuncts(inlined));
       } else {
         kept.add(conjunct);

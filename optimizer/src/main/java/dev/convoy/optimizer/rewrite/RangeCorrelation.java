@@ -36,11 +36,13 @@ record RangeCorrelation(
     return CorrelationLifter.liftCorrelation(input, context)
         .flatMap(
             lifted -> {
+              Projection operands = context.createProjection(lifted.plan());
               Correlation correlation =
                   Correlation.classify(
                           Plans.concatenate(Expressions.getConjuncts(guard), lifted.conjuncts()),
                           context.properties.getOutputColumns(lifted.plan()))
-                      .guardOuterOperands();
+                      .guardOuterOperands()
+                      .projectFailingOperands(operands);
               if (!correlation.residual().isEmpty()
                   || correlation.inequalities().isEmpty()
                   || countDimensions(correlation.inequalities()) > MAX_DIMENSION_COUNT) {
@@ -48,7 +50,7 @@ record RangeCorrelation(
               }
               return Optional.of(
                   new RangeCorrelation(
-                      lifted.plan(),
+                      operands.build(),
                       Expressions.createConjunction(correlation.outerConjuncts()),
                       correlation.equalities(),
                       groupBounds(correlation.inequalities())));

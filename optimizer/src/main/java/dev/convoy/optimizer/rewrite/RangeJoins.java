@@ -19,6 +19,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Window;
@@ -77,7 +78,7 @@ final class RangeJoins {
 
   /** Returns the correlation of a limit that {@link #createAsOfJoin} can plan. */
   Optional<RangeCorrelation> findForLimit(Limit limit, Expression guard) {
-    if (limit.order().isEmpty() || Limits.findReadCount(limit).orElse(0) == 0) {
+    if (Limits.findReadCount(limit).orElse(0) == 0) {
       return Optional.empty();
     }
     return RangeCorrelation.find(limit.input(), guard, context)
@@ -96,14 +97,18 @@ final class RangeJoins {
     Inputs inputs = createInputs(left, correlation);
     RangeCondition range = inputs.ranges().getFirst();
     long count = Limits.findReadCount(limit).orElseThrow();
+    List<SortKey> order =
+        limit.order().isEmpty()
+            ? List.of(new SortKey(range.position(), false, false))
+            : limit.order();
     PlanNode right =
         reduceCommonRows(
-            inputs, common -> new TopNPerKey(common, inputs.getRightKeys(), limit.order(), count));
+            inputs, common -> new TopNPerKey(common, inputs.getRightKeys(), order, count));
     return new AsOfJoin(
         inputs.left(),
         right,
         inputs.keys(),
-        limit.order(),
+        order,
         range.position(),
         range.lower(),
         range.upper(),

@@ -57,6 +57,7 @@ final class SubqueryNormalizer {
                   default -> node;
                 });
     result = rewriteScalarAggregates(result, new AggregateCoalescing(context)::coalesce);
+    result = rewriteScalarAggregates(result, new ErrorDeferral(context)::deferErrors);
     result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);
     return rewriteScalarAggregates(result, this::groupScalarAggregate);
   }

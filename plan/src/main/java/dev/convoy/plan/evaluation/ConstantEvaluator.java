@@ -75,6 +75,7 @@ public final class ConstantEvaluator {
   private static Call refineFailure(Call call) {
     FunctionSignature function = call.function();
     if (!function.canFail()
+        || DeferredErrors.isApplicable(call)
         || call.arguments().stream().noneMatch(Constant.class::isInstance)
         || FunctionRegistry.resolve(
                 function.name(), function.argumentTypes(), getConstants(call.arguments()))

@@ -71,6 +71,7 @@ public final class ExpressionCompiler {
             ConstantVector.of(constant.type(), constant.value(), 1).getSingleRow();
         yield batch -> new ConstantVector(singleRow, batch.getRowCount());
       }
+      case Call call when DeferredErrors.isApplicable(call) -> DeferredErrors.compile(call, this);
       case Call call ->
           compileKernel(
               FunctionRegistry.createKernel(

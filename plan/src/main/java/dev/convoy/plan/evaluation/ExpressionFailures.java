@@ -3,21 +3,43 @@ package dev.convoy.plan.evaluation;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.function.Casts;
+import java.util.Set;
 
 /**
  * Decides whether an expression can raise an error that depends on its values. Resource limits do
  * not count.
  */
 public final class ExpressionFailures {
+  private static final Set<String> OVERFLOWING_OPERATORS = Set.of("+", "-", "*");
+
   private ExpressionFailures() {}
 
   public static boolean canFail(Expression expression) {
-    return Expressions.containsMatch(
-        expression,
-        node ->
-            (node instanceof Cast cast && Casts.canFail(cast.operand().type(), cast.type()))
-                || (node instanceof Call call && call.function().canFail()));
+    return containsFailure(expression, Set.of());
+  }
+
+  /**
+   * Returns whether {@code expression} fails at most by overflow. The order of conjuncts is
+   * unspecified, so any equality may be a key, but users rely on one key to protect a division or
+   * cast in another conjunct.
+   */
+  public static boolean canOnlyOverflow(Expression expression) {
+    return !containsFailure(expression, OVERFLOWING_OPERATORS);
+  }
+
+  private static boolean containsFailure(Expression node, Set<String> ignoredFunctions) {
+    if (DeferredErrors.catchesErrors(node)) {
+      return false;
+    }
+    for (Expression operand : node.getOperands()) {
+      if (containsFailure(operand, ignoredFunctions)) {
+        return true;
+      }
+    }
+    return (node instanceof Cast cast && Casts.canFail(cast.operand().type(), cast.type()))
+        || (node instanceof Call call
+            && call.function().canFail()
+            && !ignoredFunctions.contains(call.function().name()));
   }
 }

@@ -1,0 +1,110 @@
+package dev.convoy.plan.evaluation;
+
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.FunctionSignature;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.Vector;
+import java.util.List;
+
+/**
+ * Expressions that turn an error into a value and back. A plan can so evaluate an expression on
+ * rows that the query may never read, and raise the error only when a result depends on such a row.
+ */
+public final class DeferredErrors {
+  private static final String TRY = "try";
+  private static final String ERROR_OF = "error_of";
+  private static final String RAISE = "raise";
+
+  private DeferredErrors() {}
+
+  /** Returns the value of {@code expression}, or NULL where it fails. */
+  public static Expression createTry(Expression expression) {
+    return createCall(TRY, expression, expression.type(), false);
+  }
+
+  /** Returns a text that encodes the error of {@code expression}, or NULL where it has none. */
+  public static Expression createErrorOf(Expression expression) {
+    return createCall(ERROR_OF, expression, SqlType.TEXT, false);
+  }
+
+  /**
+   * Returns a boolean that raises {@code error}, a result of {@link #createErrorOf}, and is NULL if
+   * that is.
+   */
+  public static Expression createRaise(Expression error) {
+    return createCall(RAISE, error, SqlType.BOOLEAN, true);
+  }
+
+  static boolean catchesErrors(Expression expression) {
+    return expression instanceof Call call
+        && (call.function().name().equals(TRY) || call.function().name().equals(ERROR_OF));
+  }
+
+  static boolean isApplicable(Call call) {
+    return catchesErrors(call) || call.function().name().equals(RAISE);
+  }
+
+  static CompiledExpression compile(Call call, ExpressionCompiler compiler) {
+    Expression operand = call.arguments().getFirst();
+    CompiledExpression whole = compiler.compileValue(operand);
+    FlatVector nullValue = ConstantVector.of(call.type(), null, 1).getSingleRow();
+    if (!catchesErrors(call)) {
+      return batch -> {
+        raiseFirst(whole.evaluate(batch));
+        return new ConstantVector(nullValue, batch.getRowCount());
+      };
+    }
+    boolean returnsValue = call.function().name().equals(TRY);
+    SubsetEvaluator subset = compiler.compileSubset(operand);
+    FlatVector result = FlatVector.create(call.type());
+    return batch -> {
+      try {
+        Vector values = whole.evaluate(batch);
+        return returnsValue ? values : new ConstantVector(nullValue, batch.getRowCount());
+      } catch (SqlException someRowFails) {
+        evaluateEachRow(subset, batch, returnsValue, result);
+        return result;
+      }
+    };
+  }
+
+  private static void evaluateEachRow(
+      SubsetEvaluator subset, Batch batch, boolean returnsValue, FlatVector result) {
+    result.clear();
+    int[] rows = new int[1];
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      rows[0] = row;
+      try {
+        Vector value = subset.evaluate(batch, rows, 1);
+        result.appendValue(returnsValue ? value.getValue(0) : null);
+      } catch (SqlException failure) {
+        result.appendValue(
+            returnsValue ? null : failure.getState().name() + " " + failure.getMessage());
+      }
+    }
+  }
+
+  private static void raiseFirst(Vector errors) {
+    for (int row = 0; row < errors.getRowCount(); row++) {
+      if (errors.getValue(row) instanceof String error) {
+        int separatorIndex = error.indexOf(' ');
+        throw new SqlException(
+            SqlState.valueOf(error.substring(0, separatorIndex)),
+            error.substring(separatorIndex + 1));
+      }
+    }
+  }
+
+  private static Call createCall(
+      String name, Expression operand, SqlType resultType, boolean canFail) {
+    return new Call(
+        new FunctionSignature(name, List.of(operand.type()), resultType, canFail, true, false),
+        List.of(operand));
+  }
+}
