@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 
 /** The snapshots and transactions of one node. */
 public final class Gateway {
@@ -37,6 +39,7 @@ public final class Gateway {
   private final Committer committer;
   private final WriteMemory writeMemory;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
+  private final List<IntConsumer> suspectListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
   private final LongAdder abortCount = new LongAdder();
   private volatile long lastContactNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
@@ -82,6 +85,10 @@ public final class Gateway {
     return lease.hasRegistered();
   }
 
+  public void addSuspectListener(IntConsumer listener) {
+    suspectListeners.add(listener);
+  }
+
   public boolean isInContact() {
     return System.nanoTime() - lastContactNanos < CONTACT_TIMEOUT_NANOS;
   }
@@ -109,6 +116,7 @@ public final class Gateway {
   private void handleHeartbeatReply(long epoch, Heartbeat.Reply reply) {
     topology.offer(reply.topology());
     views.observeVersion(reply.version());
+    suspectListeners.forEach(listener -> reply.suspectNodeIds().forEach(listener::accept));
     if (reply.hasEpochEnded()) {
       lease.replaceEpoch(epoch);
     } else {

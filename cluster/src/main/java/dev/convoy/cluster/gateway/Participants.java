@@ -3,6 +3,7 @@ package dev.convoy.cluster.gateway;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
@@ -47,6 +48,12 @@ final class Participants {
     LogPosition position = LogPosition.START;
     int firstPreparedStatement = Integer.MAX_VALUE;
     int lastSentStatement;
+    long resolvedVersion;
+
+    void advanceTo(ShardReply.Applied entry) {
+      position = position.max(entry.position());
+      resolvedVersion = Math.max(resolvedVersion, entry.resolvedVersion());
+    }
   }
 
   Participants(Gateway gateway, TransactionId transaction) {
@@ -106,7 +113,10 @@ final class Participants {
   synchronized List<CommitRequest.Participant> listPrepared() {
     return shards.entrySet().stream()
         .filter(entry -> entry.getValue().firstPreparedStatement != Integer.MAX_VALUE)
-        .map(entry -> new CommitRequest.Participant(entry.getKey(), entry.getValue().position))
+        .map(
+            entry ->
+                new CommitRequest.Participant(
+                    entry.getKey(), entry.getValue().position, entry.getValue().resolvedVersion))
         .toList();
   }
 
@@ -124,8 +134,7 @@ final class Participants {
                     gateway
                         .getChannel(shardId)
                         .send(rollback)
-                        .thenAccept(
-                            reply -> recordRollback(shard, firstStatement, reply.position())));
+                        .thenAccept(reply -> recordRollback(shard, firstStatement, reply.entry())));
               }
             });
     Futures.await(Futures.collectAll(replies));
@@ -167,17 +176,19 @@ final class Participants {
     return result;
   }
 
-  private synchronized void recordPrepare(Shard shard, int statementNumber, LogPosition position) {
+  private synchronized void recordPrepare(
+      Shard shard, int statementNumber, ShardReply.Applied entry) {
     shard.firstPreparedStatement = Math.min(shard.firstPreparedStatement, statementNumber);
-    shard.position = shard.position.max(position);
+    shard.advanceTo(entry);
   }
 
   /** The position must cover the rollback, or a replica could show the discarded rows. */
-  private synchronized void recordRollback(Shard shard, int firstStatement, LogPosition position) {
+  private synchronized void recordRollback(
+      Shard shard, int firstStatement, ShardReply.Applied entry) {
     if (shard.firstPreparedStatement >= firstStatement) {
       shard.firstPreparedStatement = Integer.MAX_VALUE;
     }
-    shard.position = shard.position.max(position);
+    shard.advanceTo(entry);
   }
 
   private synchronized long getLockTimeoutNanos(TransactionId holder, int statementNumber) {
@@ -237,7 +248,7 @@ final class Participants {
     private void handleReply(ShardChannel.Result reply) {
       switch (reply.result()) {
         case CommandResult.Accepted _ -> {
-          recordPrepare(shard, write.statementNumber(), reply.position());
+          recordPrepare(shard, write.statementNumber(), reply.entry());
           result.complete(write);
         }
         case CommandResult.Failed(SqlState state, String message) ->

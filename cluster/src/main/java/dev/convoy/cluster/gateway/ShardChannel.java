@@ -1,9 +1,9 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
@@ -28,7 +28,7 @@ final class ShardChannel {
   private volatile long resolvedVersion;
 
   /** The result of one command, and the entry that held it. */
-  record Result(CommandResult result, LogPosition position) {}
+  record Result(CommandResult result, ShardReply.Applied entry) {}
 
   ShardChannel(int shardId, ShardClient shards, ViewReader views) {
     this.shardId = shardId;
@@ -56,10 +56,7 @@ final class ShardChannel {
         .whenComplete(
             (reply, failure) -> resolvedVersion = failure == null ? reply.resolvedVersion() : 0)
         .thenApply(
-            reply ->
-                reply.results().stream()
-                    .map(result -> new Result(result, reply.position()))
-                    .toList());
+            reply -> reply.results().stream().map(result -> new Result(result, reply)).toList());
   }
 
   private static int estimateBytes(ShardCommand command) {

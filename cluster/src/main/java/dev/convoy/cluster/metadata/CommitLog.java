@@ -8,7 +8,7 @@ import dev.convoy.storage.ShardCommand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The latest version, and for each shard the commits that it has not yet resolved. */
@@ -29,12 +29,10 @@ final class CommitLog {
       long resolvedVersion,
       long changedVersion,
       long horizon,
-      boolean isLossAccepted,
+      long pushedVersion,
+      long lossVersion,
       long changeIndex,
       List<Outcome> outcomes) {}
-
-  /** The entry that brings a shard up to date. Without {@code isUrgent}, only its horizon lags. */
-  record DueEntry(int shardId, boolean isUrgent, ShardEntry entry) {}
 
   private static final class Shard {
     /** Covers every committed prepare, and the entry that resolved {@link #resolvedVersion}. */
@@ -42,16 +40,30 @@ final class CommitLog {
 
     long resolvedVersion;
 
-    /** The last version that the shard must learn of. */
+    /** The last commit or drop. A horizon beyond it frees nothing more. */
     long changedVersion;
 
     long horizon;
-    boolean isLossAccepted;
+
+    /** The version of the last entry from the metadata leader; only those carry drops. */
+    long pushedVersion;
+
+    /** The version at which an operator last abandoned a replica of the shard. */
+    long lossVersion;
 
     /** The metadata entry that last changed what a snapshot gets for this shard. */
     long changeIndex;
 
     final ArrayDeque<Outcome> outcomes = new ArrayDeque<>();
+
+    void advanceTo(LogPosition newPosition, long newResolvedVersion, long index) {
+      position = position.max(newPosition);
+      resolvedVersion = Math.max(resolvedVersion, newResolvedVersion);
+      changeIndex = index;
+      while (!outcomes.isEmpty() && outcomes.getFirst().version() <= resolvedVersion) {
+        outcomes.removeFirst();
+      }
+    }
   }
 
   void addShards(int shardCount) {
@@ -72,9 +84,8 @@ final class CommitLog {
     for (CommitRequest.Participant participant : request.participants()) {
       Shard shard = shards.get(participant.shardId());
       shard.outcomes.add(outcome);
-      shard.position = shard.position.max(participant.position());
+      shard.advanceTo(participant.position(), participant.resolvedVersion(), index);
       shard.changedVersion = version;
-      shard.changeIndex = index;
     }
     for (long tableId : droppedTableIds) {
       drops.add(new ShardCommand.DropTable(tableId, version));
@@ -85,28 +96,19 @@ final class CommitLog {
   /** Makes the shards continue from whatever their remaining replicas hold. */
   void acceptLoss(List<Integer> shardIds) {
     version++;
-    for (int shardId : shardIds) {
-      shards.get(shardId).isLossAccepted = true;
-      shards.get(shardId).changedVersion = version;
-    }
+    shardIds.forEach(shardId -> shards.get(shardId).lossVersion = version);
   }
 
   void recordProgress(MetadataCommand.RecordProgress progress, long index) {
     horizon = Math.clamp(progress.horizon(), horizon, version);
     for (MetadataCommand.ShardProgress report : progress.shards()) {
       Shard shard = shards.get(report.shardId());
-      shard.position = shard.position.max(report.position());
-      shard.resolvedVersion = Math.max(shard.resolvedVersion, report.version());
+      shard.advanceTo(report.position(), report.version(), index);
+      shard.pushedVersion = Math.max(shard.pushedVersion, report.version());
       shard.horizon = Math.max(shard.horizon, report.horizon());
-      shard.isLossAccepted &= shard.resolvedVersion < shard.changedVersion;
-      shard.changeIndex = index;
-      while (!shard.outcomes.isEmpty()
-          && shard.outcomes.getFirst().version() <= shard.resolvedVersion) {
-        shard.outcomes.removeFirst();
-      }
     }
     drops.removeIf(
-        drop -> shards.stream().allMatch(shard -> shard.resolvedVersion >= drop.version()));
+        drop -> shards.stream().allMatch(shard -> shard.pushedVersion >= drop.version()));
   }
 
   /**
@@ -130,26 +132,27 @@ final class CommitLog {
     return updates;
   }
 
-  List<DueEntry> listDueEntries(IntPredicate isShardIdle) {
-    List<DueEntry> entries = new ArrayList<>();
-    for (int shardId = 0; shardId < shards.size(); shardId++) {
-      Shard shard = shards.get(shardId);
-      boolean isUrgent = shard.changedVersion > shard.resolvedVersion;
-      if (isShardIdle.test(shardId)
-          && (isUrgent || shard.horizon < Math.min(horizon, shard.changedVersion))) {
-        Resolution resolution =
-            new Resolution(shard.resolvedVersion, version, List.copyOf(shard.outcomes));
-        List<ShardCommand> commands =
-            List.copyOf(
-                drops.stream().filter(drop -> drop.version() > shard.resolvedVersion).toList());
-        entries.add(
-            new DueEntry(
-                shardId,
-                isUrgent,
-                new ShardEntry(resolution, shard.isLossAccepted, horizon, List.of(), commands)));
-      }
+  /**
+   * Returns the entry that brings a shard up to date, if it needs one. Prepares carry outcomes too,
+   * so a shard with steady writes needs one only for its horizon.
+   *
+   * @param overdueVersion the outcomes through this version have waited long enough for a prepare
+   */
+  Optional<ShardEntry> findDueEntry(int shardId, long overdueVersion, boolean isHorizonDue) {
+    Shard shard = shards.get(shardId);
+    List<ShardCommand> commands =
+        List.copyOf(drops.stream().filter(drop -> drop.version() > shard.pushedVersion).toList());
+    boolean isLossAccepted = shard.lossVersion > shard.pushedVersion;
+    boolean isOverdue =
+        !shard.outcomes.isEmpty() && shard.outcomes.getFirst().version() <= overdueVersion;
+    boolean isHorizonBehind =
+        isHorizonDue && shard.horizon < Math.min(horizon, shard.changedVersion);
+    if (commands.isEmpty() && !isLossAccepted && !isOverdue && !isHorizonBehind) {
+      return Optional.empty();
     }
-    return entries;
+    Resolution resolution =
+        new Resolution(shard.resolvedVersion, version, List.copyOf(shard.outcomes));
+    return Optional.of(new ShardEntry(resolution, isLossAccepted, horizon, List.of(), commands));
   }
 
   long countOutcomes() {
@@ -166,7 +169,8 @@ final class CommitLog {
                         shard.resolvedVersion,
                         shard.changedVersion,
                         shard.horizon,
-                        shard.isLossAccepted,
+                        shard.pushedVersion,
+                        shard.lossVersion,
                         shard.changeIndex,
                         List.copyOf(shard.outcomes)))
             .toList();
@@ -185,7 +189,8 @@ final class CommitLog {
       shard.resolvedVersion = saved.resolvedVersion();
       shard.changedVersion = saved.changedVersion();
       shard.horizon = saved.horizon();
-      shard.isLossAccepted = saved.isLossAccepted();
+      shard.pushedVersion = saved.pushedVersion();
+      shard.lossVersion = saved.lossVersion();
       shard.changeIndex = saved.changeIndex();
       shard.outcomes.addAll(saved.outcomes());
       shards.add(shard);

@@ -11,8 +11,8 @@ public record CommitRequest(
     List<Participant> participants,
     List<TableChange> tableChanges,
     List<SchemaChange> schemaChanges) {
-  /** A shard with prepared writes, and the position that covers them. */
-  public record Participant(int shardId, LogPosition position) {}
+  /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */
+  public record Participant(int shardId, LogPosition position, long resolvedVersion) {}
 
   /** The rows that the transaction wrote to one table. */
   public record TableChange(long tableId, long insertedRowCount, long deletedRowCount) {

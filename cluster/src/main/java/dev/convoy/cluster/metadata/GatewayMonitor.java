@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -24,14 +26,22 @@ final class GatewayMonitor {
   /** How long after a missed heartbeat a node counts as down, and its locks may be broken. */
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
+  private static final Duration UNREACHABLE_GRACE_PERIOD = Duration.ofMillis(250);
+
+  /** How long after a missed heartbeat queries start to prefer other replicas. */
+  private static final Duration SUSPICION_DELAY = Duration.ofMillis(400);
+
   private final MetadataState state;
   private final LongSupplier nanoClock;
+  private final IntPredicate isReachable;
   private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
   private volatile long startNanos;
+  private volatile List<Integer> suspectNodeIds = List.of();
 
   private record Report(Heartbeat heartbeat, long nanos) {}
 
-  GatewayMonitor(MetadataState state, LongSupplier nanoClock) {
+  GatewayMonitor(MetadataState state, LongSupplier nanoClock, IntPredicate isReachable) {
+    this.isReachable = isReachable;
     this.state = state;
     this.nanoClock = nanoClock;
     startNanos = nanoClock.getAsLong();
@@ -47,7 +57,19 @@ final class GatewayMonitor {
     return new Heartbeat.Reply(
         state.hasEnded(heartbeat.epoch()),
         state.getVersion(),
-        state.findNewerTopology(heartbeat.knownTopologyVersion()));
+        state.findNewerTopology(heartbeat.knownTopologyVersion()),
+        suspectNodeIds);
+  }
+
+  void updateSuspects() {
+    Topology topology = state.getTopology();
+    Duration timeout = Heartbeat.getInterval(topology).plus(SUSPICION_DELAY);
+    suspectNodeIds =
+        topology.nodes().stream()
+            .map(NodeDescriptor::nodeId)
+            .filter(
+                nodeId -> isSilent(nodeId, timeout) || getNodeState(nodeId) == NodeState.RECOVERING)
+            .toList();
   }
 
   /** Counts a registration as a sign of life, so that the new epoch gets a whole lease. */
@@ -138,6 +160,7 @@ final class GatewayMonitor {
   }
 
   private boolean isDown(int nodeId) {
-    return isSilent(nodeId, Heartbeat.getInterval(state.getTopology()).plus(GRACE_PERIOD));
+    Duration gracePeriod = isReachable.test(nodeId) ? GRACE_PERIOD : UNREACHABLE_GRACE_PERIOD;
+    return isSilent(nodeId, Heartbeat.getInterval(state.getTopology()).plus(gracePeriod));
   }
 }

@@ -23,8 +23,16 @@ public record Heartbeat(
     long nextSequence,
     Set<Long> activeSequences,
     long knownTopologyVersion) {
-  /** Every field is true of some past moment, so a deposed leader may send it. */
-  public record Reply(boolean hasEpochEnded, long version, @Nullable Topology topology) {}
+  /**
+   * Every field is true of some past moment, so a deposed leader may send it.
+   *
+   * @param suspectNodeIds the nodes that are recovering or have missed a heartbeat
+   */
+  public record Reply(
+      boolean hasEpochEnded,
+      long version,
+      @Nullable Topology topology,
+      List<Integer> suspectNodeIds) {}
 
   /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */
   public static Duration getInterval(Topology topology) {

@@ -6,6 +6,7 @@ import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,13 +18,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The work of the metadata leader during one term: resolution, horizon, leases and repairs. */
 final class MetadataLeader {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
-  private static final int TICKS_PER_SLOW_ROUND = 5;
+  private static final int TICKS_PER_SLOW_ROUND = 4;
+  private static final int TICKS_PER_HORIZON_ROUND = 8;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   private final RunningReplica<MetadataState> replica;
@@ -35,19 +39,21 @@ final class MetadataLeader {
   private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
   private final Queue<MetadataCommand.ShardProgress> progress = new ConcurrentLinkedQueue<>();
   private long tickCount;
+  private long previousVersion;
   private long lastTickNanos = System.nanoTime();
 
   MetadataLeader(
       RunningReplica<MetadataState> replica,
       long term,
       ShardClient shards,
-      Duration replacementDelay) {
+      Duration replacementDelay,
+      IntPredicate isReachable) {
     this.replica = replica;
     this.state = replica.getState();
     this.term = term;
     this.shards = shards;
     this.replacementDelay = replacementDelay;
-    monitor = new GatewayMonitor(state, System::nanoTime);
+    monitor = new GatewayMonitor(state, System::nanoTime, isReachable);
   }
 
   boolean isFor(RunningReplica<MetadataState> currentReplica, long currentTerm) {
@@ -85,11 +91,15 @@ final class MetadataLeader {
       monitor.extendLeases();
     }
     lastTickNanos = now;
-    boolean isSlowRound = tickCount++ % TICKS_PER_SLOW_ROUND == 0;
+    monitor.updateSuspects();
+    long round = ++tickCount;
+    boolean isSlowRound = round % TICKS_PER_SLOW_ROUND == 0;
+    long overdueVersion = previousVersion;
+    previousVersion = state.getVersion();
     // Recording goes first: a shard is idle again only once the log holds its progress.
     var _ =
         recordProgress(isSlowRound ? monitor.computeHorizon() : 0)
-            .thenRun(() -> resolveShards(isSlowRound));
+            .thenRun(() -> resolveShards(overdueVersion, round));
     if (isSlowRound) {
       var _ = expire(monitor.listExpiredEpochs());
       planRepairs();
@@ -108,28 +118,34 @@ final class MetadataLeader {
         .whenComplete((_, _) -> reports.forEach(report -> busyShardIds.remove(report.shardId())));
   }
 
-  private void resolveShards(boolean isSlowRound) {
-    for (CommitLog.DueEntry due :
-        state.listDueEntries(shardId -> !busyShardIds.contains(shardId))) {
-      if ((due.isUrgent() || isSlowRound) && busyShardIds.add(due.shardId())) {
-        var _ =
-            shards
-                .append(due.shardId(), due.entry())
-                .whenComplete(
-                    (reply, failure) -> {
-                      if (failure == null) {
-                        progress.add(
-                            new MetadataCommand.ShardProgress(
-                                due.shardId(),
-                                reply.position(),
-                                due.entry().resolution().version(),
-                                due.entry().horizon()));
-                      } else {
-                        busyShardIds.remove(due.shardId());
-                      }
-                    });
+  private void resolveShards(long overdueVersion, long round) {
+    for (int shardId : IntStream.range(0, state.getTopology().getShardCount()).toArray()) {
+      if (!busyShardIds.contains(shardId)) {
+        state
+            .findDueEntry(shardId, overdueVersion, (round + shardId) % TICKS_PER_HORIZON_ROUND == 0)
+            .ifPresent(entry -> pushEntry(shardId, entry));
       }
     }
+  }
+
+  private void pushEntry(int shardId, ShardEntry entry) {
+    busyShardIds.add(shardId);
+    var _ =
+        shards
+            .append(shardId, entry)
+            .whenComplete(
+                (reply, failure) -> {
+                  if (failure == null) {
+                    progress.add(
+                        new MetadataCommand.ShardProgress(
+                            shardId,
+                            reply.position(),
+                            entry.resolution().version(),
+                            entry.horizon()));
+                  } else {
+                    busyShardIds.remove(shardId);
+                  }
+                });
   }
 
   private CompletableFuture<?> expire(List<Long> epochs) {

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the metadata requests while this node leads the metadata group. */
 public final class MetadataService {
-  /** The period of {@link #tick}, and so of the resolution of commits. */
-  public static final Duration TICK = Duration.ofMillis(200);
+  /** The period of {@link #tick}. A commit that no later prepare resolves waits one to two. */
+  public static final Duration TICK = Duration.ofMillis(250);
 
+  private final Transport transport;
   private final int localNodeId;
   private final ShardClient shards;
   private final Duration replacementDelay;
@@ -30,6 +31,7 @@ public final class MetadataService {
       ShardClient shards,
       Duration replacementDelay,
       Supplier<Topology> initialTopology) {
+    this.transport = transport;
     this.localNodeId = transport.getLocalNodeId();
     this.shards = shards;
     this.replacementDelay = replacementDelay;
@@ -89,7 +91,9 @@ public final class MetadataService {
     if (running == null || !running.getState().isInitialized()) {
       leader = null;
     } else if (leader == null || !leader.isFor(running, running.getLeaderTerm())) {
-      leader = new MetadataLeader(running, running.getLeaderTerm(), shards, replacementDelay);
+      leader =
+          new MetadataLeader(
+              running, running.getLeaderTerm(), shards, replacementDelay, transport::isReachable);
     }
     return Optional.ofNullable(leader);
   }

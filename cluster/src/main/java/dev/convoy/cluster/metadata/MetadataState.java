@@ -9,6 +9,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -16,7 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -180,8 +181,9 @@ public final class MetadataState implements ReplicatedState {
     return commitLog.countOutcomes();
   }
 
-  synchronized List<CommitLog.DueEntry> listDueEntries(IntPredicate isShardIdle) {
-    return commitLog.listDueEntries(isShardIdle);
+  synchronized Optional<ShardEntry> findDueEntry(
+      int shardId, long overdueVersion, boolean isHorizonDue) {
+    return commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
   }
 
   synchronized boolean hasEnded(long epoch) {

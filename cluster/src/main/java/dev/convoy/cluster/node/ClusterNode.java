@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 
 /** One running node: its gateway, its replicas and its background work. */
 public final class ClusterNode implements Cluster {
@@ -96,6 +97,7 @@ public final class ClusterNode implements Cluster {
             topology,
             encodingExecutor,
             Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
+    gateway.addSuspectListener(transport::probe);
     peers = new PeerDirectory(transport, topology);
     statistics = new StatisticsCollector(gateway, topology, metadata, shards);
   }
@@ -184,10 +186,15 @@ public final class ClusterNode implements Cluster {
 
   /**
    * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}. Blocks,
-   * and throws 57P03 if the replica is recovering or lags for 2 s; another replica may then serve.
+   * and throws 57P03 if the replica is recovering or lags behind; another replica may then serve.
    */
   public TableReader openShard(int shardId, byte[] token) {
     return shardService.openShard(shardId, RecordCodec.decode(token, ReadToken.class));
+  }
+
+  /** Calls {@code listener} at least once a second with each node that is recovering or silent. */
+  public void addSuspectListener(IntConsumer listener) {
+    gateway.addSuspectListener(listener);
   }
 
   @Override

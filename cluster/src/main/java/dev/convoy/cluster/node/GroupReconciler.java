@@ -13,8 +13,6 @@ import dev.convoy.cluster.raft.RunningReplica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +30,7 @@ final class GroupReconciler {
   private final TopologyCache topology;
   private final Gateway gateway;
   private final MetadataClient metadata;
-  private final Set<Integer> changingGroupIds = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, Integer> readyRoundCounts = new HashMap<>();
 
   GroupReconciler(
@@ -53,7 +51,7 @@ final class GroupReconciler {
     readyRoundCounts.keySet().retainAll(leaders.keySet());
     leaders.forEach(
         (groupId, leader) -> {
-          if (!leader.isStableLeader() || changingGroupIds.contains(groupId)) {
+          if (!leader.isStableLeader()) {
             return;
           }
           ReplicaSet group = topology.getTopology().getGroup(groupId);
@@ -99,9 +97,7 @@ final class GroupReconciler {
           RaftHost.getGroupName(groupId),
           memberIds,
           targetIds);
-      changingGroupIds.add(groupId);
-      var _ =
-          leader.changeMembers(targetIds).whenComplete((_, _) -> changingGroupIds.remove(groupId));
+      leader.changeMembers(targetIds);
     }
   }
 

@@ -15,7 +15,6 @@ final class GroupOptions extends NodeOptions {
             "jraft.byte_buf.size", FILE_CHUNK_BYTES,
             "jraft.available_processors", 2,
             "jraft.append.entries.threads.send", 1,
-            "jraft.closure.threadpool.size.max", 1024,
             "jraft.internal.closure.threadpool.size.max", 1024,
             "jraft.rpc.closure.threadpool.size.max", 1024)
         .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));

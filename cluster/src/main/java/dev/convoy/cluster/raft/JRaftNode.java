@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import java.lang.invoke.MethodHandles;
@@ -24,6 +25,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle FSM_CALLER = findField("fsmCaller", FSMCaller.class);
   private static final VarHandle LEADER_TIMESTAMP = findField("lastLeaderTimestamp", long.class);
 
+  private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
+
   JRaftNode(GroupOptions options) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
   }
@@ -32,6 +35,7 @@ final class JRaftNode extends NodeImpl implements LogView {
   boolean start(GroupOptions options) {
     // RaftHost routes our requests. JRaft's global registry would allow one cluster per process.
     NodeManager.getInstance().addAddress(getServerId().getEndpoint());
+    GroupExecutor.register(getGroupId());
     boolean isStarted = init(options);
     NodeManager.getInstance().remove(this);
     return isStarted;
@@ -60,6 +64,18 @@ final class JRaftNode extends NodeImpl implements LogView {
    */
   void expireLeader() {
     LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
+  }
+
+  /** Makes a follower grant pre-votes, without starting an election itself. */
+  void forgetLeader() {
+    writeLock.lock();
+    try {
+      if (getNodeState() == State.STATE_FOLLOWER) {
+        LEADER_ID.set(this, PeerId.emptyPeer());
+      }
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   long getAppliedIndex() {

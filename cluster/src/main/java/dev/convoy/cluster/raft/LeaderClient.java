@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a group. It tries the members in turn while they answer 57P03 or
- * are unreachable, so every request must be idempotent.
+ * are unreachable, and waits while the leader answers 53000, so every request must be idempotent.
  */
 public final class LeaderClient {
-  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_BACKOFF_MILLIS = 50;
+  private static final long MAX_OVERLOAD_BACKOFF_MILLIS = 1000;
 
   private final Transport transport;
   private final IntFunction<List<Integer>> candidateIds;
@@ -123,13 +125,14 @@ public final class LeaderClient {
         return CompletableFuture.failedFuture(
             Futures.createUnavailable("node " + nodeId + " is unreachable"));
       }
+      // One lost reply must not use up the whole timeout.
+      long attemptNanos =
+          Math.clamp(
+              deadlineNanos - System.nanoTime(),
+              1,
+              Math.min(MAX_ATTEMPT_NANOS, timeout.toNanos() / 3));
       CompletableFuture<R> reply =
-          transport.call(
-              nodeId,
-              endpoint,
-              request,
-              Duration.ofNanos(
-                  Math.clamp(deadlineNanos - System.nanoTime(), 1, ATTEMPT_TIMEOUT_NANOS)));
+          transport.call(nodeId, endpoint, request, Duration.ofNanos(attemptNanos));
       if (claimOfReply == null || reply.isCompletedExceptionally()) {
         return reply;
       }
@@ -140,7 +143,9 @@ public final class LeaderClient {
     }
 
     private void retryAfter(int failedNodeId, SqlException failure) {
-      if (failure.getState() != SqlState.CANNOT_CONNECT_NOW
+      boolean isOverloaded = failure.getState() == SqlState.INSUFFICIENT_RESOURCES;
+      if (!isOverloaded
+          && failure.getState() != SqlState.CANNOT_CONNECT_NOW
           && failure.getState() != SqlState.CONNECTION_FAILURE) {
         result.completeExceptionally(failure);
       } else if (isClosed) {
@@ -155,6 +160,12 @@ public final class LeaderClient {
                     + timeout.toSeconds()
                     + " s: "
                     + failure.getMessage()));
+      } else if (isOverloaded) {
+        var _ =
+            Futures.delay(
+                    ThreadLocalRandom.current()
+                        .nextLong(MAX_BACKOFF_MILLIS, MAX_OVERLOAD_BACKOFF_MILLIS))
+                .thenRun(() -> sendTo(failedNodeId));
       } else {
         retryCount.increment();
         List<Integer> nodeIds = candidateIds.apply(groupId);

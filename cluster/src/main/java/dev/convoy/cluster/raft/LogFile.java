@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@code batchIndex} is the index of the first record of the same fsync. It tells a torn write
  * from corruption: a record with a greater batch index proves that an invalid one had been synced.
- * The file is a RandomAccessFile because an interrupt would close a FileChannel for all threads.
+ * It uses RandomAccessFile because an interrupt would close a FileChannel for all threads.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here wraps a whole array.
 final class LogFile {
@@ -28,16 +28,17 @@ final class LogFile {
   private static final int CHECKED_HEADER_BYTES = 16;
   private static final int HEADER_BYTES = CHECKED_HEADER_BYTES + Integer.BYTES;
 
-  /** What follows the last valid record of a file. */
-  enum Tail {
-    EMPTY,
-    TORN,
-    CORRUPT
-  }
+  /** A sync is a third faster if it overwrites zeros than if it has to extend the file. */
+  private static final int PADDING_BYTES = 64 << 10;
 
   private final Path path;
   private final long firstIndex;
-  private final RandomAccessFile file;
+  private final RandomAccessFile reader;
+
+  /** Opened with O_DSYNC. Only the writing thread uses it, and {@link #allocatedBytes}. */
+  private final RandomAccessFile writer;
+
+  private int allocatedBytes;
 
   /** The offset of each record, and then the end of the last. */
   private int[] offsets = new int[64];
@@ -47,7 +48,8 @@ final class LogFile {
   LogFile(Path directory, long firstIndex) throws IOException {
     this.path = directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
     this.firstIndex = firstIndex;
-    this.file = new RandomAccessFile(path.toFile(), "rw");
+    this.writer = new RandomAccessFile(path.toFile(), "rwd");
+    this.reader = new RandomAccessFile(path.toFile(), "r");
   }
 
   /** Returns the first indexes of the log files in {@code directory}, ascending. */
@@ -59,8 +61,11 @@ final class LogFile {
         .toList();
   }
 
-  /** Indexes the valid leading records and passes their bodies to {@code bodyConsumer}. */
-  Tail load(Consumer<byte[]> bodyConsumer) throws IOException {
+  /**
+   * Indexes the valid leading records and passes their bodies to {@code bodyConsumer}. Returns
+   * false if what follows them is corruption, and not padding or a torn write.
+   */
+  boolean load(Consumer<byte[]> bodyConsumer) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     for (byte[] body; (body = readBody(content, getByteCount())) != null; ) {
       addRecord(body.length);
@@ -68,10 +73,10 @@ final class LogFile {
     }
     for (int offset = getByteCount(); offset < content.limit(); offset++) {
       if (isHeaderValid(content, offset) && content.getLong(offset + 8) > getNextIndex()) {
-        return Tail.CORRUPT;
+        return false;
       }
     }
-    return getByteCount() == content.limit() ? Tail.EMPTY : Tail.TORN;
+    return true;
   }
 
   long getFirstIndex() {
@@ -88,8 +93,9 @@ final class LogFile {
 
   /** Appends and syncs {@code bodies}. Readers do not wait for the fsync. */
   void append(List<byte[]> bodies) throws IOException {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(bodies.stream().mapToInt(body -> HEADER_BYTES + body.length).sum());
+    int byteCount = bodies.stream().mapToInt(body -> HEADER_BYTES + body.length).sum();
+    boolean isPadded = getByteCount() + byteCount > allocatedBytes && byteCount < PADDING_BYTES / 4;
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount + (isPadded ? PADDING_BYTES : 0));
     long batchIndex = getNextIndex();
     for (byte[] body : bodies) {
       int start = buffer.position();
@@ -101,12 +107,10 @@ final class LogFile {
           .putInt(DurableFiles.computeChecksum(buffer.array(), start, CHECKED_HEADER_BYTES))
           .put(body);
     }
-    synchronized (this) {
-      file.seek(getByteCount());
-      file.write(buffer.array());
-      bodies.forEach(body -> addRecord(body.length));
-    }
-    file.getFD().sync();
+    writer.seek(getByteCount());
+    writer.write(buffer.array());
+    allocatedBytes = Math.max(allocatedBytes, getByteCount() + buffer.capacity());
+    bodies.forEach(body -> addRecord(body.length));
   }
 
   /** Returns the body at {@code index}, or null if it is absent or fails its checksum. */
@@ -116,20 +120,22 @@ final class LogFile {
     }
     int recordIndex = (int) (index - firstIndex);
     byte[] bytes = new byte[offsets[recordIndex + 1] - offsets[recordIndex]];
-    file.seek(offsets[recordIndex]);
-    file.readFully(bytes);
+    reader.seek(offsets[recordIndex]);
+    reader.readFully(bytes);
     return readBody(ByteBuffer.wrap(bytes), 0);
   }
 
   /** Durably removes everything from {@code nextIndex} on. */
   synchronized void truncate(long nextIndex) throws IOException {
     recordCount = Math.clamp(nextIndex - firstIndex, 0, recordCount);
-    file.setLength(getByteCount());
-    file.getFD().sync();
+    allocatedBytes = getByteCount();
+    writer.setLength(allocatedBytes);
+    writer.getFD().sync();
   }
 
   synchronized void close() throws IOException {
-    file.close();
+    reader.close();
+    writer.close();
   }
 
   void delete() throws IOException {

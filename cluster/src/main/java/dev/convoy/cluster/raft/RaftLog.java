@@ -71,12 +71,11 @@ final class RaftLog implements LogStorage {
   private void loadFiles(boolean isLossAllowed) throws IOException {
     firstIndex = files.firstKey();
     for (LogFile file : files.values()) {
-      LogFile.Tail tail = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
+      boolean isIntact = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
       appendedBytes.addAndGet(file.getByteCount());
       lastIndex = file.getNextIndex() - 1;
       Long nextFileIndex = files.higherKey(file.getFirstIndex());
-      if (tail == LogFile.Tail.CORRUPT
-          || (nextFileIndex != null && nextFileIndex != lastIndex + 1)) {
+      if (!isIntact || (nextFileIndex != null && nextFileIndex != lastIndex + 1)) {
         if (!isLossAllowed) {
           throw new IOException(
               "entry "

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -23,8 +24,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
-  private static final long APPLY_TIMEOUT_MILLIS = 2000;
-  private static final long MAX_PROPOSED_BYTES = 16 << 20;
+  private static final long APPLY_TIMEOUT_MILLIS = 700;
+  private static final long MAX_PROPOSED_BYTES = 32 << 20;
   private static final long SNAPSHOT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long SNAPSHOT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -37,6 +38,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final OrderedExecutor appendExecutor;
   private final AtomicLong proposedBytes = new AtomicLong();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
+  private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
   private volatile boolean isSaving;
   private volatile long savedLogBytes;
@@ -96,6 +98,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   public boolean isStableLeader() {
     ConfigurationEntry configuration = node.getLastConfiguration();
     return isLeader()
+        && memberChange.isDone()
         && configuration.isStable()
         && configuration.getId().getIndex() <= node.getAppliedIndex();
   }
@@ -115,8 +118,15 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (!node.isLeader(false)) {
       return fail("does not lead");
     }
-    if (proposedBytes.get() > MAX_PROPOSED_BYTES) {
-      return fail("is overloaded with writes to");
+    if (proposedBytes.get() > MAX_PROPOSED_BYTES
+        && command.length > RaftProtocol.MAX_CONTROL_BYTES) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "node "
+                  + host.getLocalNodeId()
+                  + " is overloaded with writes to "
+                  + node.getGroupId()));
     }
     int byteCount = command.length;
     CompletableFuture<Object> reply = new CompletableFuture<>();
@@ -162,10 +172,10 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /** Changes the voters by joint consensus. New members must be running. */
-  public CompletableFuture<Void> changeMembers(List<Integer> nodeIds) {
+  public void changeMembers(List<Integer> nodeIds) {
     CompletableFuture<Void> change = new CompletableFuture<>();
+    memberChange = change;
     node.changePeers(PeerIds.toConfiguration(nodeIds), status -> complete(change, status));
-    return change;
   }
 
   public void transferLeadership(int nodeId) {
@@ -197,6 +207,11 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   private CompletableFuture<RaftProtocol.Reply> dispatch(RaftProtocol.Call call) {
+    if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE
+        && !host.getTransport().isReachable(PeerIds.toNodeId(node.getLeaderId()))) {
+      // JRaft refuses pre-votes while it still trusts its leader.
+      node.forgetLeader();
+    }
     CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
     applier.commitAwaitedEntries();
     return reply;
@@ -208,12 +223,20 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (leaderId == 0) {
       excludeRetiredMajority();
     } else if (!host.getTransport().isReachable(leaderId)) {
-      node.expireLeader();
+      // Only one follower campaigns early, so that votes do not split.
+      if (listMemberIds().stream().filter(host.getTransport()::isReachable).findFirst().orElse(0)
+          == host.getLocalNodeId()) {
+        node.expireLeader();
+      }
     } else if (!isCurrent && isConfirming.compareAndSet(false, true)) {
       var _ =
           readIndex()
               .thenRun(() -> isCurrent = true)
               .whenComplete((_, _) -> isConfirming.set(false));
+    }
+    if (!memberChange.isDone()) {
+      // JRaft notices that a new member has caught up only when it acknowledges an entry.
+      var _ = propose(new byte[0], Object.class);
     }
     long logBytes = disk.getLog().getAppendedBytes();
     long elapsedNanos = System.nanoTime() - saveNanos;

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The timers of all groups in the process. Deadlines are rounded to a grid, so that the groups
@@ -22,12 +23,19 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
   /** JRaft checks the election timeout once per period, and so takes up to three to notice. */
   private static final int ELECTION_CHECKS_PER_PERIOD = 6;
 
+  private static final int FIRST_VOTE_DIVISOR = 4;
+
   /** Differs between processes, so that their elections do not coincide. */
   private static final long GRID_PHASE_NANOS =
       ThreadLocalRandom.current().nextLong(TimeUnit.SECONDS.toNanos(1));
 
   private static final long TIMER_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long HEARTBEAT_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+  /** Used by the timer thread only. */
+  private long holdEndNanos = System.nanoTime();
 
   private final Timer timer = new DefaultTimer(1, "raft-timer-");
   private final Scheduler scheduler =
@@ -44,22 +52,38 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
 
   @Override
   public Timer getElectionTimer(boolean isShared, String name) {
-    return shareTimer(ELECTION_CHECKS_PER_PERIOD);
+    return shareTimer(delayNanos -> delayNanos / ELECTION_CHECKS_PER_PERIOD);
   }
 
+  /** Retries a split vote early. The full delay returns at the third try, for slow disks. */
   @Override
   public Timer getVoteTimer(boolean isShared, String name) {
-    return shareTimer(1);
+    return shareTimer(
+        new LongUnaryOperator() {
+          private long previousNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+          private int divisor = FIRST_VOTE_DIVISOR;
+
+          @Override
+          public long applyAsLong(long delayNanos) {
+            long now = System.nanoTime();
+            divisor =
+                now - previousNanos > 4 * delayNanos
+                    ? FIRST_VOTE_DIVISOR
+                    : Math.max(1, divisor / 2);
+            previousNanos = now;
+            return delayNanos / divisor;
+          }
+        });
   }
 
   @Override
   public Timer getStepDownTimer(boolean isShared, String name) {
-    return shareTimer(1);
+    return shareTimer(LongUnaryOperator.identity());
   }
 
   @Override
   public Timer getSnapshotTimer(boolean isShared, String name) {
-    return shareTimer(1);
+    return shareTimer(LongUnaryOperator.identity());
   }
 
   @Override
@@ -67,14 +91,19 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
     return scheduler;
   }
 
-  private Timer shareTimer(int delayDivisor) {
+  private Timer shareTimer(LongUnaryOperator adjustDelay) {
     return new Timer() {
       @Override
       public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
-        return timer.newTimeout(
-            task,
-            roundDelay(unit.toNanos(delay) / delayDivisor, TIMER_GRID_NANOS),
-            TimeUnit.NANOSECONDS);
+        long delayNanos =
+            roundDelay(adjustDelay.applyAsLong(unit.toNanos(delay)), TIMER_GRID_NANOS);
+        long deadlineNanos = System.nanoTime() + delayNanos;
+        TimerTask guardedTask =
+            timeout -> {
+              holdAfterPause(deadlineNanos);
+              task.run(timeout);
+            };
+        return timer.newTimeout(guardedTask, delayNanos, TimeUnit.NANOSECONDS);
       }
 
       @Override
@@ -82,6 +111,18 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
         return Set.of();
       }
     };
+  }
+
+  /**
+   * Holds all timers back if this process was paused, so that it exchanges heartbeats first. A
+   * leader would otherwise step down for its own silence, and its group would wait for an election.
+   */
+  private void holdAfterPause(long deadlineNanos) throws InterruptedException {
+    long now = System.nanoTime();
+    if (now - deadlineNanos > PAUSE_NANOS && now - holdEndNanos > PAUSE_NANOS) {
+      TimeUnit.NANOSECONDS.sleep(HEARTBEAT_GRID_NANOS + PAUSE_NANOS);
+      holdEndNanos = System.nanoTime();
+    }
   }
 
   /** Moves the deadline to the nearest grid point, unless the delay is too short for that. */

@@ -85,10 +85,12 @@ final class StateApplier extends StateMachineAdapter {
     for (; entries.hasNext(); entries.next()) {
       Object reply;
       try {
+        // An empty entry is a no-op.
+        byte[] command = getBytes(entries.getData());
         reply =
-            state.apply(
-                getBytes(entries.getData()),
-                new LogPosition(entries.getTerm(), entries.getIndex()));
+            command.length == 0
+                ? command
+                : state.apply(command, new LogPosition(entries.getTerm(), entries.getIndex()));
       } catch (RuntimeException | OutOfMemoryError e) {
         LOG.error("Cannot apply entry {} of {}", entries.getIndex(), node.getGroupId(), e);
         entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", e));

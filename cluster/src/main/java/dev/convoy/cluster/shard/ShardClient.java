@@ -14,7 +14,7 @@ public final class ShardClient {
   public static final int MAX_CONTROL_BYTES = 64 << 10;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(60);
 
   private final LeaderClient leaders;
 

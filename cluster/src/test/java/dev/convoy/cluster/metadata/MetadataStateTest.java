@@ -29,7 +29,7 @@ final class MetadataStateTest {
 
   private final MetadataState state = new MetadataState();
   private final AtomicLong clockNanos = new AtomicLong();
-  private final GatewayMonitor monitor = new GatewayMonitor(state, clockNanos::get);
+  private final GatewayMonitor monitor = new GatewayMonitor(state, clockNanos::get, _ -> true);
   private long index;
   private long epoch;
 
@@ -53,7 +53,7 @@ final class MetadataStateTest {
     CommitRequest request =
         new CommitRequest(
             new TransactionId(epoch, batchNumber),
-            List.of(new CommitRequest.Participant(0, new LogPosition(1, prepareIndex))),
+            List.of(new CommitRequest.Participant(0, new LogPosition(1, prepareIndex), 0)),
             List.of(),
             List.of());
     MetadataReply reply =

@@ -215,7 +215,9 @@ final class RecoveryTest {
   private static void corruptFile(Path file) throws IOException {
     if (Files.size(file) > 0) {
       try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        channel.write(ByteBuffer.wrap("damage".getBytes(UTF_8)), channel.size() / 2);
+        channel.write(
+            ByteBuffer.wrap("damage".getBytes(UTF_8)),
+            file.toString().endsWith(".log") ? 0 : channel.size() / 2);
       }
     }
   }

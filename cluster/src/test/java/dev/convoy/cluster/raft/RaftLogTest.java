@@ -82,7 +82,7 @@ final class RaftLogTest {
           createEntries(log.getLastLogIndex() + 1, log.getLastLogIndex() + entryCount, 1, 10));
     }
     log.close();
-    return Files.readAllBytes(getFile());
+    return Arrays.copyOf(Files.readAllBytes(getFile()), (int) log.getAppendedBytes());
   }
 
   private Path getFile() throws IOException {

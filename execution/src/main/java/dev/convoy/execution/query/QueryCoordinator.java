@@ -80,6 +80,11 @@ public final class QueryCoordinator implements AutoCloseable {
     return admissionQueue;
   }
 
+  /** Prefers other replicas to those on {@code nodeId} for a short time. */
+  public void avoidNode(int nodeId) {
+    selector.recordFailure(nodeId);
+  }
+
   ReplicaSelector getSelector() {
     return selector;
   }

@@ -27,11 +27,13 @@ public record NodeServices(
       PrometheusRegistry registry) {
     ClusterNode cluster = ClusterNode.start(config, transport, resources);
     QueryLog queryLog = new QueryLog(registry);
+    QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
+    cluster.addSuspectListener(coordinator::avoidNode);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
         resources,
-        new QueryCoordinator(transport, resources, cluster::openShard),
+        coordinator,
         queryLog,
         new SessionRegistry(transport, queryLog));
   }
