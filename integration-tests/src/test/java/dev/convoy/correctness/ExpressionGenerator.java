@@ -20,7 +20,17 @@ final class ExpressionGenerator {
     if (queries.drawSubquery(scope, 0.22)) {
       return Fragment.of(Kind.VALUE, "($)", queries.createSingleRowQuery(scope, 1));
     }
-    return switch (random.nextInt(22)) {
+    return switch (random.nextInt(23)) {
+      case 8 ->
+          Fragment.of(
+              Kind.VALUE,
+              pick(
+                      "length(coalesce(%1$s, 0)::text)",
+                      "ascii(%2$s)", "(%3$s - DATE '2026-01-03')", "round(%1$s)")
+                  .formatted(
+                      scope.drawOuter(random).drawColumn(random, "n", "1.50"),
+                      scope.drawColumn(random, "s", "'c'"),
+                      scope.drawColumn(random, "d", "DATE '2026-01-04'")));
       case 0 ->
           Fragment.of(
               Kind.VALUE, "($ " + pick("+", "-") + " $)", createValue(scope), createValue(scope));
@@ -133,12 +143,16 @@ final class ExpressionGenerator {
             "count(DISTINCT $)",
             "sum(DISTINCT $)",
             "avg($)",
-            "bool_or($ > 2)");
+            "bool_or($ > 2)",
+            "bool_and($ > 0)",
+            "stddev_pop($)",
+            "percentile_disc(0.5) WITHIN GROUP (ORDER BY $)",
+            "cardinality(array_agg($))");
     Fragment aggregate =
         call.equals("count(*)")
             ? Fragment.of(Kind.VALUE, call)
             : Fragment.of(Kind.VALUE, call, argument);
-    if (random.nextInt(7) == 0) {
+    if (random.nextInt(7) == 0 && !call.startsWith("cardinality")) {
       aggregate =
           Fragment.of(
               Kind.VALUE,
@@ -147,7 +161,7 @@ final class ExpressionGenerator {
               column,
               createPredicate(scope));
     }
-    if (call.startsWith("avg")) {
+    if (call.startsWith("avg") || call.startsWith("stddev")) {
       return Fragment.of(Kind.VALUE, "round($ * 2)", aggregate);
     }
     return call.startsWith("bool") ? Fragment.of(Kind.VALUE, "($)::integer", aggregate) : aggregate;

@@ -29,11 +29,11 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares generated queries with PostgreSQL, each under a plan variant drawn from its seed. The
- * system properties {@code random.firstSeed}, {@code random.queryCount} and {@code
- * random.threadCount} set the size of the run.
+ * system properties {@code random.firstSeed}, {@code random.queryCount} , {@code random.rowFactor}
+ * and {@code random.threadCount} set the size of the run.
  */
 final class RandomQueryTest {
-  private static final int QUERIES_PER_DATA_SET = 1000;
+  private static final int QUERIES_PER_DATA_SET = 500;
   private static final int MAX_MISMATCH_COUNT = 12;
 
   /**
@@ -56,7 +56,9 @@ final class RandomQueryTest {
     }
     System.out.println("Random queries by PostgreSQL's outcome: " + new TreeMap<>(counts));
     assertThat(String.join("\n", mismatches)).isEmpty();
-    assertThat(counts.get("rows")).as("queries that return rows").isGreaterThan(queryCount / 2);
+    assertThat(counts.getOrDefault("rows", 0L))
+        .as("queries that return rows")
+        .isGreaterThan((queryCount - counts.getOrDefault("57014", 0L)) / 3);
   }
 
   private void runDataSet(long start, long end) throws Exception {

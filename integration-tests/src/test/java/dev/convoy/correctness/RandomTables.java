@@ -29,6 +29,9 @@ final class RandomTables {
           new Table("copied", 5, 0.2, 0, "", "distribution = 'replicated'"),
           new Table("vacant", 0, 0, 0, "", "shard_key = 'x'"));
 
+  /** Multiplies the row counts and widens the value ranges, so that inputs span several batches. */
+  private static final int ROW_FACTOR = Integer.getInteger("random.rowFactor", 1);
+
   private RandomTables() {}
 
   /** The empty table is drawn rarely, because it empties most queries. */
@@ -56,7 +59,7 @@ final class RandomTables {
                   hasTableOptions ? " WITH (" + table.options() + ")" : ""));
       if (table.rowCount() > 0) {
         script.append(
-            IntStream.range(0, table.rowCount())
+            IntStream.range(0, table.rowCount() * ROW_FACTOR)
                 .mapToObj(id -> createRow(table, id, random))
                 .collect(
                     Collectors.joining(", ", "INSERT INTO " + table.name() + " VALUES ", ";\n")));
@@ -65,11 +68,16 @@ final class RandomTables {
     return script.toString();
   }
 
+  /** Small values, which the queries name, stay frequent at every size. */
+  private static int drawInteger(Random random, int bound) {
+    return random.nextInt(ROW_FACTOR > 1 && random.nextInt(3) > 0 ? bound * ROW_FACTOR : bound);
+  }
+
   private static String createRow(Table table, int id, Random random) {
     return Stream.of(
-            random.nextDouble() < table.hotKeyFraction() ? 1 : random.nextInt(5),
-            random.nextInt(7) - 1,
-            random.nextInt(9),
+            random.nextDouble() < table.hotKeyFraction() ? 1 : drawInteger(random, 5),
+            drawInteger(random, 7) - 1,
+            drawInteger(random, 9),
             BigDecimal.valueOf(random.nextInt(16) * 50L, 2),
             "'" + (char) ('a' + random.nextInt(4)) + "'",
             "'2026-01-0" + (1 + random.nextInt(8)) + "'")

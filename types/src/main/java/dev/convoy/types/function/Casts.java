@@ -196,7 +196,9 @@ public final class Casts {
           0,
           Timestamps.MIN_TIMESTAMP / unit,
           Timestamps.MAX_TIMESTAMP / unit,
-          value -> convertTime(value, source, target, zone));
+          source.equals(SqlType.TIMESTAMP) && target.equals(SqlType.DATE)
+              ? Timestamps::toDate
+              : value -> convertTime(value, source, target, zone));
     }
     if (!source.isInteger() && source.kind() != TypeKind.NUMERIC) {
       return null;

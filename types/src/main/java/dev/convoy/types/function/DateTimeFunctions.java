@@ -16,6 +16,8 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.DateTimeTemplate;
+import dev.convoy.types.kernel.DoublePaths;
+import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.time.Intervals;
@@ -193,27 +195,31 @@ final class DateTimeFunctions {
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
           .withFastPath(
-              call -> {
-                if (!ArithmeticOperators.hasLongResult(call)) {
-                  return null;
-                }
-                TimeField field = getField(call);
-                ZoneId zone = call.getZoneOf(1);
-                long unit = isDate ? Timestamps.MICROSECONDS_PER_DAY : 1;
-                return LongPaths.createMapping(
-                    1,
-                    Timestamps.MIN_TIMESTAMP / unit,
-                    Timestamps.MAX_TIMESTAMP / unit,
-                    value -> field.extractInteger(Timestamps.toLocal(value * unit, zone)));
-              });
+              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : null);
       table
           .define(
               "date_part",
               DOUBLE,
               List.of(TEXT, type),
               call -> extractField(call, false).doubleValue())
-          .markFailingUnless(hasIntegerField);
+          .markFailingUnless(hasIntegerField)
+          .withFastPath(
+              call ->
+                  hasIntegerField.test(call)
+                      ? DoublePaths.convertResults(createExtraction(call))
+                      : null);
     }
+  }
+
+  private static FastPath createExtraction(Arguments call) {
+    TimeField field = getField(call);
+    ZoneId zone = call.getZoneOf(1);
+    long unit = call.getType(1).equals(DATE) ? Timestamps.MICROSECONDS_PER_DAY : 1;
+    return LongPaths.createMapping(
+        1,
+        Timestamps.MIN_TIMESTAMP / unit,
+        Timestamps.MAX_TIMESTAMP / unit,
+        value -> field.extractInteger(Timestamps.toLocal(value * unit, zone)));
   }
 
   private static void registerConstructors(FunctionTable table) {

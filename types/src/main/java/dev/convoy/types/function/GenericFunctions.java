@@ -17,6 +17,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.NumberTemplate;
+import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.vector.LongVector;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -175,7 +176,10 @@ final class GenericFunctions {
               }
               return best;
             })
-        .acceptNulls();
+        .acceptNulls()
+        .withFastPath(
+            call ->
+                ArithmeticOperators.hasLongResult(call) ? LongPaths.createExtremum(sign) : null);
   }
 
   /**
@@ -211,7 +215,13 @@ final class GenericFunctions {
                   ? null
                   : value;
             })
-        .acceptNulls();
+        .acceptNulls()
+        .withFastPath(
+            call ->
+                ArithmeticOperators.hasLongResult(call)
+                        && call.getType(0).hasSameRepresentation(call.getType(1))
+                    ? LongPaths.createNullIf()
+                    : null);
   }
 
   private static long countValues(Arguments call) {

@@ -10,6 +10,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.numeric.DecimalPowers;
@@ -222,8 +223,9 @@ final class MathFunctions {
 
   private static Overload defineTotal(
       FunctionTable table, String names, DoubleUnaryOperator function) {
-    return table.define(
-        names, DOUBLE, List.of(DOUBLE), call -> function.applyAsDouble(call.getDouble(0)));
+    return table
+        .define(names, DOUBLE, List.of(DOUBLE), call -> function.applyAsDouble(call.getDouble(0)))
+        .withFastPath(call -> DoublePaths.createMapping(function));
   }
 
   private static void definePartial(

@@ -9,6 +9,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LikePattern;
 import dev.convoy.types.kernel.TextPaths;
 import java.util.ArrayList;
@@ -137,12 +138,15 @@ final class PatternFunctions {
         .markFailingUnless(PatternFunctions::hasValidLikePattern)
         .withFastPath(
             call -> {
-              if (ignoresCase || !type.equals(TEXT) || !hasValidLikePattern(call)) {
+              if (!type.equals(TEXT) || !hasValidLikePattern(call)) {
                 return null;
               }
-              LikePattern pattern = new LikePattern(call.getText(1));
-              return TextPaths.createMapping(
-                  (bytes, start, end) -> pattern.matches(bytes, start, end) != isNegated ? 1 : 0);
+              LikePattern pattern = new LikePattern(foldCase(call.getText(1), ignoresCase));
+              FastPath path =
+                  TextPaths.createMapping(
+                      (bytes, start, end) ->
+                          pattern.matches(bytes, start, end) != isNegated ? 1 : 0);
+              return ignoresCase ? TextPaths.ignoreCase(path) : path;
             });
     table
         .define(

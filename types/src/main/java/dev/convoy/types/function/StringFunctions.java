@@ -149,8 +149,12 @@ final class StringFunctions {
   }
 
   private static void registerEditing(FunctionTable table) {
-    table.define("lower", TEXT, ONE_TEXT, call -> toLowerCase(call.getText(0)));
-    table.define("upper", TEXT, ONE_TEXT, call -> shiftLetters(call.getText(0), 'a', 'A'));
+    table
+        .define("lower", TEXT, ONE_TEXT, call -> toLowerCase(call.getText(0)))
+        .withFastPath(call -> TextPaths.createCaseShift('A', 'a'));
+    table
+        .define("upper", TEXT, ONE_TEXT, call -> shiftLetters(call.getText(0), 'a', 'A'))
+        .withFastPath(call -> TextPaths.createCaseShift('a', 'A'));
     table.define("initcap", TEXT, ONE_TEXT, call -> capitalizeWords(call.getText(0)));
     table.define(
         "reverse", TEXT, ONE_TEXT, call -> new StringBuilder(call.getText(0)).reverse().toString());
@@ -216,6 +220,11 @@ final class StringFunctions {
                   && operands.stream().allMatch(type -> type.elementType() == null);
           return isValid
               ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
+                  .withFastPath(
+                      call ->
+                          operands.stream().allMatch(TypeCoercion::isString)
+                              ? TextPaths.createConcatenation()
+                              : null)
               : null;
         });
     table.defineTemplate(

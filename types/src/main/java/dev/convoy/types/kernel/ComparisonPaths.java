@@ -6,6 +6,8 @@ import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.TextVector;
+import java.util.Arrays;
 
 /**
  * Comparisons of vectors that have one representation. A comparison is a mask of the orders for
@@ -23,7 +25,11 @@ public final class ComparisonPaths {
     return switch (type) {
       case LONG -> createForLongs(orderMask);
       case NUMERIC -> createForNumerics(orderMask);
-      case DOUBLE, TEXT, OBJECT -> createGeneral(orderMask);
+      case TEXT ->
+          testOrder(orderMask, -1) == testOrder(orderMask, 1)
+              ? createTextEquality(testOrder(orderMask, 1))
+              : createGeneral(orderMask);
+      case DOUBLE, OBJECT -> createGeneral(orderMask);
     };
   }
 
@@ -73,6 +79,35 @@ public final class ComparisonPaths {
                   orderMask,
                   BoxedValues.compare(arguments[0].getValue(row), arguments[1].getValue(row)));
         }
+      }
+      return true;
+    };
+  }
+
+  private static FastPath createTextEquality(int inversion) {
+    FlatOperand leftOperand = new FlatOperand();
+    FlatOperand rightOperand = new FlatOperand();
+    return (arguments, result) -> {
+      TextVector left = (TextVector) leftOperand.flatten(arguments[0]);
+      int stride = arguments[1] instanceof ConstantVector ? 0 : 1;
+      TextVector right =
+          (TextVector)
+              (arguments[1] instanceof ConstantVector constant
+                  ? constant.getSingleRow()
+                  : rightOperand.flatten(arguments[1]));
+      int[] leftOffsets = left.getOffsets();
+      int[] rightOffsets = right.getOffsets();
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        boolean isEqual =
+            Arrays.equals(
+                left.getBytes(),
+                leftOffsets[row],
+                leftOffsets[row + 1],
+                right.getBytes(),
+                rightOffsets[row * stride],
+                rightOffsets[row * stride + 1]);
+        values[row] = (isEqual ? 1 : 0) ^ inversion;
       }
       return true;
     };

@@ -1,6 +1,9 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.function.DoubleUnaryOperator;
 
 /** Fast paths for floating-point arithmetic. */
 public final class DoublePaths {
@@ -30,6 +33,32 @@ public final class DoublePaths {
         values[row] = value;
       }
       return true;
+    };
+  }
+
+  /** Applies {@code function}, which may raise errors, to the non-NULL rows. */
+  public static FastPath createMapping(DoubleUnaryOperator function) {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      double[] source = operand.getDoubles(arguments[0]);
+      double[] values = ((DoubleVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (!result.isNull(row)) {
+          values[row] = function.applyAsDouble(source[row]);
+        }
+      }
+      return true;
+    };
+  }
+
+  /** Converts the integer results of {@code path} to doubles. */
+  public static FastPath convertResults(FastPath path) {
+    LongVector[] integers = {new LongVector(SqlType.BIGINT)};
+    FastPath conversion = NumericPaths.createDoubleConversion();
+    return (arguments, result) -> {
+      integers[0].reset(result.getRowCount());
+      FlatOperand.mergeNulls(result, integers[0]);
+      return path.tryApply(arguments, integers[0]) && conversion.tryApply(integers, result);
     };
   }
 

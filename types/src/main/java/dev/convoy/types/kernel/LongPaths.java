@@ -128,6 +128,49 @@ public final class LongPaths {
             && path.tryApply(arguments, result);
   }
 
+  /** Returns the greatest ({@code sign} 1) or the least (-1) of the non-NULL arguments. */
+  public static FastPath createExtremum(int sign) {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      result.clear();
+      result.appendAll(arguments[0]);
+      long[] values = ((LongVector) result).getValues();
+      boolean[] nulls = result.getNulls();
+      for (int i = 1; i < arguments.length; i++) {
+        LongVector other = (LongVector) operand.flatten(arguments[i]);
+        long[] source = other.getValues();
+        for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+          if (other.isNull(row)) {
+            continue;
+          }
+          if (nulls != null && nulls[row]) {
+            nulls[row] = false;
+            values[row] = source[row];
+          }
+          values[row] =
+              sign > 0 ? Math.max(values[row], source[row]) : Math.min(values[row], source[row]);
+        }
+      }
+      return true;
+    };
+  }
+
+  public static FastPath createNullIf() {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      result.clear();
+      result.appendAll(arguments[0]);
+      long[] values = ((LongVector) result).getValues();
+      LongVector other = (LongVector) operand.flatten(arguments[1]);
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (values[row] == other.getValues()[row] && !other.isNull(row)) {
+          result.setNull(row);
+        }
+      }
+      return true;
+    };
+  }
+
   /** Returns 1 if {@code left < right}, else 0, without a branch. */
   public static long isLess(long left, long right) {
     long difference = left - right;

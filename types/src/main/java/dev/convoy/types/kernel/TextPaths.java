@@ -1,5 +1,6 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
 
@@ -44,6 +45,62 @@ public final class TextPaths {
         int end = skipCodePoints(bytes, start, offsets[row + 1], length);
         System.arraycopy(bytes, start, target, targetOffsets[row], end - start);
         targetOffsets[row + 1] = targetOffsets[row] + end - start;
+      }
+      return true;
+    };
+  }
+
+  /** Moves the ASCII letters that start at {@code sourceBase} to {@code targetBase}. */
+  public static FastPath createCaseShift(char sourceBase, char targetBase) {
+    return (arguments, result) -> {
+      TextVector text = (TextVector) result;
+      text.clear();
+      text.appendAll(arguments[0]);
+      byte[] bytes = text.getBytes();
+      for (int i = 0, end = text.getOffsets()[text.getRowCount()]; i < end; i++) {
+        int letter = bytes[i] - sourceBase;
+        bytes[i] =
+            (byte) (bytes[i] + ((targetBase - sourceBase) & ~((letter | (25 - letter)) >> 31)));
+      }
+      return true;
+    };
+  }
+
+  /** Applies {@code path} to the first argument in lower case. */
+  public static FastPath ignoreCase(FastPath path) {
+    FastPath lowering = createCaseShift('A', 'a');
+    TextVector[] lowered = {new TextVector(SqlType.TEXT)};
+    return (arguments, result) ->
+        lowering.tryApply(arguments, lowered[0]) && path.tryApply(lowered, result);
+  }
+
+  public static FastPath createConcatenation() {
+    FlatOperand leftOperand = new FlatOperand();
+    FlatOperand rightOperand = new FlatOperand();
+    return (arguments, result) -> {
+      TextVector left = (TextVector) leftOperand.flatten(arguments[0]);
+      TextVector right = (TextVector) rightOperand.flatten(arguments[1]);
+      int[] leftOffsets = left.getOffsets();
+      int[] rightOffsets = right.getOffsets();
+      int rowCount = result.getRowCount();
+      byte[] bytes =
+          ((TextVector) result)
+              .reserveBytes(Math.addExact(leftOffsets[rowCount], rightOffsets[rowCount]));
+      int[] offsets = ((TextVector) result).getOffsets();
+      for (int row = 0; row < rowCount; row++) {
+        System.arraycopy(
+            left.getBytes(),
+            leftOffsets[row],
+            bytes,
+            offsets[row],
+            leftOffsets[row + 1] - leftOffsets[row]);
+        System.arraycopy(
+            right.getBytes(),
+            rightOffsets[row],
+            bytes,
+            leftOffsets[row + 1] + rightOffsets[row],
+            rightOffsets[row + 1] - rightOffsets[row]);
+        offsets[row + 1] = leftOffsets[row + 1] + rightOffsets[row + 1];
       }
       return true;
     };
