@@ -1,25 +1,30 @@
 package dev.convoy.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import java.util.Locale;
-import dev.convoy.server.NodePorts;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import java.util.UUID;
-
 import static java.util.Objects.requireNonNullElse;
 
+import dev.convoy.server.NodePorts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cluster", description = "Manage a cluster of background processes on this machine.",
-    subcommands = {ClusterCommand.Start.class, ClusterCommand.Status.class, ClusterCommand.Stop.class})
+@Command(
+    name = "cluster",
+    description = "Manage a cluster of background processes on this machine.",
+    subcommands = {
+      ClusterCommand.Start.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Stop.class
+    })
 final class ClusterCommand {
   static final int DEFAULT_NODE_COUNT = 3;
   static final int DEFAULT_SHARD_COUNT = 8;
@@ -29,19 +34,30 @@ final class ClusterCommand {
 
   /** What the subcommands share. */
   abstract static class Subcommand implements Callable<Integer> {
-    @Option(names = "--directory", required = true, order = 0, description = "The directory of the cluster's data and logs.")
+    @Option(
+        names = "--directory",
+        required = true,
+        order = 0,
+        description = "The directory of the cluster's data and logs.")
     Path directory = Path.of("");
   }
 
-  @Command(name = "start", description = "Create a cluster, or start the nodes of an existing one that are down. Returns once SQL works.")
+  @Command(
+      name = "start",
+      description =
+          "Create a cluster, or start the nodes of an existing one that are down. Returns once SQL works.")
   static final class Start extends Subcommand {
-    @Option(names = "--nodes", description = "The node count; a higher one adds nodes to an existing cluster. Default: 3.")
+    @Option(
+        names = "--nodes",
+        description = "The node count; a higher one adds nodes to an existing cluster. Default: 3.")
     private @Nullable Integer nodeCount;
 
     @Option(names = "--shards", description = "The shard count. Default: 8.")
     private @Nullable Integer shardCount;
 
-    @Option(names = "--replicas", description = "The replicas per shard. Default: 3, or the node count if that is lower.")
+    @Option(
+        names = "--replicas",
+        description = "The replicas per shard. Default: 3, or the node count if that is lower.")
     private @Nullable Integer replicaCount;
 
     @Option(names = "--port", description = "The first of three ports per node. Default: 5544.")
@@ -50,19 +66,28 @@ final class ClusterCommand {
     @Option(names = "--memory", description = "The whole memory budget of one node. Default: 2g.")
     private @Nullable String memory;
 
-    @Option(names = "--cores", description = "The cores of one node. Default: an equal share of the machine.")
+    @Option(
+        names = "--cores",
+        description = "The cores of one node. Default: an equal share of the machine.")
     private @Nullable Integer coreCount;
 
-    @Parameters(paramLabel = "NODE_OPTION", description = "After --: further options of 'convoy node'.", showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
+    @Parameters(
+        paramLabel = "NODE_OPTION",
+        description = "After --: further options of 'convoy node'.",
+        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
     private List<String> nodeOptions = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-System.out.printf("The cluster is up. Connect with: %s%n", startCluster().getPsqlCommand());
-return 0;
-}
+      System.out.printf("The cluster is up. Connect with: %s%n", startCluster().getPsqlCommand());
+      return 0;
+    }
 
-LocalCluster startCluster() throws IOException, InterruptedException { LocalCluster cluster = LocalCluster.exists(directory) ? updateCluster(LocalCluster.load(directory)) : createCluster();
+    LocalCluster startCluster() throws IOException, InterruptedException {
+      LocalCluster cluster =
+          LocalCluster.exists(directory)
+              ? updateCluster(LocalCluster.load(directory))
+              : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
       cluster.start(coreCount, nodeOptions);
@@ -71,8 +96,15 @@ LocalCluster startCluster() throws IOException, InterruptedException { LocalClus
 
     private LocalCluster createCluster() {
       int nodes = requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT);
-      return new LocalCluster(directory.toAbsolutePath().normalize(), UUID.randomUUID().toString(), nodes, nodes, requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
-          requireNonNullElse(replicaCount, Math.min(3, nodes)), requireNonNullElse(port, NodePorts.DEFAULT_SQL_PORT), requireNonNullElse(memory, DEFAULT_MEMORY));
+      return new LocalCluster(
+          directory.toAbsolutePath().normalize(),
+          UUID.randomUUID().toString(),
+          nodes,
+          nodes,
+          requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
+          requireNonNullElse(replicaCount, Math.min(3, nodes)),
+          requireNonNullElse(port, NodePorts.DEFAULT_SQL_PORT),
+          requireNonNullElse(memory, DEFAULT_MEMORY));
     }
 
     private LocalCluster updateCluster(LocalCluster cluster) {
@@ -81,15 +113,30 @@ LocalCluster startCluster() throws IOException, InterruptedException { LocalClus
       checkUnchanged("--port", port, cluster.firstPort());
       int nodes = requireNonNullElse(nodeCount, cluster.nodeCount());
       if (nodes < cluster.nodeCount()) {
-        throw new IllegalArgumentException("--nodes " + nodes + " is lower than the " + cluster.nodeCount() + " nodes of the cluster in " + directory);
+        throw new IllegalArgumentException(
+            "--nodes "
+                + nodes
+                + " is lower than the "
+                + cluster.nodeCount()
+                + " nodes of the cluster in "
+                + directory);
       }
-      return new LocalCluster(cluster.directory(), cluster.name(), cluster.founderCount(), nodes, cluster.shardCount(), cluster.replicaCount(),
-          cluster.firstPort(), requireNonNullElse(memory, cluster.memory()));
+      return new LocalCluster(
+          cluster.directory(),
+          cluster.name(),
+          cluster.founderCount(),
+          nodes,
+          cluster.shardCount(),
+          cluster.replicaCount(),
+          cluster.firstPort(),
+          requireNonNullElse(memory, cluster.memory()));
     }
 
     private void checkUnchanged(String option, @Nullable Integer requested, int stored) {
       if (requested != null && requested != stored) {
-        throw new IllegalArgumentException("%s %d differs from %d, with which the cluster in %s was created".formatted(option, requested, stored, directory));
+        throw new IllegalArgumentException(
+            "%s %d differs from %d, with which the cluster in %s was created"
+                .formatted(option, requested, stored, directory));
       }
     }
   }
@@ -101,24 +148,40 @@ LocalCluster startCluster() throws IOException, InterruptedException { LocalClus
 
     @Override
     public Integer call() throws IOException {
-      String format = isJson
-          ? "{\"node_id\": %s, \"pid\": %s, \"state\": \"%s\", \"sql_port\": %s, \"http_port\": %s, \"data_directory\": \"%s\"}"
-          : "%-5s %-8s %-11s %-9s %-10s %s";
+      String format =
+          isJson
+              ? "{\"node_id\": %s, \"pid\": %s, \"state\": \"%s\", \"sql_port\": %s, \"http_port\": %s, \"data_directory\": \"%s\"}"
+              : "%-5s %-8s %-11s %-9s %-10s %s";
       List<String> rows = new ArrayList<>();
       for (LocalNode node : LocalCluster.load(directory).getNodes()) {
         OptionalLong pid = node.getPidFile().findRunningPid();
         String path = node.getDataDirectory().toString();
-        rows.add(format.formatted(node.nodeId(), pid.isPresent() ? Long.toString(pid.getAsLong()) : (isJson ? "null" : "-"), node.getState().name().toLowerCase(Locale.ROOT),
-            node.ports().sqlPort(), node.ports().getHttpPort(), isJson ? escapeJson(path) : path));
+        rows.add(
+            format.formatted(
+                node.nodeId(),
+                pid.isPresent() ? Long.toString(pid.getAsLong()) : (isJson ? "null" : "-"),
+                node.getState().name().toLowerCase(Locale.ROOT),
+                node.ports().sqlPort(),
+                node.ports().getHttpPort(),
+                isJson ? escapeJson(path) : path));
       }
-      System.out.println(isJson
-          ? "{\"nodes\": [\n  " + String.join(",\n  ", rows) + "\n]}"
-          : format.formatted("NODE", "PID", "STATE", "SQL PORT", "HTTP PORT", "DATA DIRECTORY") + "\n" + String.join("\n", rows));
+      System.out.println(
+          isJson
+              ? "{\"nodes\": [\n  " + String.join(",\n  ", rows) + "\n]}"
+              : format.formatted("NODE", "PID", "STATE", "SQL PORT", "HTTP PORT", "DATA DIRECTORY")
+                  + "\n"
+                  + String.join("\n", rows));
       return 0;
     }
 
     private static String escapeJson(String text) {
-      return text.chars().mapToObj(unit -> unit < ' ' || unit > '~' || unit == '"' || unit == '\\' ? "\\u%04x".formatted(unit) : Character.toString(unit)).collect(Collectors.joining());
+      return text.chars()
+          .mapToObj(
+              unit ->
+                  unit < ' ' || unit > '~' || unit == '"' || unit == '\\'
+                      ? "\\u%04x".formatted(unit)
+                      : Character.toString(unit))
+          .collect(Collectors.joining());
     }
   }
 

@@ -1,23 +1,39 @@
 package dev.convoy.cli;
 
-import dev.convoy.cli.transfer.BackupCommand;
-import java.util.concurrent.ExecutionException;
-import dev.convoy.cli.transfer.ImportCommand;
-import dev.convoy.cli.transfer.RestoreCommand;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.cli.transfer.BackupCommand;
+import dev.convoy.cli.transfer.ImportCommand;
+import dev.convoy.cli.transfer.RestoreCommand;
+import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.sql.SQLException;
-import dev.convoy.types.SqlException;
-
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point. The launcher passes {@code bench} to another program. */
-@Command(name = "convoy", description = "A sharded, replicated SQL database.", version = "Convoy 0.1.0", mixinStandardHelpOptions = true,
-    showDefaultValues = true, sortOptions = false, scope = ScopeType.INHERIT, usageHelpAutoWidth = true,
-    subcommands = {DemoCommand.class, ClusterCommand.class, NodeCommand.class, CredentialsCommand.class, AdminCommand.class, ImportCommand.class, BackupCommand.class, RestoreCommand.class, ConvoyCommand.BenchCommand.class})
+@Command(
+    name = "convoy",
+    description = "A sharded, replicated SQL database.",
+    version = "Convoy 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    scope = ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      CredentialsCommand.class,
+      AdminCommand.class,
+      ImportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
+      ConvoyCommand.BenchCommand.class
+    })
 public final class ConvoyCommand {
   @Command(name = "bench", description = "Generate, run and verify the freight benchmark.")
   static final class BenchCommand {}
@@ -25,18 +41,25 @@ public final class ConvoyCommand {
   private ConvoyCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new ConvoyCommand()).setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command)).execute(arguments));
+    System.exit(
+        new CommandLine(new ConvoyCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
+            .execute(arguments));
   }
 
   private static int reportFailure(Exception failure, CommandLine command) throws Exception {
-    Throwable cause = failure instanceof ExecutionException ? requireNonNull(failure.getCause()) : failure;
-String message = switch (cause) {
-      case java.nio.file.NoSuchFileException exception -> "no such file or directory: " + exception.getFile();
-case java.nio.file.FileSystemException exception -> exception.toString();
-      case IOException _, SQLException _, SqlException _, IllegalArgumentException _ -> String.valueOf(cause.getMessage());
-      default -> throw failure;
-    };
+    Throwable cause =
+        failure instanceof ExecutionException ? requireNonNull(failure.getCause()) : failure;
+    String message =
+        switch (cause) {
+          case java.nio.file.NoSuchFileException exception ->
+              "no such file or directory: " + exception.getFile();
+          case java.nio.file.FileSystemException exception -> exception.toString();
+          case IOException _, SQLException _, SqlException _, IllegalArgumentException _ ->
+              String.valueOf(cause.getMessage());
+          default -> throw failure;
+        };
     command.getErr().println("convoy: " + message);
     return 1;
   }

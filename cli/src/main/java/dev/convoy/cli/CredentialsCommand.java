@@ -1,24 +1,30 @@
 package dev.convoy.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
 import dev.convoy.server.security.CredentialsGenerator;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
-
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "credentials", description = "Create the certificates and the password of a cluster, or reissue the node certificate.")
+@Command(
+    name = "credentials",
+    description =
+        "Create the certificates and the password of a cluster, or reissue the node certificate.")
 final class CredentialsCommand implements Callable<Integer> {
   @Option(names = "--directory", required = true, description = "Where to keep the credentials.")
   private Path directory = Path.of("");
 
-  @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Names and addresses by which clients reach the nodes.")
+  @Option(
+      names = "--hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Names and addresses by which clients reach the nodes.")
   private List<String> hosts = new ArrayList<>();
 
   @Option(names = "--peers-file", description = "Also take the hosts from this list of nodes.")
@@ -31,7 +37,8 @@ final class CredentialsCommand implements Callable<Integer> {
     }
     CredentialsGenerator generator = new CredentialsGenerator(directory);
     generator.createCredentials(hosts);
-    System.out.printf("Copy %s to every node and pass it as --credentials.%n", generator.getNodeDirectory());
+    System.out.printf(
+        "Copy %s to every node and pass it as --credentials.%n", generator.getNodeDirectory());
     System.out.printf("The password of the role convoy is in %s.%n", generator.getPasswordFile());
     System.out.printf("Clients verify the nodes with %s.%n", generator.getAuthorityCertificate());
     return 0;

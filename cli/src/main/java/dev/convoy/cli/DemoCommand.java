@@ -1,30 +1,35 @@
 package dev.convoy.cli;
 
 import dev.convoy.bench.BenchMain;
-import java.util.concurrent.Callable;
-import dev.convoy.cli.transfer.Client;
 import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.cli.transfer.Client;
 import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "demo", description = "Start a local cluster, load sample freight data and answer two questions.")
+@Command(
+    name = "demo",
+    description = "Start a local cluster, load sample freight data and answer two questions.")
 final class DemoCommand implements Callable<Integer> {
   private static final int SHOWN_ROW_COUNT = 5;
   private static final int WARM_UP_RUN_COUNT = 3;
 
   private record Question(String text, List<String> columnNames, String sql) {}
 
-  private static final List<Question> QUESTIONS = List.of(
-      new Question("Which shipments cost more than the 30-day average of their lane?", List.of("shipment_id", "lane_id", "cost"), """
+  private static final List<Question> QUESTIONS =
+      List.of(
+          new Question(
+              "Which shipments cost more than the 30-day average of their lane?",
+              List.of("shipment_id", "lane_id", "cost"),
+              """
           SELECT s.shipment_id, s.lane_id, s.cost
           FROM shipments s
           WHERE s.ship_date = DATE '2026-12-31'
@@ -32,7 +37,10 @@ final class DemoCommand implements Callable<Integer> {
                           WHERE p.lane_id = s.lane_id
                             AND p.ship_date BETWEEN s.ship_date - 30 AND s.ship_date - 1)
           ORDER BY s.cost DESC, s.shipment_id"""),
-      new Question("Which carriers had no late delivery on any lane that they served last week?", List.of("carrier_id", "name"), """
+          new Question(
+              "Which carriers had no late delivery on any lane that they served last week?",
+              List.of("carrier_id", "name"),
+              """
           SELECT c.carrier_id, c.name
           FROM carriers c
           WHERE NOT EXISTS (SELECT 1 FROM shipments served
@@ -44,32 +52,54 @@ final class DemoCommand implements Callable<Integer> {
                                             AND late.delivered_at > late.promised_at))
           ORDER BY c.carrier_id"""));
 
-  @Option(names = "--directory", description = "The directory of the cluster. Its freight tables are replaced.")
+  @Option(
+      names = "--directory",
+      description = "The directory of the cluster. Its freight tables are replaced.")
   private Path directory = Path.of(System.getProperty("user.home"), ".convoy", "demo");
 
   @Option(names = "--port", description = "The first of nine ports. Default: 5544.")
   private @Nullable Integer port;
 
-  @Option(names = "--shipments-per-day", description = "The daily volume of the 45 days of sample data.")
+  @Option(
+      names = "--shipments-per-day",
+      description = "The daily volume of the 45 days of sample data.")
   private int shipmentsPerDay = 10_000;
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     System.out.println("Starting 3 nodes with 8 shards of 3 replicas in " + directory);
     ClusterCommand.Start start = new ClusterCommand.Start();
-    new CommandLine(start).parseArgs(Stream.concat(Stream.of("--directory=" + directory, "--memory=1g"), Stream.ofNullable(port).map(first -> "--port=" + first)).toArray(String[]::new));
+    new CommandLine(start)
+        .parseArgs(
+            Stream.concat(
+                    Stream.of("--directory=" + directory, "--memory=1g"),
+                    Stream.ofNullable(port).map(first -> "--port=" + first))
+                .toArray(String[]::new));
     LocalCluster cluster = start.startCluster();
     String hosts = "--hosts=" + LocalNode.HOST + ":" + cluster.firstPort();
-    int status = BenchMain.executeCommand("freight", "load", hosts, "--days=45", "--shipments-per-day=" + shipmentsPerDay, "--jobs=2");
+    int status =
+        BenchMain.executeCommand(
+            "freight",
+            "load",
+            hosts,
+            "--days=45",
+            "--shipments-per-day=" + shipmentsPerDay,
+            "--jobs=2");
     if (status == 0) {
-      try (Client client = Client.connect(CommandLine.populateCommand(new ConnectionOptions(), hosts), 0)) {
+      try (Client client =
+          Client.connect(CommandLine.populateCommand(new ConnectionOptions(), hosts), 0)) {
         for (Question question : QUESTIONS) {
           answerQuestion(client, question);
         }
       }
     }
-    System.out.printf("%nConnect:      %s%nStatus page:  http://%s:%d/%nStop:         %s cluster stop --directory %s%n",
-        cluster.getPsqlCommand(), LocalNode.HOST, cluster.getNodes().getFirst().ports().getHttpPort(), LocalCluster.getLauncher(), cluster.directory());
+    System.out.printf(
+        "%nConnect:      %s%nStatus page:  http://%s:%d/%nStop:         %s cluster stop --directory %s%n",
+        cluster.getPsqlCommand(),
+        LocalNode.HOST,
+        cluster.getNodes().getFirst().ports().getHttpPort(),
+        LocalCluster.getLauncher(),
+        cluster.directory());
     return status;
   }
 
@@ -80,9 +110,19 @@ final class DemoCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     List<List<String>> rows = client.queryRows(question.sql());
     long milliseconds = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    List<String> counters = client.queryRows("SELECT round_trip_count, round_trip_bound FROM convoy.last_query").getFirst();
-    System.out.printf("%n%s%n%n%s%n%s", question.text(), question.sql().indent(4),
-        TextTable.formatRows(question.columnNames(), rows.subList(0, Math.min(SHOWN_ROW_COUNT, rows.size()))).indent(4));
-    System.out.printf("%n    %d rows in %d ms (fourth run), with %s round trips; the plan allows %s at any data size%n", rows.size(), milliseconds, counters.get(0), counters.get(1));
+    List<String> counters =
+        client
+            .queryRows("SELECT round_trip_count, round_trip_bound FROM convoy.last_query")
+            .getFirst();
+    System.out.printf(
+        "%n%s%n%n%s%n%s",
+        question.text(),
+        question.sql().indent(4),
+        TextTable.formatRows(
+                question.columnNames(), rows.subList(0, Math.min(SHOWN_ROW_COUNT, rows.size())))
+            .indent(4));
+    System.out.printf(
+        "%n    %d rows in %d ms (fourth run), with %s round trips; the plan allows %s at any data size%n",
+        rows.size(), milliseconds, counters.get(0), counters.get(1));
   }
 }

@@ -1,17 +1,16 @@
 package dev.convoy.cli;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import dev.convoy.server.NodePorts;
 import dev.convoy.cluster.NodeState;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.net.URI;
-
+import dev.convoy.server.NodePorts;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One node of a local cluster. Its log and process id are kept beside its data directory. */
 record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
@@ -37,10 +36,24 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
     if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       command.add("/usr/bin/setsid");
     }
-    command.addAll(List.of(LocalCluster.getLauncher(), "node", "--directory", getDataDirectory().toString(), "--node-id", Integer.toString(nodeId),
-        "--port", Integer.toString(ports.sqlPort()), "--pid-file", getPidFile().path().toString()));
+    command.addAll(
+        List.of(
+            LocalCluster.getLauncher(),
+            "node",
+            "--directory",
+            getDataDirectory().toString(),
+            "--node-id",
+            Integer.toString(nodeId),
+            "--port",
+            Integer.toString(ports.sqlPort()),
+            "--pid-file",
+            getPidFile().path().toString()));
     command.addAll(options);
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile())).start();
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .start();
     process.getOutputStream().close();
     return process;
   }
@@ -50,11 +63,17 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
     if (getPidFile().findRunningPid().isEmpty()) {
       return NodeState.DOWN;
     }
-    var connection = (HttpURLConnection) URI.create("http://" + HOST + ":" + ports.getHttpPort() + "/health").toURL().openConnection(java.net.Proxy.NO_PROXY);
+    var connection =
+        (HttpURLConnection)
+            URI.create("http://" + HOST + ":" + ports.getHttpPort() + "/health")
+                .toURL()
+                .openConnection(java.net.Proxy.NO_PROXY);
     connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
     connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
     try {
-      return connection.getResponseCode() == HttpURLConnection.HTTP_OK ? NodeState.UP : NodeState.RECOVERING;
+      return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+          ? NodeState.UP
+          : NodeState.RECOVERING;
     } catch (SocketTimeoutException _) {
       return NodeState.DOWN;
     } catch (IOException _) {

@@ -1,21 +1,27 @@
 package dev.convoy.cli;
 
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.server.NodePorts;
+import dev.convoy.server.activity.SessionRegistry;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.server.NodePorts;
-import dev.convoy.cluster.NodeRole;
-import java.util.regex.Pattern;
-import dev.convoy.server.activity.SessionRegistry;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
-/** The syntax of a list of nodes: entries {@code ID=HOST[:PORT][/ROLE]}, separated by commas or white space. */
+/**
+ * The syntax of a list of nodes: entries {@code ID=HOST[:PORT][/ROLE]}, separated by commas or
+ * white space.
+ */
 final class PeerList {
   /** What a node stores. */
   enum Role {
-    ALL, DATA, METADATA, GATEWAY;
+    ALL,
+    DATA,
+    METADATA,
+    GATEWAY;
 
     List<NodeRole> toNodeRoles() {
       return switch (this) {
@@ -27,24 +33,32 @@ final class PeerList {
     }
   }
 
-  private static final Pattern ENTRY = Pattern.compile("(\\d{1,5})=(?:\\[([\\p{XDigit}:.]+)]|([\\w.-]+))(?::(\\d{1,5}))?(?:/(all|data|metadata|gateway))?");
+  private static final Pattern ENTRY =
+      Pattern.compile(
+          "(\\d{1,5})=(?:\\[([\\p{XDigit}:.]+)]|([\\w.-]+))(?::(\\d{1,5}))?(?:/(all|data|metadata|gateway))?");
 
   private PeerList() {}
 
   /** Returns the nodes in the order of their ids. {@code #} starts a comment. */
   static List<NodeDescriptor> parse(String text) {
     Map<Integer, NodeDescriptor> nodes = new TreeMap<>();
-    Pattern.compile("[,\\s]+").splitAsStream(text.replaceAll("#.*", "")).filter(entry -> !entry.isEmpty()).map(PeerList::parseEntry).forEach(node -> {
-      if (nodes.put(node.nodeId(), node) != null) {
-        throw new IllegalArgumentException("node id " + node.nodeId() + " is listed twice");
-      }
-    });
+    Pattern.compile("[,\\s]+")
+        .splitAsStream(text.replaceAll("#.*", ""))
+        .filter(entry -> !entry.isEmpty())
+        .map(PeerList::parseEntry)
+        .forEach(
+            node -> {
+              if (nodes.put(node.nodeId(), node) != null) {
+                throw new IllegalArgumentException("node id " + node.nodeId() + " is listed twice");
+              }
+            });
     return List.copyOf(nodes.values());
   }
 
   static NodeDescriptor createNode(int nodeId, String host, NodePorts ports, Role role) {
     if (nodeId < 1 || nodeId > SessionRegistry.MAX_NODE_ID) {
-      throw new IllegalArgumentException("node id " + nodeId + " is not between 1 and " + SessionRegistry.MAX_NODE_ID);
+      throw new IllegalArgumentException(
+          "node id " + nodeId + " is not between 1 and " + SessionRegistry.MAX_NODE_ID);
     }
     return new NodeDescriptor(nodeId, host, ports.getClusterPort(), role.toNodeRoles());
   }
@@ -52,10 +66,18 @@ final class PeerList {
   private static NodeDescriptor parseEntry(String entry) {
     Matcher matcher = ENTRY.matcher(entry);
     if (!matcher.matches()) {
-      throw new IllegalArgumentException("invalid peer \"" + entry + "\": expected ID=HOST[:PORT][/all|data|metadata|gateway]");
+      throw new IllegalArgumentException(
+          "invalid peer \"" + entry + "\": expected ID=HOST[:PORT][/all|data|metadata|gateway]");
     }
-    return createNode(Integer.parseInt(matcher.group(1)), matcher.group(2) != null ? matcher.group(2) : matcher.group(3),
-        new NodePorts(matcher.group(4) == null ? NodePorts.DEFAULT_SQL_PORT : Integer.parseInt(matcher.group(4))),
-        matcher.group(5) == null ? Role.ALL : Role.valueOf(matcher.group(5).toUpperCase(Locale.ROOT)));
+    return createNode(
+        Integer.parseInt(matcher.group(1)),
+        matcher.group(2) != null ? matcher.group(2) : matcher.group(3),
+        new NodePorts(
+            matcher.group(4) == null
+                ? NodePorts.DEFAULT_SQL_PORT
+                : Integer.parseInt(matcher.group(4))),
+        matcher.group(5) == null
+            ? Role.ALL
+            : Role.valueOf(matcher.group(5).toUpperCase(Locale.ROOT)));
   }
 }

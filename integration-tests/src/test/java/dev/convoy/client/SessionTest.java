@@ -1,20 +1,21 @@
 package dev.convoy.client;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Callable;
-import java.sql.DriverManager;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.convoy.bench.ParallelTasks;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
-import org.junit.jupiter.api.Test;
-import dev.convoy.testing.TestCluster;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.bench.ParallelTasks;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
   private static final String BALANCES = "SELECT id, balance FROM session_accounts ORDER BY id";
@@ -27,7 +28,8 @@ class SessionTest {
   void connect() throws SQLException {
     first = new SqlClient(cluster.connect(1));
     second = new SqlClient(cluster.connect(2));
-    first.execute("DROP TABLE IF EXISTS session_accounts, session_copy; CREATE TABLE session_accounts (id integer PRIMARY KEY, balance bigint NOT NULL); INSERT INTO session_accounts VALUES (1, 10), (2, 20)");
+    first.execute(
+        "DROP TABLE IF EXISTS session_accounts, session_copy; CREATE TABLE session_accounts (id integer PRIMARY KEY, balance bigint NOT NULL); INSERT INTO session_accounts VALUES (1, 10), (2, 20)");
   }
 
   @AfterEach
@@ -38,7 +40,8 @@ class SessionTest {
 
   @Test
   void hidesWritesUntilCommit() throws SQLException {
-    first.execute("BEGIN; UPDATE session_accounts SET balance = balance + 1; INSERT INTO session_accounts VALUES (3, 30)");
+    first.execute(
+        "BEGIN; UPDATE session_accounts SET balance = balance + 1; INSERT INTO session_accounts VALUES (3, 30)");
     assertThat(first.queryRows(BALANCES)).containsExactly("1|11", "2|21", "3|30");
     assertThat(second.queryRows(BALANCES)).containsExactly("1|10", "2|20");
     first.execute("COMMIT");
@@ -47,14 +50,17 @@ class SessionTest {
 
   @Test
   void rollsBackAnImplicitTransactionAfterAnError() throws SQLException {
-    first.assertFails("23502", "DELETE FROM session_accounts; SET application_name = 'lost'; INSERT INTO session_accounts VALUES (3, NULL)");
+    first.assertFails(
+        "23502",
+        "DELETE FROM session_accounts; SET application_name = 'lost'; INSERT INTO session_accounts VALUES (3, NULL)");
     assertThat(first.queryRows(BALANCES)).containsExactly("1|10", "2|20");
     assertThat(first.queryValue("SHOW application_name")).isNotEqualTo("lost");
   }
 
   @Test
   void refusesStatementsInAFailedBlockUntilRollbackToSavepoint() throws SQLException {
-    first.execute("BEGIN; INSERT INTO session_accounts VALUES (3, 30); SAVEPOINT s; DELETE FROM session_accounts WHERE id = 1; SET statement_timeout = '1h'");
+    first.execute(
+        "BEGIN; INSERT INTO session_accounts VALUES (3, 30); SAVEPOINT s; DELETE FROM session_accounts WHERE id = 1; SET statement_timeout = '1h'");
     first.assertFails("23505", "INSERT INTO session_accounts VALUES (2, 0)");
     first.assertFails("25P02", "SELECT 1");
     first.execute("ROLLBACK TO s; RELEASE s; COMMIT");
@@ -75,17 +81,27 @@ class SessionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"UPDATE session_accounts SET balance = balance + 1 WHERE id = 1", "BEGIN; UPDATE session_accounts SET balance = balance + 1 WHERE id = 1; COMMIT",
-      "INSERT INTO session_accounts VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET balance = session_accounts.balance + 1"})
+  @ValueSource(
+      strings = {
+        "UPDATE session_accounts SET balance = balance + 1 WHERE id = 1",
+        "BEGIN; UPDATE session_accounts SET balance = balance + 1 WHERE id = 1; COMMIT",
+        "INSERT INTO session_accounts VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET balance = session_accounts.balance + 1"
+      })
   void losesNoConcurrentIncrement(String increment) throws Exception {
-    ParallelTasks.runAll(6, IntStream.range(0, 6).<Callable<?>>mapToObj(index -> () -> {
-      try (SqlClient client = new SqlClient(cluster.connect(1 + index % 3))) {
-        for (int count = 0; count < 15; count++) {
-          client.execute(increment);
-        }
-      }
-      return true;
-    }).toList());
+    ParallelTasks.runAll(
+        6,
+        IntStream.range(0, 6)
+            .<Callable<?>>mapToObj(
+                index ->
+                    () -> {
+                      try (SqlClient client = new SqlClient(cluster.connect(1 + index % 3))) {
+                        for (int count = 0; count < 15; count++) {
+                          client.execute(increment);
+                        }
+                      }
+                      return true;
+                    })
+            .toList());
     assertThat(first.queryValue("SELECT sum(balance) FROM session_accounts")).isEqualTo("120");
   }
 
@@ -93,17 +109,21 @@ class SessionTest {
   void releasesTheLocksOfAClosedConnection() throws SQLException {
     first.execute("BEGIN; UPDATE session_accounts SET balance = 0");
     first.close();
-    assertThat(second.queryRows("UPDATE session_accounts SET balance = balance + 1 RETURNING balance")).containsExactlyInAnyOrder("11", "21");
+    assertThat(
+            second.queryRows("UPDATE session_accounts SET balance = balance + 1 RETURNING balance"))
+        .containsExactlyInAnyOrder("11", "21");
   }
 
   @Test
   void changesTablesWithinATransaction() throws SQLException {
-    first.execute("""
+    first.execute(
+        """
         BEGIN; CREATE TABLE session_copy AS SELECT * FROM session_accounts; TRUNCATE session_accounts;
         ALTER TABLE session_copy ADD COLUMN note text DEFAULT 'old'; INSERT INTO session_copy VALUES (3, 30, 'new'); ANALYZE session_copy""");
     second.assertFails("42P01", "TABLE session_copy");
     first.execute("COMMIT");
-    assertThat(second.queryRows("SELECT * FROM session_copy ORDER BY id")).containsExactly("1|10|old", "2|20|old", "3|30|new");
+    assertThat(second.queryRows("SELECT * FROM session_copy ORDER BY id"))
+        .containsExactly("1|10|old", "2|20|old", "3|30|new");
     assertThat(second.queryRows(BALANCES)).isEmpty();
   }
 
@@ -112,12 +132,14 @@ class SessionTest {
     first.execute("BEGIN; ALTER TABLE session_accounts ADD COLUMN note text");
     second.execute("INSERT INTO session_accounts VALUES (3, 30)");
     first.assertFails("40001", "COMMIT");
-    assertThat(first.queryRows("SELECT * FROM session_accounts ORDER BY id")).containsExactly("1|10", "2|20", "3|30");
+    assertThat(first.queryRows("SELECT * FROM session_accounts ORDER BY id"))
+        .containsExactly("1|10", "2|20", "3|30");
   }
 
   @Test
   void supportsCursorsAndPreparedStatements() throws SQLException {
-    first.execute("PREPARE find AS SELECT balance FROM session_accounts WHERE id = $1; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 5000) ORDER BY 1");
+    first.execute(
+        "PREPARE find AS SELECT balance FROM session_accounts WHERE id = $1; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 5000) ORDER BY 1");
     assertThat(first.queryRows("FETCH 2 FROM c")).containsExactly("1", "2");
     assertThat(first.queryRows("EXECUTE find(1 + 1)")).containsExactly("20");
     first.execute("MOVE 4997 IN c");
@@ -129,8 +151,10 @@ class SessionTest {
 
   @Test
   void endsLocalSettingsWithTheTransaction() throws SQLException {
-    first.execute("SET TIME ZONE 'Europe/Berlin'; BEGIN READ ONLY; SET LOCAL TIME ZONE 'Asia/Tokyo'");
-    assertThat(first.queryValue("SELECT timestamptz '2026-01-01 00:00Z'::text")).isEqualTo("2026-01-01 09:00:00+09");
+    first.execute(
+        "SET TIME ZONE 'Europe/Berlin'; BEGIN READ ONLY; SET LOCAL TIME ZONE 'Asia/Tokyo'");
+    assertThat(first.queryValue("SELECT timestamptz '2026-01-01 00:00Z'::text"))
+        .isEqualTo("2026-01-01 09:00:00+09");
     first.execute("COMMIT");
     assertThat(first.queryValue("SELECT current_setting('timezone')")).isEqualTo("Europe/Berlin");
     first.assertFails("25006", "BEGIN READ ONLY; DELETE FROM session_accounts");
@@ -138,7 +162,8 @@ class SessionTest {
 
   @Test
   void endsASessionThatIsIdleInATransaction() throws Exception {
-    first.execute("SET idle_in_transaction_session_timeout = 100; BEGIN; UPDATE session_accounts SET balance = 0");
+    first.execute(
+        "SET idle_in_transaction_session_timeout = 100; BEGIN; UPDATE session_accounts SET balance = 0");
     second.execute("UPDATE session_accounts SET balance = balance + 1");
     assertThat(first.connection().isValid(5)).isFalse();
     assertThat(second.queryRows(BALANCES)).containsExactly("1|11", "2|21");
@@ -146,20 +171,37 @@ class SessionTest {
 
   @Test
   void enforcesRolesAndTheirSettings() throws SQLException {
-    first.execute("DROP ROLE IF EXISTS session_analyst; CREATE USER session_analyst PASSWORD 'pässword'; ALTER ROLE session_analyst SET statement_timeout = '5s'");
+    first.execute(
+        "DROP ROLE IF EXISTS session_analyst; CREATE USER session_analyst PASSWORD 'pässword'; ALTER ROLE session_analyst SET statement_timeout = '5s'");
     String url = cluster.getJdbcUrl(3).replace("user=convoy", "user=session_analyst");
-    assertThatThrownBy(() -> DriverManager.getConnection(url + "&password=wrong")).hasMessageContaining("password authentication failed");
-    try (SqlClient analyst = new SqlClient(DriverManager.getConnection(url, "session_analyst", "pässword"))) {
+    assertThatThrownBy(() -> DriverManager.getConnection(url + "&password=wrong"))
+        .hasMessageContaining("password authentication failed");
+    try (SqlClient analyst =
+        new SqlClient(DriverManager.getConnection(url, "session_analyst", "pässword"))) {
       assertThat(analyst.queryRows(BALANCES)).hasSize(2);
       assertThat(analyst.queryValue("SHOW statement_timeout")).isEqualTo("5s");
-      assertThat(analyst.queryRows("SELECT DISTINCT usename FROM pg_stat_activity")).containsExactly("session_analyst");
-      assertThat(analyst.queryValue("SELECT pg_terminate_backend(" + first.queryValue("SELECT pg_backend_pid()") + ")")).isEqualTo("f");
-      for (String sql : List.of("DELETE FROM session_accounts", "DROP TABLE session_accounts", "ALTER ROLE session_analyst SUPERUSER", "SELECT convoy_remove_node(1)")) {
+      assertThat(analyst.queryRows("SELECT DISTINCT usename FROM pg_stat_activity"))
+          .containsExactly("session_analyst");
+      assertThat(
+              analyst.queryValue(
+                  "SELECT pg_terminate_backend("
+                      + first.queryValue("SELECT pg_backend_pid()")
+                      + ")"))
+          .isEqualTo("f");
+      for (String sql :
+          List.of(
+              "DELETE FROM session_accounts",
+              "DROP TABLE session_accounts",
+              "ALTER ROLE session_analyst SUPERUSER",
+              "SELECT convoy_remove_node(1)")) {
         analyst.assertFails("42501", sql);
       }
       first.execute("GRANT pg_write_all_data TO session_analyst");
       assertThat(analyst.execute("DELETE FROM session_accounts")).isEqualTo(2);
     }
-    assertThat(first.queryRows("SELECT query FROM convoy.query_log WHERE query LIKE 'CREATE USER session%'")).containsOnly("CREATE USER session_analyst PASSWORD ...");
+    assertThat(
+            first.queryRows(
+                "SELECT query FROM convoy.query_log WHERE query LIKE 'CREATE USER session%'"))
+        .containsOnly("CREATE USER session_analyst PASSWORD ...");
   }
 }

@@ -1,2 +1,4 @@
-/** Tests of what clients and operators see: the protocol, transactions, system tables and commands. */
+/**
+ * Tests of what clients and operators see: the protocol, transactions, system tables and commands.
+ */
 package dev.convoy.client;

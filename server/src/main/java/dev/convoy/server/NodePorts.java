@@ -7,7 +7,8 @@ public record NodePorts(int sqlPort) {
 
   public NodePorts {
     if (sqlPort < 1 || sqlPort + COUNT > 65_536) {
-      throw new IllegalArgumentException("port " + sqlPort + " is not between 1 and " + (65_536 - COUNT));
+      throw new IllegalArgumentException(
+          "port " + sqlPort + " is not between 1 and " + (65_536 - COUNT));
     }
   }
 

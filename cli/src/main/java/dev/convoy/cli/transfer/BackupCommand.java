@@ -1,20 +1,19 @@
 package dev.convoy.cli.transfer;
 
-import java.util.ArrayList;
-import java.io.BufferedOutputStream;
-import java.util.concurrent.Callable;
 import dev.convoy.bench.ConnectionOptions;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.bench.Sql;
-import java.util.stream.Stream;
-
+import dev.convoy.server.system.SchemaFormatter;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
@@ -22,7 +21,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code convoy backup}. */
-@Command(name = "backup", description = "Copy one consistent snapshot of all tables, views and roles into a new directory.")
+@Command(
+    name = "backup",
+    description =
+        "Copy one consistent snapshot of all tables, views and roles into a new directory.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -36,16 +38,22 @@ public final class BackupCommand implements Callable<Integer> {
     try (Client client = Client.connect(connection, 0)) {
       createEmptyDirectory();
       client.execute("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-      List<List<String>> objects = client.queryRows("SELECT kind, name, definition FROM convoy.definitions ORDER BY creation_order");
-      long version = Sql.queryLong(client.connection(), "SELECT snapshot_version FROM convoy.last_query");
+      List<List<String>> objects =
+          client.queryRows(
+              "SELECT kind, name, definition FROM convoy.definitions ORDER BY creation_order");
+      long version =
+          Sql.queryLong(client.connection(), "SELECT snapshot_version FROM convoy.last_query");
       List<BackupManifest.TableData> tables = new ArrayList<>();
       for (List<String> object : objects) {
         if (object.get(0).equals("table")) {
-          tables.add(copyTable(client, object.get(1), BackupManifest.getDataFile(directory, tables.size())));
+          tables.add(
+              copyTable(
+                  client, object.get(1), BackupManifest.getDataFile(directory, tables.size())));
         }
       }
       client.execute("COMMIT");
-      new BackupManifest(version, objects.stream().map(object -> object.get(2)).toList(), tables).store(directory);
+      new BackupManifest(version, objects.stream().map(object -> object.get(2)).toList(), tables)
+          .store(directory);
       System.out.printf("The backup of version %d is in %s.%n", version, directory);
     }
     return 0;
@@ -60,9 +68,12 @@ public final class BackupCommand implements Callable<Integer> {
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
   }
 
-  private static BackupManifest.TableData copyTable(Client client, String table, Path file) throws IOException, SQLException {
-    try (OutputStream output = new BufferedOutputStream(new FastGzipStream(Files.newOutputStream(file)), BUFFER_BYTES)) {
-      long rowCount = client.copyOut("COPY public." + SchemaFormatter.quoteName(table) + " TO STDOUT", output);
+  private static BackupManifest.TableData copyTable(Client client, String table, Path file)
+      throws IOException, SQLException {
+    try (OutputStream output =
+        new BufferedOutputStream(new FastGzipStream(Files.newOutputStream(file)), BUFFER_BYTES)) {
+      long rowCount =
+          client.copyOut("COPY public." + SchemaFormatter.quoteName(table) + " TO STDOUT", output);
       System.out.printf("%s: %d rows%n", table, rowCount);
       return new BackupManifest.TableData(table, rowCount);
     }

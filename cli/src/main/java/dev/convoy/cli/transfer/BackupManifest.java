@@ -1,18 +1,17 @@
 package dev.convoy.cli.transfer;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Properties;
-import java.nio.file.StandardCopyOption;
-import java.util.function.ToLongFunction;
-
 import java.io.Reader;
 import java.io.Writer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * The list of a backup's contents. It is written last, so a backup without it is incomplete.
@@ -25,7 +24,9 @@ record BackupManifest(long snapshotVersion, List<String> statements, List<TableD
   private static final String FILE_NAME = "manifest.properties";
   private static final String FORMAT_VERSION = "1";
 
-  /** Returns the file with the rows of table number {@code index}: COPY's text format, compressed. */
+  /**
+   * Returns the file with the rows of table number {@code index}: COPY's text format, compressed.
+   */
   static Path getDataFile(Path directory, int index) {
     return directory.resolve("table-" + index + ".copy.gz");
   }
@@ -39,17 +40,39 @@ record BackupManifest(long snapshotVersion, List<String> statements, List<TableD
       properties.load(reader);
     }
     if (!FORMAT_VERSION.equals(properties.getProperty("format"))) {
-      throw new IOException("the backup has format " + properties.getProperty("format") + ", but this version reads format " + FORMAT_VERSION);
+      throw new IOException(
+          "the backup has format "
+              + properties.getProperty("format")
+              + ", but this version reads format "
+              + FORMAT_VERSION);
     }
     ToLongFunction<String> number = key -> Long.parseLong(properties.getProperty(key));
-    return new BackupManifest(number.applyAsLong("snapshot_version"),
-        LongStream.range(0, number.applyAsLong("statement_count")).mapToObj(index -> properties.getProperty("statement." + index)).toList(),
-        LongStream.range(0, number.applyAsLong("table_count")).mapToObj(index -> new TableData(properties.getProperty("table." + index + ".name"), number.applyAsLong("table." + index + ".row_count"))).toList());
+    return new BackupManifest(
+        number.applyAsLong("snapshot_version"),
+        LongStream.range(0, number.applyAsLong("statement_count"))
+            .mapToObj(index -> properties.getProperty("statement." + index))
+            .toList(),
+        LongStream.range(0, number.applyAsLong("table_count"))
+            .mapToObj(
+                index ->
+                    new TableData(
+                        properties.getProperty("table." + index + ".name"),
+                        number.applyAsLong("table." + index + ".row_count")))
+            .toList());
   }
 
   void store(Path directory) throws IOException {
     Properties properties = new Properties();
-    properties.putAll(Map.of("format", FORMAT_VERSION, "snapshot_version", "" + snapshotVersion, "statement_count", "" + statements.size(), "table_count", "" + tables.size()));
+    properties.putAll(
+        Map.of(
+            "format",
+            FORMAT_VERSION,
+            "snapshot_version",
+            "" + snapshotVersion,
+            "statement_count",
+            "" + statements.size(),
+            "table_count",
+            "" + tables.size()));
     for (int index = 0; index < statements.size(); index++) {
       properties.setProperty("statement." + index, statements.get(index));
     }

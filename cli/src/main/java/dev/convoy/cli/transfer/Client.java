@@ -1,17 +1,16 @@
 package dev.convoy.cli.transfer;
 
-import java.util.ArrayList;
 import dev.convoy.bench.ConnectionOptions;
-import java.time.Duration;
+import dev.convoy.bench.Sql;
 import java.io.IOException;
-import java.util.List;
-import java.util.Objects;
 import java.io.OutputStream;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import dev.convoy.bench.Sql;
-
-import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.PGCopyOutputStream;
@@ -36,7 +35,8 @@ public record Client(Connection connection) implements AutoCloseable {
 
   /** Returns the values of a query as text; NULL is the empty string. */
   public List<List<String>> queryRows(String sql) throws SQLException {
-    try (java.sql.Statement statement = connection.createStatement(); ResultSet results = statement.executeQuery(sql)) {
+    try (java.sql.Statement statement = connection.createStatement();
+        ResultSet results = statement.executeQuery(sql)) {
       List<List<String>> rows = new ArrayList<>();
       while (results.next()) {
         List<String> row = new ArrayList<>();
@@ -49,7 +49,9 @@ public record Client(Connection connection) implements AutoCloseable {
     }
   }
 
-  /** Runs COPY FROM STDIN, and returns the row count. If {@code writer} fails, nothing is stored. */
+  /**
+   * Runs COPY FROM STDIN, and returns the row count. If {@code writer} fails, nothing is stored.
+   */
   long copyIn(String sql, DataWriter writer) throws SQLException, IOException {
     CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
     try {

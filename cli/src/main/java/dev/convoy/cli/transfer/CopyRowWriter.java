@@ -1,9 +1,10 @@
 package dev.convoy.cli.transfer;
 
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows in the CSV format of COPY. */
 final class CopyRowWriter {

@@ -1,23 +1,27 @@
 package dev.convoy.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.Function;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.function.ToLongFunction;
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
-/** A CSV file as people save it: with any common separator, a title above the header, and empty rows. */
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV file as people save it: with any common separator, a title above the header, and empty
+ * rows.
+ */
 final class CsvFile implements TableFile {
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
   private static final int SAMPLE_ROW_COUNT = 30;
@@ -37,24 +41,45 @@ final class CsvFile implements TableFile {
   @Override
   public List<TableColumn> inferColumns() throws IOException {
     // The header is the first row that is as wide as any.
-    Header found = findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size())
-        .orElseThrow(() -> new IllegalArgumentException("no header in the first " + SAMPLE_ROW_COUNT + " rows; use --skip-lines or --no-header"));
+    Header found =
+        findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size())
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "no header in the first "
+                            + SAMPLE_ROW_COUNT
+                            + " rows; use --skip-lines or --no-header"));
     header = found;
-    List<String> names = options.hasNoHeader
-        ? IntStream.rangeClosed(1, found.row().fields().length).mapToObj(number -> "column" + number).toList()
-        : found.row().getNames().stream().map(TableColumn::normalizeName).toList();
-    if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*")) || Set.copyOf(names).size() < names.size()) {
-      throw new IllegalArgumentException("line " + found.row().line() + " is not a header with distinct names: " + found.row().getNames() + "; use --skip-lines or --no-header");
+    List<String> names =
+        options.hasNoHeader
+            ? IntStream.rangeClosed(1, found.row().fields().length)
+                .mapToObj(number -> "column" + number)
+                .toList()
+            : found.row().getNames().stream().map(TableColumn::normalizeName).toList();
+    if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*"))
+        || Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException(
+          "line "
+              + found.row().line()
+              + " is not a header with distinct names: "
+              + found.row().getNames()
+              + "; use --skip-lines or --no-header");
     }
-    List<TypeInference> inferences = names.stream().map(_ -> new TypeInference(options, isPointAmbiguous())).toList();
+    List<TypeInference> inferences =
+        names.stream().map(_ -> new TypeInference(options, isPointAmbiguous())).toList();
     try (CsvRecords records = new CsvRecords(path, options, found.delimiter(), input -> input)) {
-      for (CsvRecords.Row row = readDataRow(records, names.size()); row != null; row = readDataRow(records, names.size())) {
+      for (CsvRecords.Row row = readDataRow(records, names.size());
+          row != null;
+          row = readDataRow(records, names.size())) {
         for (int index = 0; index < names.size(); index++) {
           inferences.get(index).addValue(Objects.requireNonNullElse(row.fields()[index], ""));
         }
       }
     }
-    List<TableColumn> columns = IntStream.range(0, names.size()).mapToObj(index -> new TableColumn(names.get(index), inferences.get(index).getType())).toList();
+    List<TableColumn> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(index -> new TableColumn(names.get(index), inferences.get(index).getType()))
+            .toList();
     // A dry run, so that an ambiguous value is refused before the table exists.
     writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream()), input -> input);
     return columns;
@@ -62,35 +87,61 @@ final class CsvFile implements TableFile {
 
   @Override
   public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
-    Header found = findHeader(names -> options.hasNoHeader ? names.size() : names.stream().filter(name -> TableColumn.findByName(tableColumns, name).isPresent()).count())
-        .orElseThrow(() -> new IllegalArgumentException("none of the first %d rows names a column of %s; if the file has no header, use --no-header".formatted(
-            SAMPLE_ROW_COUNT, tableColumns.stream().map(TableColumn::name).toList())));
+    Header found =
+        findHeader(
+                names ->
+                    options.hasNoHeader
+                        ? names.size()
+                        : names.stream()
+                            .filter(name -> TableColumn.findByName(tableColumns, name).isPresent())
+                            .count())
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "none of the first %d rows names a column of %s; if the file has no header, use --no-header"
+                            .formatted(
+                                SAMPLE_ROW_COUNT,
+                                tableColumns.stream().map(TableColumn::name).toList())));
     header = found;
     if (options.hasNoHeader) {
       return tableColumns;
     }
     if (found.row().line() > options.skippedLineCount + 1) {
-      System.out.println(path + ": the header is on line " + found.row().line() + "; the lines above it are ignored");
+      System.out.println(
+          path
+              + ": the header is on line "
+              + found.row().line()
+              + "; the lines above it are ignored");
     }
     return TableColumn.resolveNames(tableColumns, found.row().getNames());
   }
 
   @Override
-  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress) throws IOException {
+  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
+      throws IOException {
     writeRows(columns, writer, progress::trackInput);
   }
 
-  private void writeRows(List<TableColumn> columns, CopyRowWriter writer, UnaryOperator<InputStream> tracker) throws IOException {
-    List<Function<String, @Nullable String>> converters = columns.stream().map(this::createConverter).toList();
+  private void writeRows(
+      List<TableColumn> columns, CopyRowWriter writer, UnaryOperator<InputStream> tracker)
+      throws IOException {
+    List<Function<String, @Nullable String>> converters =
+        columns.stream().map(this::createConverter).toList();
     @Nullable String[] values = new String[columns.size()];
-    try (CsvRecords records = new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker)) {
-      for (CsvRecords.Row row = readDataRow(records, values.length); row != null; row = readDataRow(records, values.length)) {
+    try (CsvRecords records =
+        new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker)) {
+      for (CsvRecords.Row row = readDataRow(records, values.length);
+          row != null;
+          row = readDataRow(records, values.length)) {
         for (int index = 0; index < values.length; index++) {
           String field = row.fields()[index];
           try {
             values[index] = field == null ? null : converters.get(index).apply(field);
           } catch (IllegalArgumentException failure) {
-            throw new IllegalArgumentException("line %d, column %s, value \"%s\": %s".formatted(row.line(), columns.get(index).name(), field, failure.getMessage()), failure);
+            throw new IllegalArgumentException(
+                "line %d, column %s, value \"%s\": %s"
+                    .formatted(row.line(), columns.get(index).name(), field, failure.getMessage()),
+                failure);
           }
         }
         writer.writeRow(values, row.line());
@@ -103,7 +154,10 @@ final class CsvFile implements TableFile {
       return value -> value;
     }
     boolean isPointAmbiguous = isPointAmbiguous();
-    UnaryOperator<String> normalizer = column.isNumber() ? value -> options.normalizeNumber(value, isPointAmbiguous) : column.isDateOrTimestamp() ? options::normalizeDate : value -> value;
+    UnaryOperator<String> normalizer =
+        column.isNumber()
+            ? value -> options.normalizeNumber(value, isPointAmbiguous)
+            : column.isDateOrTimestamp() ? options::normalizeDate : value -> value;
     return value -> value.isBlank() ? null : normalizer.apply(value.strip());
   }
 
@@ -120,9 +174,11 @@ final class CsvFile implements TableFile {
     if (row == null) {
       return null;
     }
-    if (row.fields().length < fieldCount || (row.fields().length > fieldCount && row.getNames().size() > fieldCount)) {
-      throw new IllegalArgumentException("line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted".formatted(
-          row.line(), row.fields().length, fieldCount, row.getNames()));
+    if (row.fields().length < fieldCount
+        || (row.fields().length > fieldCount && row.getNames().size() > fieldCount)) {
+      throw new IllegalArgumentException(
+          "line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted"
+              .formatted(row.line(), row.fields().length, fieldCount, row.getNames()));
     }
     if (!options.hasNoHeader && Arrays.equals(row.fields(), headerRow.fields())) {
       throw new IllegalArgumentException("line " + row.line() + " repeats the header; remove it");
@@ -134,10 +190,15 @@ final class CsvFile implements TableFile {
   private Optional<Header> findHeader(ToLongFunction<List<String>> scorer) throws IOException {
     Header best = null;
     IllegalArgumentException firstFailure = null;
-    for (String delimiter : options.delimiter == null ? DELIMITERS : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
+    for (String delimiter :
+        options.delimiter == null
+            ? DELIMITERS
+            : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
       try (CsvRecords records = new CsvRecords(path, options, delimiter, input -> input)) {
         List<CsvRecords.Row> rows = new ArrayList<>();
-        for (CsvRecords.Row row = records.readRow(); row != null && rows.size() < SAMPLE_ROW_COUNT; row = records.readRow()) {
+        for (CsvRecords.Row row = records.readRow();
+            row != null && rows.size() < SAMPLE_ROW_COUNT;
+            row = records.readRow()) {
           rows.add(row);
         }
         for (CsvRecords.Row row : rows) {

@@ -1,37 +1,58 @@
 package dev.convoy.cli.transfer;
 
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** How a CSV file is written, and the conversion of its values to the spelling that the server expects. */
+/**
+ * How a CSV file is written, and the conversion of its values to the spelling that the server
+ * expects.
+ */
 final class CsvOptions {
-  enum DateOrder { DMY, MDY }
+  enum DateOrder {
+    DMY,
+    MDY
+  }
 
-  static final Pattern LOCAL_DATE = Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4}|\\d{2})((?:[ T].*)?)");
-  static final Pattern DECIMAL_COMMA_NUMBER = Pattern.compile("[+-]?(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
-  private static final Pattern GROUPED_NUMBER = Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?");
+  static final Pattern LOCAL_DATE =
+      Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4}|\\d{2})((?:[ T].*)?)");
+  static final Pattern DECIMAL_COMMA_NUMBER =
+      Pattern.compile("[+-]?(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
+  private static final Pattern GROUPED_NUMBER =
+      Pattern.compile("[+-]?[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?");
 
-  @Option(names = "--delimiter", description = "The field separator, or 'tab'. Default: comma, semicolon, tab or bar, whichever fits the header.")
+  @Option(
+      names = "--delimiter",
+      description =
+          "The field separator, or 'tab'. Default: comma, semicolon, tab or bar, whichever fits the header.")
   @Nullable String delimiter;
 
-  @Option(names = "--encoding", description = "The character set of a file without a byte-order mark.")
+  @Option(
+      names = "--encoding",
+      description = "The character set of a file without a byte-order mark.")
   Charset encoding = UTF_8;
 
-  @Option(names = "--null", description = "The unquoted text that stands for NULL, besides an empty field.")
+  @Option(
+      names = "--null",
+      description = "The unquoted text that stands for NULL, besides an empty field.")
   String nullText = "";
 
-  @Option(names = "--no-header", description = "The file has no header, and its fields are in the order of the table's columns.")
+  @Option(
+      names = "--no-header",
+      description =
+          "The file has no header, and its fields are in the order of the table's columns.")
   boolean hasNoHeader;
 
   @Option(names = "--skip-lines", description = "Lines to ignore at the start of the file.")
   int skippedLineCount;
 
-  @Option(names = "--date-order", description = "dmy or mdy: how to read a date such as 01/02/2026.")
+  @Option(
+      names = "--date-order",
+      description = "dmy or mdy: how to read a date such as 01/02/2026.")
   @Nullable DateOrder dateOrder;
 
   @Option(names = "--decimal-comma", description = "Numbers are written as 1.234,5.")
@@ -40,7 +61,9 @@ final class CsvOptions {
   @Option(names = "--decimal-point", description = "Numbers are written as 1,234.5.")
   boolean usesDecimalPoint;
 
-  /** {@code isPointAmbiguous} says that 1.234 may be a whole number, as in a file with semicolons. */
+  /**
+   * {@code isPointAmbiguous} says that 1.234 may be a whole number, as in a file with semicolons.
+   */
   String normalizeNumber(String value, boolean isPointAmbiguous) {
     if (usesDecimalComma) {
       if (!DECIMAL_COMMA_NUMBER.matcher(value).matches()) {
@@ -48,18 +71,29 @@ final class CsvOptions {
       }
       return value.replaceAll("[.\\h]", "").replace(',', '.');
     }
-    if (value.indexOf(',') < 0 && !(isPointAmbiguous && !usesDecimalPoint && value.indexOf('.') >= 0 && DECIMAL_COMMA_NUMBER.matcher(value).matches())) {
+    if (value.indexOf(',') < 0
+        && !(isPointAmbiguous
+            && !usesDecimalPoint
+            && value.indexOf('.') >= 0
+            && DECIMAL_COMMA_NUMBER.matcher(value).matches())) {
       return value;
     }
     if (usesDecimalPoint && GROUPED_NUMBER.matcher(value).matches()) {
       return value.replace(",", "");
     }
-    throw new IllegalArgumentException("the decimal separator is unclear; use --decimal-comma for 1.234,5 or --decimal-point for 1,234.5");
+    throw new IllegalArgumentException(
+        "the decimal separator is unclear; use --decimal-comma for 1.234,5 or --decimal-point for 1,234.5");
   }
 
   /** Rewrites a date that does not start with its year. With dots, the day comes first. */
   String normalizeDate(String value) {
-    Matcher matcher = value.length() > 4 && value.charAt(4) == '-' && Character.isDigit(value.charAt(1)) && Character.isDigit(value.charAt(2)) ? null : LOCAL_DATE.matcher(value);
+    Matcher matcher =
+        value.length() > 4
+                && value.charAt(4) == '-'
+                && Character.isDigit(value.charAt(1))
+                && Character.isDigit(value.charAt(2))
+            ? null
+            : LOCAL_DATE.matcher(value);
     if (matcher == null || !matcher.matches()) {
       return value;
     }
@@ -67,10 +101,16 @@ final class CsvOptions {
       throw new IllegalArgumentException("the year has two digits; write it with four");
     }
     if (dateOrder == null && !matcher.group(2).equals(".")) {
-      throw new IllegalArgumentException("the order of day and month is unclear; use --date-order dmy or --date-order mdy");
+      throw new IllegalArgumentException(
+          "the order of day and month is unclear; use --date-order dmy or --date-order mdy");
     }
     boolean isMonthFirst = dateOrder == DateOrder.MDY;
-    return "%s-%02d-%02d%s".formatted(matcher.group(4), Integer.parseInt(matcher.group(isMonthFirst ? 1 : 3)), Integer.parseInt(matcher.group(isMonthFirst ? 3 : 1)), matcher.group(5));
+    return "%s-%02d-%02d%s"
+        .formatted(
+            matcher.group(4),
+            Integer.parseInt(matcher.group(isMonthFirst ? 1 : 3)),
+            Integer.parseInt(matcher.group(isMonthFirst ? 3 : 1)),
+            matcher.group(5));
   }
 
   static boolean isNumberWithComma(String value) {

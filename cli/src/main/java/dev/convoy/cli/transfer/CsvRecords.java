@@ -1,28 +1,27 @@
 package dev.convoy.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.function.UnaryOperator;
-import java.io.UncheckedIOException;
-
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a CSV file that have at least one value. */
 final class CsvRecords implements Closeable {
@@ -30,7 +29,9 @@ final class CsvRecords implements Closeable {
   record Row(long line, @Nullable String[] fields) {
     /** Returns the fields without the empty ones at the end, and with "" for NULL. */
     List<String> getNames() {
-      List<String> names = new ArrayList<>(Arrays.stream(fields).map(field -> field == null ? "" : field.strip()).toList());
+      List<String> names =
+          new ArrayList<>(
+              Arrays.stream(fields).map(field -> field == null ? "" : field.strip()).toList());
       while (!names.isEmpty() && names.getLast().isEmpty()) {
         names.removeLast();
       }
@@ -43,14 +44,26 @@ final class CsvRecords implements Closeable {
   private final Charset charset;
   private final int skippedLineCount;
 
-  CsvRecords(Path path, CsvOptions options, String delimiter, UnaryOperator<InputStream> tracker) throws IOException {
+  CsvRecords(Path path, CsvOptions options, String delimiter, UnaryOperator<InputStream> tracker)
+      throws IOException {
     InputStream file = tracker.apply(Files.newInputStream(path));
-    BOMInputStream input = BOMInputStream.builder().setInputStream(path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
-        .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE).get();
+    BOMInputStream input =
+        BOMInputStream.builder()
+            .setInputStream(
+                path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
     charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding;
     skippedLineCount = options.skippedLineCount;
-    reader = CsvReader.builder().fieldSeparator(delimiter).extraFieldStrategy(FieldMismatchStrategy.IGNORE).missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .allowUnclosedQuote(false).build(new RowBuilder(options.nullText), new InputStreamReader(input, charset.newDecoder()));
+    reader =
+        CsvReader.builder()
+            .fieldSeparator(delimiter)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .allowUnclosedQuote(false)
+            .build(
+                new RowBuilder(options.nullText),
+                new InputStreamReader(input, charset.newDecoder()));
     rows = reader.iterator();
   }
 
@@ -64,9 +77,14 @@ final class CsvRecords implements Closeable {
       }
       return null;
     } catch (CsvParseException | UncheckedIOException failure) {
-      throw new IllegalArgumentException(failure.getCause() instanceof CharacterCodingException
-          ? "the file is not valid " + charset + "; name its character set with --encoding, such as windows-1252"
-          : failure.getMessage() + (failure.getCause() == null ? "" : ": " + failure.getCause().getMessage()), failure);
+      throw new IllegalArgumentException(
+          failure.getCause() instanceof CharacterCodingException
+              ? "the file is not valid "
+                  + charset
+                  + "; name its character set with --encoding, such as windows-1252"
+              : failure.getMessage()
+                  + (failure.getCause() == null ? "" : ": " + failure.getCause().getMessage()),
+          failure);
     }
   }
 

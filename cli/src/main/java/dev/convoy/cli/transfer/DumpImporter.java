@@ -1,41 +1,53 @@
 package dev.convoy.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.ExecutionException;
-import java.nio.channels.FileChannel;
-import java.util.HashMap;
+import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.sql.SQLException;
-import dev.convoy.server.system.SchemaFormatter;
-
-import java.nio.channels.Channels;
+import java.util.stream.Collectors;
 import org.apache.commons.io.input.BoundedInputStream;
 
 /**
- * Imports a plain pg_dump file. The whole file is read first, because a primary key follows the data
- * and decides the shard key. Tables of all schemas go into {@code public}.
+ * Imports a plain pg_dump file. The whole file is read first, because a primary key follows the
+ * data and decides the shard key. Tables of all schemas go into {@code public}.
  */
 final class DumpImporter {
   private static final String NAME = "(?:\"(?:[^\"]|\"\")++\"|[\\p{L}_][\\p{L}\\p{N}_$]*)";
   private static final String TABLE = "(?:(" + NAME + ")\\.)?(" + NAME + ")";
-  private static final Pattern CREATE_TABLE = compile("CREATE (?:UNLOGGED )?TABLE " + TABLE + " \\(\\R(.*?)\\R\\)(.*)");
-  private static final Pattern COLUMN = compile("(" + NAME + ") (.+?)(?: COLLATE \\S+)?(?: DEFAULT (.+?))?(?: (GENERATED .+?))?((?: CONSTRAINT \\S+)? NOT NULL)?");
-  private static final Pattern PRIMARY_KEY = compile("ALTER TABLE (?:ONLY )?" + TABLE + "\\s+ADD CONSTRAINT " + NAME + " PRIMARY KEY \\((.*?)\\).*");
-  private static final Pattern ATTACH_PARTITION = compile("ALTER TABLE (?:ONLY )?" + TABLE + " ATTACH PARTITION " + TABLE + " .*");
+  private static final Pattern CREATE_TABLE =
+      compile("CREATE (?:UNLOGGED )?TABLE " + TABLE + " \\(\\R(.*?)\\R\\)(.*)");
+  private static final Pattern COLUMN =
+      compile(
+          "("
+              + NAME
+              + ") (.+?)(?: COLLATE \\S+)?(?: DEFAULT (.+?))?(?: (GENERATED .+?))?((?: CONSTRAINT \\S+)? NOT NULL)?");
+  private static final Pattern PRIMARY_KEY =
+      compile(
+          "ALTER TABLE (?:ONLY )?"
+              + TABLE
+              + "\\s+ADD CONSTRAINT "
+              + NAME
+              + " PRIMARY KEY \\((.*?)\\).*");
+  private static final Pattern ATTACH_PARTITION =
+      compile("ALTER TABLE (?:ONLY )?" + TABLE + " ATTACH PARTITION " + TABLE + " .*");
   private static final Pattern COPY = compile("COPY " + TABLE + " (.*FROM stdin)");
   private static final Pattern INSERT = compile("INSERT INTO " + TABLE + " (.*)");
   private static final Pattern CREATE_VIEW = compile("CREATE VIEW " + TABLE + " (.*)");
-  private static final Pattern SESSION_STATEMENT = compile("SET .*|SELECT pg_catalog\\.set_config.*|ALTER .* OWNER TO .*");
+  private static final Pattern SESSION_STATEMENT =
+      compile("SET .*|SELECT pg_catalog\\.set_config.*|ALTER .* OWNER TO .*");
   private static final int INSERT_BATCH_LENGTH = 1 << 20;
 
   private final Path path;
@@ -53,22 +65,39 @@ final class DumpImporter {
     this.client = client;
   }
 
-  void importDump(KeyOptions keys, ParallelLoader loader) throws IOException, SQLException, ExecutionException, InterruptedException {
+  void importDump(KeyOptions keys, ParallelLoader loader)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
     try (DumpScanner scanner = new DumpScanner(path)) {
-      for (var statement = scanner.readStatement(); statement != null; statement = scanner.readStatement()) {
+      for (var statement = scanner.readStatement();
+          statement != null;
+          statement = scanner.readStatement()) {
         collectStatement(statement);
       }
     } catch (java.nio.charset.CharacterCodingException failure) {
-      throw new IllegalArgumentException(path + " is not UTF-8 text; write it with pg_dump --format=plain --encoding=UTF8", failure);
+      throw new IllegalArgumentException(
+          path + " is not UTF-8 text; write it with pg_dump --format=plain --encoding=UTF8",
+          failure);
     }
     if (tables.isEmpty() && copies.isEmpty() && !hasInserts) {
-      throw new IllegalArgumentException(path + " has no table and no data in the form that pg_dump writes");
+      throw new IllegalArgumentException(
+          path + " has no table and no data in the form that pg_dump writes");
     }
     tables.keySet().removeAll(parentByPartition.keySet());
     keys.checkTableNames(tables.keySet());
-    client.execute(tables.entrySet().stream().map(table -> keys.planTable(table.getKey(), table.getValue(), primaryKeys.getOrDefault(table.getKey(), List.of()))).collect(Collectors.joining(";\n")));
+    client.execute(
+        tables.entrySet().stream()
+            .map(
+                table ->
+                    keys.planTable(
+                        table.getKey(),
+                        table.getValue(),
+                        primaryKeys.getOrDefault(table.getKey(), List.of())))
+            .collect(Collectors.joining(";\n")));
     for (String view : views) {
-      findFailure(view).ifPresent(failure -> reportOmission(view.lines().findFirst().orElseThrow() + " (" + failure + ")"));
+      findFailure(view)
+          .ifPresent(
+              failure ->
+                  reportOmission(view.lines().findFirst().orElseThrow() + " (" + failure + ")"));
     }
     if (hasInserts) {
       runInserts();
@@ -82,7 +111,13 @@ final class DumpImporter {
     if (matcher.matches()) {
       collectTable(matcher);
     } else if (matcher.usePattern(PRIMARY_KEY).matches()) {
-      primaryKeys.put(unquoteName(matcher.group(2)), Pattern.compile(NAME).matcher(matcher.group(3)).results().map(name -> unquoteName(name.group())).toList());
+      primaryKeys.put(
+          unquoteName(matcher.group(2)),
+          Pattern.compile(NAME)
+              .matcher(matcher.group(3))
+              .results()
+              .map(name -> unquoteName(name.group()))
+              .toList());
     } else if (matcher.usePattern(ATTACH_PARTITION).matches()) {
       parentByPartition.put(unquoteName(matcher.group(4)), unquoteName(matcher.group(2)));
     } else if (matcher.usePattern(COPY).matches()) {
@@ -101,10 +136,15 @@ final class DumpImporter {
     String schema = Objects.requireNonNullElse(definition.group(1), "public");
     String otherSchema = schemaByTable.put(table, schema);
     if (otherSchema != null) {
-      throw new IllegalArgumentException("the schemas %s and %s both have a table %s; rename one, or dump one schema with pg_dump --schema".formatted(otherSchema, schema, table));
+      throw new IllegalArgumentException(
+          "the schemas %s and %s both have a table %s; rename one, or dump one schema with pg_dump --schema"
+              .formatted(otherSchema, schema, table));
     }
     if (definition.group(4).contains("INHERITS")) {
-      throw new IllegalArgumentException("table " + table + " inherits columns, which is not supported; exclude it with pg_dump --exclude-table");
+      throw new IllegalArgumentException(
+          "table "
+              + table
+              + " inherits columns, which is not supported; exclude it with pg_dump --exclude-table");
     }
     List<TableColumn> columns = new ArrayList<>();
     for (String element : definition.group(3).strip().split(",\\R    ", -1)) {
@@ -140,23 +180,39 @@ final class DumpImporter {
   private ParallelLoader.Load createLoad(DumpScanner.DumpStatement copy) {
     Matcher matcher = COPY.matcher(copy.sql());
     String table = matcher.matches() ? getTargetTable(matcher.group(2)) : "";
-    return new ParallelLoader.Load(unquoteName(matcher.group(2)), "COPY " + table + " " + matcher.group(3), copy.dataLength(), (output, progress) -> {
-      try (FileChannel file = FileChannel.open(path)) {
-        progress.trackInput(BoundedInputStream.builder().setInputStream(Channels.newInputStream(file.position(copy.dataOffset()))).setMaxCount(copy.dataLength()).get()).transferTo(output);
-      }
-    });
+    return new ParallelLoader.Load(
+        unquoteName(matcher.group(2)),
+        "COPY " + table + " " + matcher.group(3),
+        copy.dataLength(),
+        (output, progress) -> {
+          try (FileChannel file = FileChannel.open(path)) {
+            progress
+                .trackInput(
+                    BoundedInputStream.builder()
+                        .setInputStream(Channels.newInputStream(file.position(copy.dataOffset())))
+                        .setMaxCount(copy.dataLength())
+                        .get())
+                .transferTo(output);
+          }
+        });
   }
 
-  /** Runs the INSERT statements of {@code pg_dump --inserts}, merging neighbours with the same target. */
+  /**
+   * Runs the INSERT statements of {@code pg_dump --inserts}, merging neighbours with the same
+   * target.
+   */
   private void runInserts() throws IOException, SQLException {
     StringBuilder batch = new StringBuilder();
     String batchPrefix = "";
     try (DumpScanner scanner = new DumpScanner(path)) {
-      for (var statement = scanner.readStatement(); statement != null; statement = scanner.readStatement()) {
+      for (var statement = scanner.readStatement();
+          statement != null;
+          statement = scanner.readStatement()) {
         Matcher matcher = INSERT.matcher(statement.sql());
         if (matcher.matches()) {
           String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
-          String prefix = "INSERT INTO " + getTargetTable(matcher.group(2)) + " " + parts[0] + " VALUES ";
+          String prefix =
+              "INSERT INTO " + getTargetTable(matcher.group(2)) + " " + parts[0] + " VALUES ";
           if (!prefix.equals(batchPrefix) || batch.length() > INSERT_BATCH_LENGTH) {
             client.execute(batch.toString());
             batch.setLength(0);
@@ -169,7 +225,9 @@ final class DumpImporter {
     client.execute(batch.toString());
   }
 
-  /** Returns the quoted name of the table that takes the rows: a partition's rows go to its root. */
+  /**
+   * Returns the quoted name of the table that takes the rows: a partition's rows go to its root.
+   */
   private String getTargetTable(String dumpedName) {
     String table = unquoteName(dumpedName);
     while (parentByPartition.containsKey(table)) {
@@ -179,8 +237,15 @@ final class DumpImporter {
   }
 
   private String removeSchemas(String sql) {
-    return Pattern.compile("'[^']*+'|" + TABLE).matcher(sql).replaceAll(match -> Matcher.quoteReplacement(
-        match.group(1) != null && match.group(1).equals(schemaByTable.get(unquoteName(match.group(2)))) ? match.group(2) : match.group()));
+    return Pattern.compile("'[^']*+'|" + TABLE)
+        .matcher(sql)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match.group(1) != null
+                            && match.group(1).equals(schemaByTable.get(unquoteName(match.group(2))))
+                        ? match.group(2)
+                        : match.group()));
   }
 
   private Optional<String> findFailure(String sql) {
@@ -194,11 +259,14 @@ final class DumpImporter {
 
   private static void reportOmission(String description) {
     String text = description.replaceAll("\\s+", " ");
-    System.out.println("left out: " + (text.length() > 200 ? text.substring(0, 200) + "..." : text));
+    System.out.println(
+        "left out: " + (text.length() > 200 ? text.substring(0, 200) + "..." : text));
   }
 
   private static String unquoteName(String name) {
-    return name.startsWith("\"") ? name.substring(1, name.length() - 1).replace("\"\"", "\"") : name.toLowerCase(Locale.ROOT);
+    return name.startsWith("\"")
+        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
+        : name.toLowerCase(Locale.ROOT);
   }
 
   private static Pattern compile(String pattern) {

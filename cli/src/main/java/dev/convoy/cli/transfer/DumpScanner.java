@@ -1,19 +1,22 @@
 package dev.convoy.cli.transfer;
 
-import java.nio.ByteBuffer;
-import dev.convoy.types.io.ByteWriter;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.types.io.ByteWriter;
 import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Splits a plain pg_dump file into statements, and finds the data of its COPY statements without keeping it. */
+/**
+ * Splits a plain pg_dump file into statements, and finds the data of its COPY statements without
+ * keeping it.
+ */
 final class DumpScanner implements Closeable {
   /** A statement. For COPY, its rows are {@code dataLength} bytes from {@code dataOffset} on. */
   record DumpStatement(String sql, long dataOffset, long dataLength) {}
@@ -33,11 +36,18 @@ final class DumpScanner implements Closeable {
     input = Files.newInputStream(path);
   }
 
-  /** Returns the next statement, without comments and psql commands. pg_dump ends each at the end of a line. */
+  /**
+   * Returns the next statement, without comments and psql commands. pg_dump ends each at the end of
+   * a line.
+   */
   @Nullable DumpStatement readStatement() throws IOException {
     StringBuilder sql = new StringBuilder();
     while (readLine()) {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line.getBuffer(), 0, line.getSize())).toString();
+      String text =
+          UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(line.getBuffer(), 0, line.getSize()))
+              .toString();
       if (sql.isEmpty() && (text.isBlank() || text.startsWith("--") || text.startsWith("\\"))) {
         continue;
       }
@@ -46,11 +56,15 @@ final class DumpScanner implements Closeable {
       if (closingQuote == null && text.stripTrailing().endsWith(";")) {
         String statement = sql.substring(0, sql.lastIndexOf(";"));
         long dataOffset = offset;
-        return new DumpStatement(statement, dataOffset, statement.startsWith("COPY ") ? skipData(statement) - dataOffset : 0);
+        return new DumpStatement(
+            statement,
+            dataOffset,
+            statement.startsWith("COPY ") ? skipData(statement) - dataOffset : 0);
       }
     }
     if (!sql.isEmpty()) {
-      throw new IllegalArgumentException("the file ends within the statement " + sql.toString().lines().findFirst().orElse(""));
+      throw new IllegalArgumentException(
+          "the file ends within the statement " + sql.toString().lines().findFirst().orElse(""));
     }
     return null;
   }
@@ -71,7 +85,8 @@ final class DumpScanner implements Closeable {
         }
         index = end + closingQuote.length();
         closingQuote = null;
-      } else if (text.charAt(index) == '$' && dollarQuote.region(index, text.length()).lookingAt()) {
+      } else if (text.charAt(index) == '$'
+          && dollarQuote.region(index, text.length()).lookingAt()) {
         closingQuote = dollarQuote.group();
         index = dollarQuote.end();
       } else {
@@ -84,7 +99,8 @@ final class DumpScanner implements Closeable {
   /** Returns the offset of the end-of-copy marker. */
   private long skipData(String statement) throws IOException {
     for (long start = offset; readLine(); start = offset) {
-      if (line.getSize() <= 4 && new String(line.getBuffer(), 0, line.getSize(), UTF_8).matches("\\\\\\.\r?\n?")) {
+      if (line.getSize() <= 4
+          && new String(line.getBuffer(), 0, line.getSize(), UTF_8).matches("\\\\\\.\r?\n?")) {
         return start;
       }
     }

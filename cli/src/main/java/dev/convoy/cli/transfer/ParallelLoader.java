@@ -1,14 +1,14 @@
 package dev.convoy.cli.transfer;
 
-import java.util.concurrent.Callable;
 import dev.convoy.bench.ConnectionOptions;
-import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.io.OutputStream;
 import dev.convoy.bench.ParallelTasks;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 
 /** Runs COPY statements side by side, spread over the hosts. Each is atomic. */
 record ParallelLoader(ConnectionOptions connection, int jobCount) {
@@ -24,8 +24,12 @@ record ParallelLoader(ConnectionOptions connection, int jobCount) {
   long[] runLoads(List<Load> loads) throws ExecutionException, InterruptedException, SQLException {
     long[] rowCounts = new long[loads.size()];
     try (ProgressBar progress = new ProgressBar(loads.stream().mapToLong(Load::byteCount).sum())) {
-      ParallelTasks.runAll(jobCount, IntStream.range(0, loads.size())
-          .<Callable<?>>mapToObj(index -> () -> rowCounts[index] = runLoad(loads.get(index), index, progress)).toList());
+      ParallelTasks.runAll(
+          jobCount,
+          IntStream.range(0, loads.size())
+              .<Callable<?>>mapToObj(
+                  index -> () -> rowCounts[index] = runLoad(loads.get(index), index, progress))
+              .toList());
     }
     try (Client client = Client.connect(connection, 0)) {
       client.execute("ANALYZE");
@@ -35,7 +39,8 @@ record ParallelLoader(ConnectionOptions connection, int jobCount) {
 
   private long runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
     try (Client client = Client.connect(connection, hostIndex)) {
-      long rowCount = client.copyIn(load.copySql(), output -> load.source().writeData(output, progress));
+      long rowCount =
+          client.copyIn(load.copySql(), output -> load.source().writeData(output, progress));
       progress.printLine(load.label() + ": " + rowCount + " rows loaded");
       return rowCount;
     } catch (SQLException | IOException | IllegalArgumentException failure) {

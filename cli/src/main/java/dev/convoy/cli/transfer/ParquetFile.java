@@ -1,17 +1,16 @@
 package dev.convoy.cli.transfer;
 
-import java.util.function.BiFunction;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file without nested columns. */
 record ParquetFile(Path path) implements TableFile {
@@ -22,24 +21,36 @@ record ParquetFile(Path path) implements TableFile {
 
   @Override
   public List<TableColumn> inferColumns() throws IOException {
-    return readSchema().stream().map(column -> new TableColumn(TableColumn.normalizeName(column.name()), getConversion(column).type())).toList();
+    return readSchema().stream()
+        .map(
+            column ->
+                new TableColumn(
+                    TableColumn.normalizeName(column.name()), getConversion(column).type()))
+        .toList();
   }
 
   @Override
   public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
-    return TableColumn.resolveNames(tableColumns, readSchema().stream().map(ColumnSchema::name).toList());
+    return TableColumn.resolveNames(
+        tableColumns, readSchema().stream().map(ColumnSchema::name).toList());
   }
 
   @Override
-  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress) throws IOException {
+  public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
+      throws IOException {
     List<Conversion> conversions = readSchema().stream().map(ParquetFile::getConversion).toList();
     @Nullable String[] values = new String[conversions.size()];
-    try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path)); RowReader rows = file.rowReader()) {
-      long progressBytes = Files.size(path) * PROGRESS_ROW_COUNT / Math.max(1, file.getFileMetaData().numRows());
+    try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path));
+        RowReader rows = file.rowReader()) {
+      long progressBytes =
+          Files.size(path) * PROGRESS_ROW_COUNT / Math.max(1, file.getFileMetaData().numRows());
       for (long rowNumber = 1; rows.hasNext(); rowNumber++) {
         rows.next();
         for (int index = 0; index < values.length; index++) {
-          values[index] = rows.isNull(index) ? null : conversions.get(index).getter().apply(rows, index).toString();
+          values[index] =
+              rows.isNull(index)
+                  ? null
+                  : conversions.get(index).getter().apply(rows, index).toString();
         }
         writer.writeRow(values, rowNumber);
         if (rowNumber % PROGRESS_ROW_COUNT == 0) {
@@ -52,7 +63,8 @@ record ParquetFile(Path path) implements TableFile {
   private List<ColumnSchema> readSchema() throws IOException {
     try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path))) {
       if (!file.getFileSchema().isFlatSchema()) {
-        throw new IllegalArgumentException("lists, maps and structs are not supported; flatten the file first");
+        throw new IllegalArgumentException(
+            "lists, maps and structs are not supported; flatten the file first");
       }
       return file.getFileSchema().getColumns();
     }
@@ -60,17 +72,26 @@ record ParquetFile(Path path) implements TableFile {
 
   private static Conversion getConversion(ColumnSchema column) {
     return switch (column.logicalType()) {
-      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> new Conversion("text", RowReader::getString);
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
+          new Conversion("text", RowReader::getString);
       case LogicalType.DateType _ -> new Conversion("date", RowReader::getDate);
       case LogicalType.TimeType _ -> new Conversion("text", RowReader::getTime);
       case LogicalType.UuidType _ -> new Conversion("uuid", RowReader::getUuid);
       case LogicalType.NullType _ -> new Conversion("text", RowReader::getValue);
-      case LogicalType.DecimalType decimal -> new Conversion("numeric(" + decimal.precision() + "," + decimal.scale() + ")", (rows, index) -> rows.getDecimal(index).toPlainString());
-      case LogicalType.TimestampType timestamp -> timestamp.isAdjustedToUTC()
-          ? new Conversion("timestamptz", RowReader::getTimestamp) : new Conversion("timestamp", RowReader::getLocalTimestamp);
-      case LogicalType.IntType integer when !integer.isSigned() -> integer.bitWidth() == Long.SIZE
-          ? new Conversion("numeric(20,0)", (rows, index) -> Long.toUnsignedString(rows.getLong(index)))
-          : new Conversion("bigint", (rows, index) -> Integer.toUnsignedString(rows.getInt(index)));
+      case LogicalType.DecimalType decimal ->
+          new Conversion(
+              "numeric(" + decimal.precision() + "," + decimal.scale() + ")",
+              (rows, index) -> rows.getDecimal(index).toPlainString());
+      case LogicalType.TimestampType timestamp ->
+          timestamp.isAdjustedToUTC()
+              ? new Conversion("timestamptz", RowReader::getTimestamp)
+              : new Conversion("timestamp", RowReader::getLocalTimestamp);
+      case LogicalType.IntType integer when !integer.isSigned() ->
+          integer.bitWidth() == Long.SIZE
+              ? new Conversion(
+                  "numeric(20,0)", (rows, index) -> Long.toUnsignedString(rows.getLong(index)))
+              : new Conversion(
+                  "bigint", (rows, index) -> Integer.toUnsignedString(rows.getInt(index)));
       case LogicalType.IntType _ -> getPhysicalConversion(column);
       case null -> getPhysicalConversion(column);
       default -> throw createUnsupportedType(column, column.logicalType());
@@ -90,6 +111,7 @@ record ParquetFile(Path path) implements TableFile {
   }
 
   private static IllegalArgumentException createUnsupportedType(ColumnSchema column, Object type) {
-    return new IllegalArgumentException("column " + column.name() + " has the unsupported type " + type);
+    return new IllegalArgumentException(
+        "column " + column.name() + " has the unsupported type " + type);
   }
 }

@@ -1,11 +1,10 @@
 package dev.convoy.cli.transfer;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
 import java.util.Optional;
-
-import java.io.FilterInputStream;
 
 /** Shows on a terminal how much of the input has been read. Thread-safe. */
 final class ProgressBar implements AutoCloseable {
@@ -13,7 +12,8 @@ final class ProgressBar implements AutoCloseable {
   private static final long PERIOD_NANOS = 200_000_000;
 
   private final long totalBytes;
-  private final boolean isTerminal = Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent();
+  private final boolean isTerminal =
+      Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent();
   private final long startNanos = System.nanoTime();
   private long readBytes;
   private long drawNanos;
@@ -40,7 +40,12 @@ final class ProgressBar implements AutoCloseable {
     if (isTerminal && now - drawNanos > PERIOD_NANOS) {
       drawNanos = now;
       double fraction = Math.min(1, (double) readBytes / totalBytes);
-      System.err.printf(Locale.ROOT, "\r[%-40s] %3.0f%% %6.0f MB/s", "#".repeat((int) (fraction * WIDTH)), 100 * fraction, 1e3 * readBytes / (now - startNanos));
+      System.err.printf(
+          Locale.ROOT,
+          "\r[%-40s] %3.0f%% %6.0f MB/s",
+          "#".repeat((int) (fraction * WIDTH)),
+          100 * fraction,
+          1e3 * readBytes / (now - startNanos));
     }
   }
 

@@ -11,23 +11,40 @@ record TableColumn(String name, String type, String constraints) {
     this(name, type, "");
   }
 
-  /** Returns the form in which names are compared, and in which new tables and columns are named. */
+  /**
+   * Returns the form in which names are compared, and in which new tables and columns are named.
+   */
   static String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]+", "_").replaceAll("^_|_$", "");
+    return name.toLowerCase(Locale.ROOT)
+        .replaceAll("[^\\p{L}\\p{N}]+", "_")
+        .replaceAll("^_|_$", "");
   }
 
   /** Returns the column that a header cell names. */
   static Optional<TableColumn> findByName(List<TableColumn> columns, String name) {
-    return columns.stream().filter(column -> column.name().equals(name)).findFirst()
-        .or(() -> columns.stream().filter(column -> normalizeName(column.name()).equals(normalizeName(name))).findFirst());
+    return columns.stream()
+        .filter(column -> column.name().equals(name))
+        .findFirst()
+        .or(
+            () ->
+                columns.stream()
+                    .filter(column -> normalizeName(column.name()).equals(normalizeName(name)))
+                    .findFirst());
   }
 
   /** Returns the column for each of {@code names}. */
   static List<TableColumn> resolveNames(List<TableColumn> columns, List<String> names) {
     List<TableColumn> resolved = new ArrayList<>();
     for (String name : names) {
-      TableColumn column = findByName(columns, name).orElseThrow(() -> new IllegalArgumentException(
-          "the table has no column \"" + name + "\"; its columns are " + columns.stream().map(TableColumn::name).toList()));
+      TableColumn column =
+          findByName(columns, name)
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "the table has no column \""
+                              + name
+                              + "\"; its columns are "
+                              + columns.stream().map(TableColumn::name).toList()));
       if (resolved.contains(column)) {
         throw new IllegalArgumentException("the column \"" + name + "\" occurs twice");
       }

@@ -11,5 +11,6 @@ interface TableFile {
   /** Returns the table's column for each column of the file. Call it before {@link #writeRows}. */
   List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException;
 
-  void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress) throws IOException;
+  void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
+      throws IOException;
 }

@@ -1,13 +1,16 @@
 package dev.convoy.cli.transfer;
 
+import dev.convoy.types.SqlType;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.Set;
-import dev.convoy.types.SqlType;
+import java.util.regex.Pattern;
 
-/** Finds the narrowest type that holds all values of a CSV column. Codes with leading zeros stay text. */
+/**
+ * Finds the narrowest type that holds all values of a CSV column. Codes with leading zeros stay
+ * text.
+ */
 final class TypeInference {
   private static final String DATE_PATTERN = "\\d{4}[-/]\\d{1,2}[-/]\\d{1,2}";
   private static final String TIME_PATTERN = "[ T]\\d{1,2}:\\d\\d(:\\d\\d(\\.\\d+)?)?";
@@ -54,20 +57,26 @@ final class TypeInference {
 
   String getType() {
     Optional<Candidate> best = candidates.stream().findFirst().filter(_ -> hasValue);
-    if (best.equals(Optional.of(Candidate.NUMERIC)) && integerDigitCount + scale <= SqlType.MAX_LONG_PRECISION) {
+    if (best.equals(Optional.of(Candidate.NUMERIC))
+        && integerDigitCount + scale <= SqlType.MAX_LONG_PRECISION) {
       return "numeric(" + SqlType.MAX_LONG_PRECISION + "," + scale + ")";
     }
     return best.map(candidate -> candidate.name().toLowerCase(Locale.ROOT)).orElse("text");
   }
 
-  /** An ambiguous value counts as a number or a date, so that loading it names the option that is needed. */
+  /**
+   * An ambiguous value counts as a number or a date, so that loading it names the option that is
+   * needed.
+   */
   private String normalizeValue(String value) {
     boolean isDate = CsvOptions.LOCAL_DATE.matcher(value).matches();
     try {
       if (isDate) {
         return options.normalizeDate(value);
       }
-      return CsvOptions.isNumberWithComma(value) ? options.normalizeNumber(value, isPointAmbiguous) : value;
+      return CsvOptions.isNumberWithComma(value)
+          ? options.normalizeNumber(value, isPointAmbiguous)
+          : value;
     } catch (IllegalArgumentException _) {
       return isDate ? "2000-01-01" : "0.0";
     }

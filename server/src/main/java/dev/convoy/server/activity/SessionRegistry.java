@@ -1,7 +1,5 @@
 package dev.convoy.server.activity;
 
-import java.util.Optional;
-
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -10,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -81,10 +80,10 @@ public final class SessionRegistry {
   }
 
   public Optional<SessionActivity> findByKey(String key) {
-return sessions.values().stream().filter(session -> session.getKey().equals(key)).findFirst();
-}
+    return sessions.values().stream().filter(session -> session.getKey().equals(key)).findFirst();
+  }
 
-public int getSessionCount() {
+  public int getSessionCount() {
     return sessions.size();
   }
 

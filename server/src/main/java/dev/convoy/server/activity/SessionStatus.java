@@ -9,5 +9,13 @@ import org.jspecify.annotations.Nullable;
  *     transaction (aborted)}
  * @param sql the running statement, else the previous one
  */
-public record SessionStatus(int nodeId, int processId, String userName, String applicationName, String clientAddress,
-    long sessionStartMicroseconds, @Nullable Long statementStartMicroseconds, String state, String sql) {}
+public record SessionStatus(
+    int nodeId,
+    int processId,
+    String userName,
+    String applicationName,
+    String clientAddress,
+    long sessionStartMicroseconds,
+    @Nullable Long statementStartMicroseconds,
+    String state,
+    String sql) {}

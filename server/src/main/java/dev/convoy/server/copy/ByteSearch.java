@@ -1,12 +1,13 @@
 package dev.convoy.server.copy;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** Searches byte arrays eight bytes at a time. A search that finds nothing returns {@code end}. */
 final class ByteSearch {
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
@@ -23,11 +24,19 @@ final class ByteSearch {
     this.fourth = fourth * LOW_BITS;
   }
 
-  /** Returns the first match in {@code [start, end)}. Eight bytes behind {@code end} must be readable. */
+  /**
+   * Returns the first match in {@code [start, end)}. Eight bytes behind {@code end} must be
+   * readable.
+   */
   int findNext(byte[] bytes, int start, int end) {
     for (int position = start; position < end; position += Long.BYTES) {
       long word = (long) LONGS.get(bytes, position);
-      long matches = (markZeros(word ^ first) | markZeros(word ^ second) | markZeros(word ^ third) | markZeros(word ^ fourth)) & HIGH_BITS;
+      long matches =
+          (markZeros(word ^ first)
+                  | markZeros(word ^ second)
+                  | markZeros(word ^ third)
+                  | markZeros(word ^ fourth))
+              & HIGH_BITS;
       if (matches != 0) {
         return Math.min(end, position + (Long.numberOfTrailingZeros(matches) >>> 3));
       }

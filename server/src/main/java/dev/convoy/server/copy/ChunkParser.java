@@ -1,25 +1,26 @@
 package dev.convoy.server.copy;
 
-import dev.convoy.types.vector.Batch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.evaluation.CompiledExpression;
-import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
-import dev.convoy.types.vector.FlatVector;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
-import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.types.format.ValueParser;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one chunk after another into batches of a table's columns. */
 final class ChunkParser {
@@ -42,13 +43,22 @@ final class ChunkParser {
     tableName = copy.table().name();
     fieldColumns = copy.ordinals().stream().map(copy.table().columns()::get).toList();
     hasColumnList = !fieldColumns.equals(copy.table().columns());
-    parsers = fieldColumns.stream().map(column -> TextFormat.createParser(column.type(), context)).toArray(ValueParser[]::new);
-    fieldVectors = fieldColumns.stream().map(column -> FlatVector.create(column.type())).toArray(FlatVector[]::new);
+    parsers =
+        fieldColumns.stream()
+            .map(column -> TextFormat.createParser(column.type(), context))
+            .toArray(ValueParser[]::new);
+    fieldVectors =
+        fieldColumns.stream()
+            .map(column -> FlatVector.create(column.type()))
+            .toArray(FlatVector[]::new);
     tableVectors = new Vector[copy.table().columns().size()];
     for (int field = 0; field < fieldVectors.length; field++) {
       tableVectors[copy.ordinals().get(field)] = fieldVectors[field];
     }
-    copy.defaults().forEach((ordinal, expression) -> defaults.put(ordinal, ExpressionCompiler.compile(expression, List.of(), context)));
+    copy.defaults()
+        .forEach(
+            (ordinal, expression) ->
+                defaults.put(ordinal, ExpressionCompiler.compile(expression, List.of(), context)));
   }
 
   Chunk getChunk() {
@@ -62,7 +72,9 @@ final class ChunkParser {
     }
   }
 
-  /** Returns the next rows of the chunk, which are valid until the next call, or null at its end. */
+  /**
+   * Returns the next rows of the chunk, which are valid until the next call, or null at its end.
+   */
   @Nullable Batch readBatch() {
     for (FlatVector vector : fieldVectors) {
       vector.clear();
@@ -81,7 +93,8 @@ final class ChunkParser {
       return null;
     }
     Batch noColumns = new Batch(rowCount);
-    defaults.forEach((ordinal, expression) -> tableVectors[ordinal] = expression.evaluate(noColumns));
+    defaults.forEach(
+        (ordinal, expression) -> tableVectors[ordinal] = expression.evaluate(noColumns));
     return new Batch(rowCount, tableVectors);
   }
 
@@ -107,7 +120,11 @@ final class ChunkParser {
         }
         fieldVectors[field].appendNull();
       } else if (options.encoding().equals(UTF_8)) {
-        parsers[field].parseValue(tokenizer.getBytes(), tokenizer.getStart(field), tokenizer.getLength(field), fieldVectors[field]);
+        parsers[field].parseValue(
+            tokenizer.getBytes(),
+            tokenizer.getStart(field),
+            tokenizer.getLength(field),
+            fieldVectors[field]);
       } else {
         byte[] converted = tokenizer.getText(field).getBytes(UTF_8);
         parsers[field].parseValue(converted, 0, converted.length, fieldVectors[field]);
@@ -116,32 +133,51 @@ final class ChunkParser {
       String hint = "";
       if (exception.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE) {
         hint = "; if the input is not UTF-8, set the option ENCODING";
-      } else if (chunk.isFirst && tokenizer.getRowLine() == 1 && tokenizer.getText(field).equalsIgnoreCase(fieldColumns.get(field).name())) {
+      } else if (chunk.isFirst
+          && tokenizer.getRowLine() == 1
+          && tokenizer.getText(field).equalsIgnoreCase(fieldColumns.get(field).name())) {
         hint = "; if the first line is a header, set the option HEADER";
       }
-      throw new CopyException(exception.getState(), tokenizer.getRowLine(),
-          "column " + fieldColumns.get(field).name() + ": " + showField(field), exception.getMessage() + hint);
+      throw new CopyException(
+          exception.getState(),
+          tokenizer.getRowLine(),
+          "column " + fieldColumns.get(field).name() + ": " + showField(field),
+          exception.getMessage() + hint);
     }
   }
 
   private boolean isNull(int field) {
     return tokenizer.isNull(field)
         ? !options.forceNotNull().contains(fieldColumns.get(field).name())
-        : !options.forceNull().isEmpty() && options.forceNull().contains(fieldColumns.get(field).name()) && tokenizer.isQuotedNullText(field);
+        : !options.forceNull().isEmpty()
+            && options.forceNull().contains(fieldColumns.get(field).name())
+            && tokenizer.isQuotedNullText(field);
   }
 
-  /** PostgreSQL ignores the header. A header that contradicts the column order is refused instead. */
+  /**
+   * PostgreSQL ignores the header. A header that contradicts the column order is refused instead.
+   */
   private void checkHeader() {
     if (!readRow()) {
       return;
     }
-    List<String> actual = IntStream.range(0, tokenizer.getFieldCount()).mapToObj(tokenizer::getText).toList();
+    List<String> actual =
+        IntStream.range(0, tokenizer.getFieldCount()).mapToObj(tokenizer::getText).toList();
     List<String> expected = fieldColumns.stream().map(ColumnDescriptor::name).toList();
-    boolean isReordered = !hasColumnList && !normalizeNames(actual).equals(normalizeNames(expected))
-        && Set.copyOf(normalizeNames(actual)).equals(Set.copyOf(normalizeNames(expected)));
+    boolean isReordered =
+        !hasColumnList
+            && !normalizeNames(actual).equals(normalizeNames(expected))
+            && Set.copyOf(normalizeNames(actual)).equals(Set.copyOf(normalizeNames(expected)));
     if (isReordered || (options.header() == CopyOptions.Header.MATCH && !actual.equals(expected))) {
-      throw new CopyException(SqlState.BAD_COPY_FILE_FORMAT, tokenizer.getRowLine(), null,
-          "the header names the columns " + actual + ", but " + expected + " are expected; list the columns after the table name in the order of the input");
+      throw new CopyException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          tokenizer.getRowLine(),
+          null,
+          "the header names the columns "
+              + actual
+              + ", but "
+              + expected
+              + " are expected; list the columns after the table name in the order of the input");
     }
   }
 
@@ -151,13 +187,16 @@ final class ChunkParser {
 
   private CopyException createFieldCountError() {
     int fieldCount = tokenizer.getFieldCount();
-    String message = fieldCount > parsers.length
-        ? "extra data after last expected column: " + showField(parsers.length)
-        : "missing data for column \"" + fieldColumns.get(fieldCount).name() + "\"";
+    String message =
+        fieldCount > parsers.length
+            ? "extra data after last expected column: " + showField(parsers.length)
+            : "missing data for column \"" + fieldColumns.get(fieldCount).name() + "\"";
     String firstField = tokenizer.getText(0);
     for (String delimiter : List.of(";", "\t", "|", ",")) {
       if (firstField.contains(delimiter)) {
-        message += "; if fields are separated by '%s', set the option DELIMITER".formatted(delimiter.replace("\t", "\\t"));
+        message +=
+            "; if fields are separated by '%s', set the option DELIMITER"
+                .formatted(delimiter.replace("\t", "\\t"));
         break;
       }
     }
@@ -166,6 +205,10 @@ final class ChunkParser {
 
   private String showField(int field) {
     String text = tokenizer.getText(field);
-    return '"' + (text.length() > MAX_SHOWN_VALUE_LENGTH ? text.substring(0, MAX_SHOWN_VALUE_LENGTH) + "..." : text) + '"';
+    return '"'
+        + (text.length() > MAX_SHOWN_VALUE_LENGTH
+            ? text.substring(0, MAX_SHOWN_VALUE_LENGTH) + "..."
+            : text)
+        + '"';
   }
 }

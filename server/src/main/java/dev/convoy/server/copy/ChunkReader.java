@@ -1,9 +1,9 @@
 package dev.convoy.server.copy;
 
-import java.util.Arrays;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.convoy.types.SqlState;
+import java.util.Arrays;
 
 /** Cuts an input stream at row boundaries. */
 final class ChunkReader {
@@ -40,8 +40,14 @@ final class ChunkReader {
         break;
       }
       if (size >= MAX_ROW_BYTES) {
-        throw new CopyException(SqlState.PROGRAM_LIMIT_EXCEEDED, 1, null,
-            "row is longer than " + MAX_ROW_BYTES + " bytes" + (options.isCsv() ? "; check for an unterminated quote" : ""));
+        throw new CopyException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            1,
+            null,
+            "row is longer than "
+                + MAX_ROW_BYTES
+                + " bytes"
+                + (options.isCsv() ? "; check for an unterminated quote" : ""));
       }
       chunk.ensureCapacity(Math.min(MAX_ROW_BYTES, 2 * size));
     }
@@ -54,17 +60,26 @@ final class ChunkReader {
 
   private static int skipByteOrderMark(Chunk chunk) {
     byte[] bytes = chunk.bytes;
-    if (chunk.end >= 2 && ((bytes[0] == -1 && bytes[1] == -2) || (bytes[0] == -2 && bytes[1] == -1))) {
-      throw new CopyException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, 1, null, "the input is UTF-16; convert it to UTF-8");
+    if (chunk.end >= 2
+        && ((bytes[0] == -1 && bytes[1] == -2) || (bytes[0] == -2 && bytes[1] == -1))) {
+      throw new CopyException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          1,
+          null,
+          "the input is UTF-16; convert it to UTF-8");
     }
     int length = BYTE_ORDER_MARK.length;
-    return chunk.end >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length) ? length : 0;
+    return chunk.end >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)
+        ? length
+        : 0;
   }
 
   /** Returns the end of the last complete row in {@code bytes[0, size)}, or 0. */
   private int findLastRowEnd(byte[] bytes, int size) {
     // The last byte is left out: a carriage return there may be the first half of a line break.
-    return options.isCsv() ? findLastCsvRowEnd(bytes, size - 1) : findLastTextRowEnd(bytes, size - 1);
+    return options.isCsv()
+        ? findLastCsvRowEnd(bytes, size - 1)
+        : findLastTextRowEnd(bytes, size - 1);
   }
 
   private static int findLastTextRowEnd(byte[] bytes, int limit) {
@@ -87,9 +102,13 @@ final class ChunkReader {
     int rowEnd = 0;
     int unquotedStart = 0;
     boolean isQuoted = false;
-    for (int position = quotes.findNext(bytes, 0, limit); position < limit; position = quotes.findNext(bytes, position + 1, limit)) {
+    for (int position = quotes.findNext(bytes, 0, limit);
+        position < limit;
+        position = quotes.findNext(bytes, position + 1, limit)) {
       byte next = bytes[position + 1];
-      if (isQuoted && bytes[position] == options.escape() && (next == options.quote() || next == options.escape())) {
+      if (isQuoted
+          && bytes[position] == options.escape()
+          && (next == options.quote() || next == options.escape())) {
         position++;
       } else if (bytes[position] == options.quote()) {
         if (!isQuoted) {

@@ -1,10 +1,12 @@
 package dev.convoy.server.copy;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
-/** A bad row. {@code line} counts from the start of the chunk, whose position only the loader knows. */
+/**
+ * A bad row. {@code line} counts from the start of the chunk, whose position only the loader knows.
+ */
 final class CopyException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
@@ -21,6 +23,13 @@ final class CopyException extends RuntimeException {
   }
 
   SqlException toSqlException(String tableName, long precedingLineCount) {
-    return new SqlException(state, "%s (COPY %s, line %d%s)".formatted(getMessage(), tableName, precedingLineCount + line, field == null ? "" : ", " + field));
+    return new SqlException(
+        state,
+        "%s (COPY %s, line %d%s)"
+            .formatted(
+                getMessage(),
+                tableName,
+                precedingLineCount + line,
+                field == null ? "" : ", " + field));
   }
 }

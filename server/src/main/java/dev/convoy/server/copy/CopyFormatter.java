@@ -1,16 +1,17 @@
 package dev.convoy.server.copy;
 
-import java.util.Arrays;
-import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.types.vector.FlatVector;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.types.format.ValueWriter;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.FlatVector;
+import java.util.Arrays;
+import java.util.List;
 
 /** Formats the rows of COPY TO. */
 public final class CopyFormatter {
@@ -21,15 +22,23 @@ public final class CopyFormatter {
   private final ByteSearch specials;
   private final ByteWriter value = new ByteWriter();
 
-  public CopyFormatter(List<Option> copyOptions, List<String> columnNames, List<SqlType> types, EvaluationContext context) {
+  public CopyFormatter(
+      List<Option> copyOptions,
+      List<String> columnNames,
+      List<SqlType> types,
+      EvaluationContext context) {
     this.columnNames = columnNames;
     options = CopyOptions.parse(copyOptions, columnNames);
     if (!options.encoding().equals(UTF_8)) {
       throw SqlException.createUnsupported("COPY TO in an encoding other than UTF8");
     }
-    writers = types.stream().map(type -> TextFormat.createWriter(type, context)).toArray(ValueWriter[]::new);
+    writers =
+        types.stream()
+            .map(type -> TextFormat.createWriter(type, context))
+            .toArray(ValueWriter[]::new);
     nullBytes = options.nullText().getBytes(UTF_8);
-    specials = new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
+    specials =
+        new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
   }
 
   public boolean hasHeader() {
@@ -99,12 +108,13 @@ public final class CopyFormatter {
 
   private void writeEscaped(byte[] bytes, int length, ByteWriter output) {
     for (int i = 0; i < length; i++) {
-      int escaped = switch (bytes[i]) {
-        case '\n' -> 'n';
-        case '\r' -> 'r';
-        case '\t' -> 't';
-        default -> bytes[i];
-      };
+      int escaped =
+          switch (bytes[i]) {
+            case '\n' -> 'n';
+            case '\r' -> 'r';
+            case '\t' -> 't';
+            default -> bytes[i];
+          };
       if (escaped != bytes[i] || escaped == '\\' || escaped == options.delimiter()) {
         output.writeByte('\\');
       }

@@ -1,21 +1,21 @@
 package dev.convoy.server.copy;
 
-import java.util.ArrayDeque;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.optimizer.binder.BoundStatement;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.Deque;
-import dev.convoy.types.function.EvaluationContext;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.io.InputStream;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
-import dev.convoy.types.SqlException;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Runs one COPY FROM. Its memory is bounded by one chunk and one batch per parallel task. */
 public final class CopyLoader {
@@ -33,28 +33,46 @@ public final class CopyLoader {
   private long rowCount;
 
   /** {@code sink} borrows batches of the table's columns, and is called from several threads. */
-  public CopyLoader(BoundStatement.CopyFrom copy, EvaluationContext context, NodeResources resources, Consumer<Batch> sink) {
+  public CopyLoader(
+      BoundStatement.CopyFrom copy,
+      EvaluationContext context,
+      NodeResources resources,
+      Consumer<Batch> sink) {
     this.copy = copy;
     this.context = context;
     this.resources = resources;
     this.sink = sink;
-    options = CopyOptions.parse(copy.options(), copy.ordinals().stream().map(ordinal -> copy.table().columns().get(ordinal).name()).toList());
+    options =
+        CopyOptions.parse(
+            copy.options(),
+            copy.ordinals().stream()
+                .map(ordinal -> copy.table().columns().get(ordinal).name())
+                .toList());
   }
 
-  /** Returns the row count. Of several bad rows, the first is reported. No task outlives the call. */
+  /**
+   * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
+   */
   public long loadRows(InputStream input) throws IOException {
     ChunkReader reader = new ChunkReader(input, options);
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
     try (QueryResources query = resources.openQuery(0);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       while (true) {
-        boolean canReuse = !tasks.isEmpty() && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
-        ChunkParser parser = canReuse ? finishOldestTask() : new ChunkParser(copy, options, context);
+        boolean canReuse =
+            !tasks.isEmpty()
+                && (tasks.size() == maxTaskCount || tasks.getFirst().rowCount().isDone());
+        ChunkParser parser =
+            canReuse ? finishOldestTask() : new ChunkParser(copy, options, context);
         if (!readChunk(reader, parser.getChunk())) {
           finishAllTasks();
           return rowCount;
         }
-        tasks.add(new ChunkTask(parser, CompletableFuture.supplyAsync(() -> loadChunk(parser, query.createTask()), executor)));
+        tasks.add(
+            new ChunkTask(
+                parser,
+                CompletableFuture.supplyAsync(
+                    () -> loadChunk(parser, query.createTask()), executor)));
       }
     } catch (CopyException exception) {
       throw exception.toSqlException(copy.table().name(), lineCount);
@@ -81,7 +99,9 @@ public final class CopyLoader {
     try {
       rowCount += task.rowCount().join();
     } catch (CompletionException failure) {
-      throw failure.getCause() instanceof CopyException exception ? exception : SqlException.from(failure);
+      throw failure.getCause() instanceof CopyException exception
+          ? exception
+          : SqlException.from(failure);
     }
     lineCount += task.parser().getLineCount();
     return task.parser();

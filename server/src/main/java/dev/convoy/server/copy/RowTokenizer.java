@@ -1,7 +1,7 @@
 package dev.convoy.server.copy;
 
-import java.util.Arrays;
 import dev.convoy.types.SqlState;
+import java.util.Arrays;
 
 /** Splits the rows of a chunk into fields. Quotes and escapes are removed in place. */
 final class RowTokenizer {
@@ -25,7 +25,8 @@ final class RowTokenizer {
   RowTokenizer(CopyOptions options) {
     this.options = options;
     nullBytes = options.nullText().getBytes(options.encoding());
-    specials = new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
+    specials =
+        new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
     quotedSpecials = new ByteSearch(options.quote(), options.escape(), '\n', '\n');
   }
 
@@ -53,31 +54,54 @@ final class RowTokenizer {
     return true;
   }
 
-  byte[] getBytes() { return bytes; }
+  byte[] getBytes() {
+    return bytes;
+  }
 
-  int getFieldCount() { return fieldCount; }
+  int getFieldCount() {
+    return fieldCount;
+  }
 
-  int getStart(int field) { return starts[field]; }
+  int getStart(int field) {
+    return starts[field];
+  }
 
-  int getLength(int field) { return ends[field] - starts[field]; }
+  int getLength(int field) {
+    return ends[field] - starts[field];
+  }
 
   /** Returns whether the field is the NULL text as it was written, without quotes. */
-  boolean isNull(int field) { return nulls[field]; }
+  boolean isNull(int field) {
+    return nulls[field];
+  }
 
-  boolean isQuotedNullText(int field) { return quoted[field] && isNullText(starts[field], ends[field]); }
+  boolean isQuotedNullText(int field) {
+    return quoted[field] && isNullText(starts[field], ends[field]);
+  }
 
-  boolean isBlankLine() { return fieldCount == 1 && getLength(0) == 0 && !quoted[0]; }
+  boolean isBlankLine() {
+    return fieldCount == 1 && getLength(0) == 0 && !quoted[0];
+  }
 
-  String getText(int field) { return new String(bytes, starts[field], getLength(field), options.encoding()); }
+  String getText(int field) {
+    return new String(bytes, starts[field], getLength(field), options.encoding());
+  }
 
   /** Returns the line of the chunk on which the row starts. */
-  int getRowLine() { return rowLine; }
+  int getRowLine() {
+    return rowLine;
+  }
 
-  int getLineCount() { return lineCount; }
+  int getLineCount() {
+    return lineCount;
+  }
 
   private boolean isAtEndMarker() {
     int end = position + 2;
-    if (bytes[position] != '\\' || end > limit || bytes[position + 1] != '.' || (end < limit && !isLineBreak(bytes[end]))) {
+    if (bytes[position] != '\\'
+        || end > limit
+        || bytes[position + 1] != '.'
+        || (end < limit && !isLineBreak(bytes[end]))) {
       return false;
     }
     while (end < limit && isLineBreak(bytes[end])) {
@@ -127,7 +151,8 @@ final class RowTokenizer {
   }
 
   private boolean isNullText(int start, int end) {
-    return end - start == nullBytes.length && Arrays.equals(bytes, start, end, nullBytes, 0, nullBytes.length);
+    return end - start == nullBytes.length
+        && Arrays.equals(bytes, start, end, nullBytes, 0, nullBytes.length);
   }
 
   private boolean isEscapedNullText(int start) {
@@ -135,7 +160,10 @@ final class RowTokenizer {
     return end <= limit && isNullText(start, end) && isFieldEnd(end);
   }
 
-  /** Moves the bytes before the next match of {@code search} to {@code target}, and returns their end. */
+  /**
+   * Moves the bytes before the next match of {@code search} to {@code target}, and returns their
+   * end.
+   */
   private int moveRun(ByteSearch search, int target) {
     int length = search.findNext(bytes, position, limit) - position;
     System.arraycopy(bytes, position, bytes, target, length);
@@ -153,7 +181,9 @@ final class RowTokenizer {
           throw createFormatError("unterminated CSV quoted field");
         }
         byte value = bytes[position++];
-        if (value == options.escape() && position < limit && (bytes[position] == options.quote() || bytes[position] == value)) {
+        if (value == options.escape()
+            && position < limit
+            && (bytes[position] == options.quote() || bytes[position] == value)) {
           value = bytes[position++];
         } else if (value == options.quote()) {
           break;
@@ -192,7 +222,8 @@ final class RowTokenizer {
       case 'r' -> '\r';
       case 't' -> '\t';
       case 'v' -> 0x0B;
-      case 'x' -> position < limit && Character.digit(bytes[position], 16) >= 0 ? readNumber(16, 2) : value;
+      case 'x' ->
+          position < limit && Character.digit(bytes[position], 16) >= 0 ? readNumber(16, 2) : value;
       default -> value;
     };
   }

@@ -1,11 +1,11 @@
 package dev.convoy.server.http;
 
 import java.util.Arrays;
-import java.util.stream.Collectors;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A fragment of markup. Text gets into one only through {@link #of}, which escapes it. */
 record Html(String markup) {
@@ -13,12 +13,18 @@ record Html(String markup) {
     if (value instanceof Html html) {
       return html;
     }
-    return new Html(Objects.toString(value, "").replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;").replace("\"", "&quot;"));
+    return new Html(
+        Objects.toString(value, "")
+            .replace("&", "&amp;")
+            .replace("<", "&lt;")
+            .replace(">", "&gt;")
+            .replace("\"", "&quot;"));
   }
 
   /** Fills the {@code %s} placeholders of a constant template. */
   static Html fill(String template, @Nullable Object... values) {
-    return new Html(template.formatted(Arrays.stream(values).map(value -> of(value).markup()).toArray()));
+    return new Html(
+        template.formatted(Arrays.stream(values).map(value -> of(value).markup()).toArray()));
   }
 
   static Html join(Stream<Html> fragments) {
@@ -30,6 +36,8 @@ record Html(String markup) {
   }
 
   static Html createTable(String title, List<String> header, Stream<Html> rows) {
-    return fill("<h2>%s</h2><table><tr>%s</tr>%s</table>", title, join(header.stream().map(name -> fill("<th>%s</th>", name))), join(rows));
+    return fill(
+        "<h2>%s</h2><table><tr>%s</tr>%s</table>",
+        title, join(header.stream().map(name -> fill("<th>%s</th>", name))), join(rows));
   }
 }

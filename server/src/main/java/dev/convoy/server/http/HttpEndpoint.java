@@ -1,28 +1,12 @@
 package dev.convoy.server.http;
 
-import dev.convoy.server.security.AccessPolicy;
-import java.util.concurrent.atomic.AtomicReference;
-import java.io.ByteArrayOutputStream;
-import dev.convoy.server.security.Credentials;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.Locale;
-import dev.convoy.server.statement.NodeServices;
-import dev.convoy.cluster.NodeState;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import dev.convoy.server.security.Role;
-import dev.convoy.types.SqlException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.sun.net.httpserver.Authenticator;
 import com.sun.net.httpserver.BasicAuthenticator;
@@ -30,10 +14,27 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.server.security.AccessPolicy;
+import dev.convoy.server.security.Credentials;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.types.SqlException;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 
-/** The HTTP server. With credentials it uses TLS, and all but /health needs the password of a role. */
+/**
+ * The HTTP server. With credentials it uses TLS, and all but /health needs the password of a role.
+ */
 public final class HttpEndpoint implements AutoCloseable {
   /** Followed by a node id. */
   public static final String ABANDON_PATH = "/admin/abandon-node/";
@@ -41,7 +42,8 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Required by commands. A page of another origin cannot make a browser send it. */
   public static final String COMMAND_HEADER = "Convoy-Command";
 
-  private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
   private record Response(int status, String contentType, String body) {
     Response(int status, String text) {
@@ -64,12 +66,18 @@ public final class HttpEndpoint implements AutoCloseable {
   private final PrometheusRegistry registry;
   private final HttpServer server;
 
-  public HttpEndpoint(InetSocketAddress address, NodeServices node, AccessPolicy policy, PrometheusRegistry registry) throws IOException {
+  public HttpEndpoint(
+      InetSocketAddress address,
+      NodeServices node,
+      AccessPolicy policy,
+      PrometheusRegistry registry)
+      throws IOException {
     this.node = node;
     this.policy = policy;
     this.registry = registry;
     Credentials credentials = policy.credentials();
-    server = credentials == null ? HttpServer.create(address, 0) : createTlsServer(address, credentials);
+    server =
+        credentials == null ? HttpServer.create(address, 0) : createTlsServer(address, credentials);
     server.createContext("/", this::handleExchange);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
@@ -80,7 +88,8 @@ public final class HttpEndpoint implements AutoCloseable {
     server.stop(0);
   }
 
-  private static HttpServer createTlsServer(InetSocketAddress address, Credentials credentials) throws IOException {
+  private static HttpServer createTlsServer(InetSocketAddress address, Credentials credentials)
+      throws IOException {
     HttpsServer tlsServer = HttpsServer.create(address, 0);
     tlsServer.setHttpsConfigurator(new HttpsConfigurator(credentials.tlsContext()));
     return tlsServer;
@@ -97,7 +106,11 @@ public final class HttpEndpoint implements AutoCloseable {
       byte[] body = response.body().getBytes(UTF_8);
       boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
       exchange.getResponseHeaders().set("Content-Type", response.contentType());
-      exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+      exchange
+          .getResponseHeaders()
+          .set(
+              "Content-Security-Policy",
+              "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
       exchange.getResponseHeaders().set("Cache-Control", "no-store");
       exchange.sendResponseHeaders(response.status(), hasBody ? body.length : -1);
       if (hasBody) {
@@ -110,31 +123,40 @@ public final class HttpEndpoint implements AutoCloseable {
     String path = exchange.getRequestURI().getPath();
     if (path.equals("/health")) {
       NodeState state = node.cluster().getState();
-      return new Response(state == NodeState.UP ? HTTP_OK : HTTP_UNAVAILABLE, state.name().toLowerCase(Locale.ROOT));
+      return new Response(
+          state == NodeState.UP ? HTTP_OK : HTTP_UNAVAILABLE,
+          state.name().toLowerCase(Locale.ROOT));
     }
     if (policy.credentials() != null) {
       Optional<Role> viewer = authenticate(exchange);
-      return viewer.isPresent() ? routeRequest(exchange, path, viewer.get()) : new Response(HTTP_UNAUTHORIZED, "the name and password of a role are required");
+      return viewer.isPresent()
+          ? routeRequest(exchange, path, viewer.get())
+          : new Response(HTTP_UNAUTHORIZED, "the name and password of a role are required");
     }
     // A web page could otherwise reach this port through a host name that resolves to loopback.
-    return LOOPBACK_HOST.matcher(Objects.toString(exchange.getRequestHeaders().getFirst("Host"), "localhost")).matches()
+    return LOOPBACK_HOST
+            .matcher(Objects.toString(exchange.getRequestHeaders().getFirst("Host"), "localhost"))
+            .matches()
         ? routeRequest(exchange, path, Role.ADMINISTRATOR)
-        : new Response(HTTP_FORBIDDEN, "a node without credentials answers only to localhost and 127.0.0.1");
+        : new Response(
+            HTTP_FORBIDDEN, "a node without credentials answers only to localhost and 127.0.0.1");
   }
 
   private Optional<Role> authenticate(HttpExchange exchange) {
     AtomicReference<Optional<Role>> role = new AtomicReference<>(Optional.empty());
-    Authenticator.Result _ = new BasicAuthenticator("Convoy", UTF_8) {
-      @Override
-      public boolean checkCredentials(String userName, String password) {
-        role.set(policy.checkPassword(userName, password));
-        return requireNonNull(role.get()).isPresent();
-      }
-    }.authenticate(exchange);
+    Authenticator.Result _ =
+        new BasicAuthenticator("Convoy", UTF_8) {
+          @Override
+          public boolean checkCredentials(String userName, String password) {
+            role.set(policy.checkPassword(userName, password));
+            return requireNonNull(role.get()).isPresent();
+          }
+        }.authenticate(exchange);
     return requireNonNull(role.get());
   }
 
-  private Response routeRequest(HttpExchange exchange, String path, Role viewer) throws IOException {
+  private Response routeRequest(HttpExchange exchange, String path, Role viewer)
+      throws IOException {
     if (path.equals("/")) {
       return new Response(new StatusPages(node, viewer).renderOverview());
     }
@@ -144,12 +166,18 @@ public final class HttpEndpoint implements AutoCloseable {
       return new Response(HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toString(UTF_8));
     }
     if (path.matches(StatusPages.QUERY_PATH + "\\d{1,18}")) {
-      return new StatusPages(node, viewer).renderQuery(Long.parseLong(path.substring(StatusPages.QUERY_PATH.length()))).map(Response::new)
-          .orElseGet(() -> new Response(HTTP_NOT_FOUND, "this statement is not among the recent ones of this node"));
+      return new StatusPages(node, viewer)
+          .renderQuery(Long.parseLong(path.substring(StatusPages.QUERY_PATH.length())))
+          .map(Response::new)
+          .orElseGet(
+              () ->
+                  new Response(
+                      HTTP_NOT_FOUND, "this statement is not among the recent ones of this node"));
     }
     if (path.matches(ABANDON_PATH + "\\d{1,5}") && exchange.getRequestMethod().equals("POST")) {
       if (!viewer.isSuperuser() || !exchange.getRequestHeaders().containsKey(COMMAND_HEADER)) {
-        return new Response(HTTP_FORBIDDEN, "this command requires a superuser and the header " + COMMAND_HEADER);
+        return new Response(
+            HTTP_FORBIDDEN, "this command requires a superuser and the header " + COMMAND_HEADER);
       }
       node.cluster().abandonNode(Integer.parseInt(path.substring(ABANDON_PATH.length())));
       return new Response(HTTP_OK, "abandoned");

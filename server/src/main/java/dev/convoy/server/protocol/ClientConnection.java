@@ -1,26 +1,25 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.security.AccessPolicy;
-import java.util.concurrent.CompletableFuture;
 import dev.convoy.server.security.Credentials;
-import java.time.Duration;
-import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.security.Role;
 import dev.convoy.server.security.ScramExchange;
-import java.util.concurrent.Semaphore;
-import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.settings.Settings;
-import java.net.Socket;
+import dev.convoy.server.statement.NodeServices;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.concurrent.TimeUnit;
-
+import java.io.IOException;
 import java.net.ProtocolException;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One client's socket: negotiates TLS, authenticates, and then processes commands. */
 final class ClientConnection {
@@ -51,18 +50,26 @@ final class ClientConnection {
   }
 
   void serve() {
-    var _ = startup.orTimeout(STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS).exceptionally(_ -> {
-      disconnect();
-      return false;
-    });
+    var _ =
+        startup
+            .orTimeout(STARTUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+            .exceptionally(
+                _ -> {
+                  disconnect();
+                  return false;
+                });
     try {
       socket.setTcpNoDelay(true);
       socket.setKeepAlive(true);
       negotiate();
     } catch (ProtocolException failure) {
-      sendFatalError(new SqlException(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage())));
+      sendFatalError(
+          new SqlException(SqlState.PROTOCOL_VIOLATION, String.valueOf(failure.getMessage())));
     } catch (SocketTimeoutException _) {
-      sendFatalError(new SqlException(SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout"));
+      sendFatalError(
+          new SqlException(
+              SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+              "terminating connection due to idle-in-transaction timeout"));
     } catch (IOException failure) {
       LOGGER.debug("Connection from {} ended", plainSocket.getRemoteSocketAddress(), failure);
     } catch (SqlException failure) {
@@ -87,9 +94,12 @@ final class ClientConnection {
       } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
         socket.getOutputStream().write('N');
       } else if (code >> 16 != MAJOR_VERSION) {
-        throw SqlException.createUnsupported("frontend protocol " + (code >> 16) + "." + (code & 0xFFFF));
+        throw SqlException.createUnsupported(
+            "frontend protocol " + (code >> 16) + "." + (code & 0xFFFF));
       } else if (credentials != null && !(socket instanceof SSLSocket)) {
-        throw new SqlException(SqlState.INVALID_AUTHORIZATION, "this node requires TLS; connect with sslmode=require or stricter");
+        throw new SqlException(
+            SqlState.INVALID_AUTHORIZATION,
+            "this node requires TLS; connect with sslmode=require or stricter");
       } else {
         runSession(StartupParameters.read(message), code & 0xFFFF);
         return;
@@ -107,21 +117,27 @@ final class ClientConnection {
     parameters.checkDatabase();
     Settings settings = parameters.createSettings(role);
     if (!sessionSlots.tryAcquire()) {
-      throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "too many clients already; the limit is set by --max-connections");
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many clients already; the limit is set by --max-connections");
     }
     startup.complete(true);
     writer.writeAuthentication(AUTHENTICATION_OK, "");
     writer.writeParameterStatus("is_superuser", role.isSuperuser() ? "on" : "off");
     writer.writeParameterStatus("session_authorization", role.name());
-    SessionActivity activity = node.sessions().register(role.name(), plainSocket.getInetAddress().getHostAddress(), this::disconnect);
-    try (CommandProcessor processor = new CommandProcessor(reader, writer, node, activity, settings)) {
+    SessionActivity activity =
+        node.sessions()
+            .register(role.name(), plainSocket.getInetAddress().getHostAddress(), this::disconnect);
+    try (CommandProcessor processor =
+        new CommandProcessor(reader, writer, node, activity, settings)) {
       processor.processMessages(socket);
     } finally {
       sessionSlots.release();
     }
   }
 
-  private Role authenticate(String userName, MessageReader reader, MessageWriter writer) throws IOException {
+  private Role authenticate(String userName, MessageReader reader, MessageWriter writer)
+      throws IOException {
     AccessPolicy.Challenge challenge = policy.getChallenge(userName);
     if (challenge.requiresPassword()) {
       writer.writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM_NAME + "\0\0");
@@ -129,24 +145,37 @@ final class ClientConnection {
       if (!first.readString().equals(ScramExchange.MECHANISM_NAME)) {
         throw new ProtocolException("client selected an invalid SASL authentication mechanism");
       }
-      ScramExchange exchange = new ScramExchange(userName, challenge.password(), Message.decodeText(first.readBytes(first.readInt())));
+      ScramExchange exchange =
+          new ScramExchange(
+              userName, challenge.password(), Message.decodeText(first.readBytes(first.readInt())));
       writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
-      String serverFinalMessage = exchange.verifyProof(exchangeMessages(reader, writer).readRemainingText())
-          .orElseThrow(() -> new SqlException(SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + userName + "\""));
+      String serverFinalMessage =
+          exchange
+              .verifyProof(exchangeMessages(reader, writer).readRemainingText())
+              .orElseThrow(
+                  () ->
+                      new SqlException(
+                          SqlState.INVALID_PASSWORD,
+                          "password authentication failed for user \"" + userName + "\""));
       writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinalMessage);
       writer.flush();
     }
     if (challenge.role() == null) {
-      throw new SqlException(SqlState.INVALID_AUTHORIZATION, "role \"%s\" does not exist or may not log in; the built-in role is \"%s\"".formatted(userName, Role.ADMINISTRATOR.name()));
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION,
+          "role \"%s\" does not exist or may not log in; the built-in role is \"%s\""
+              .formatted(userName, Role.ADMINISTRATOR.name()));
     }
     return challenge.role();
   }
 
-  private static Message exchangeMessages(MessageReader reader, MessageWriter writer) throws IOException {
+  private static Message exchangeMessages(MessageReader reader, MessageWriter writer)
+      throws IOException {
     writer.flush();
     Message message = reader.readMessage(MessageReader.MAX_STARTUP_MESSAGE_BYTES);
     if (message.getType() != 'p') {
-      throw new ProtocolException("expected a SASL response, got message type " + (int) message.getType());
+      throw new ProtocolException(
+          "expected a SASL response, got message type " + (int) message.getType());
     }
     return message;
   }
@@ -157,7 +186,8 @@ final class ClientConnection {
       writer.writeError("FATAL", error);
       writer.flush();
     } catch (IOException failure) {
-      LOGGER.debug("Could not report an error to {}", plainSocket.getRemoteSocketAddress(), failure);
+      LOGGER.debug(
+          "Could not report an error to {}", plainSocket.getRemoteSocketAddress(), failure);
     }
   }
 

@@ -1,41 +1,42 @@
 package dev.convoy.server.protocol;
 
-import java.util.ArrayList;
-import dev.convoy.types.format.BinaryFormat;
-import dev.convoy.server.statement.ClientChannel;
-import dev.convoy.plan.expression.Constant;
-import java.util.EnumMap;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import dev.convoy.server.statement.NodeServices;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.convoy.parser.ParsedStatement;
-import dev.convoy.server.session.Portal;
-import dev.convoy.types.format.PostgresTypes;
-import dev.convoy.server.session.PreparedQuery;
-import dev.convoy.server.statement.ResultColumns;
-import dev.convoy.server.session.Session;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.session.Portal;
+import dev.convoy.server.session.PreparedQuery;
+import dev.convoy.server.session.Session;
+import dev.convoy.server.session.Successor;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
-import java.net.Socket;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.parser.syntax.Statement;
-import dev.convoy.server.statement.StatementResult;
-import dev.convoy.server.session.Successor;
-import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.TypeKind;
-
+import dev.convoy.types.format.BinaryFormat;
+import dev.convoy.types.format.PostgresTypes;
+import dev.convoy.types.format.TextFormat;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Handles the messages of an authenticated connection: the simple and the extended query protocol. */
+/**
+ * Handles the messages of an authenticated connection: the simple and the extended query protocol.
+ */
 final class CommandProcessor implements ClientChannel, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandProcessor.class);
 
@@ -49,7 +50,12 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
 
-  CommandProcessor(MessageReader reader, MessageWriter writer, NodeServices node, SessionActivity activity, Settings settings) {
+  CommandProcessor(
+      MessageReader reader,
+      MessageWriter writer,
+      NodeServices node,
+      SessionActivity activity,
+      Settings settings) {
     this.reader = reader;
     this.writer = writer;
     session = new Session(node, activity, settings, this);
@@ -57,7 +63,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
   /** Returns when the client terminates the session. */
   void processMessages(Socket socket) throws IOException {
-    writer.writeBackendKey(session.getActivity().getProcessId(), session.getActivity().getSecretKey());
+    writer.writeBackendKey(
+        session.getActivity().getProcessId(), session.getActivity().getSecretKey());
     synchronize();
     while (true) {
       socket.setSoTimeout(Math.clamp(session.getIdleTimeoutMillis(), 0, Integer.MAX_VALUE));
@@ -108,7 +115,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       case 'C' -> isSkippingToSync = !tryCommand(() -> closeObject(message));
       case 'H' -> writer.flush();
       case 'S' -> synchronize();
-      default -> throw new ProtocolException("invalid frontend message type " + (int) message.getType());
+      default ->
+          throw new ProtocolException("invalid frontend message type " + (int) message.getType());
     }
   }
 
@@ -148,9 +156,14 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       writer.writeEmpty('I');
     }
     for (int index = 0; index < statements.size(); index++) {
-      Portal portal = new Portal(new PreparedQuery(statements.get(index), List.of()), List.of(), List.of());
+      Portal portal =
+          new Portal(new PreparedQuery(statements.get(index), List.of()), List.of(), List.of());
       session.getObjects().addPortal("", portal);
-      runPortal(portal, Long.MAX_VALUE, index == statements.size() - 1 ? Successor.SYNC : Successor.UNKNOWN, true);
+      runPortal(
+          portal,
+          Long.MAX_VALUE,
+          index == statements.size() - 1 ? Successor.SYNC : Successor.UNKNOWN,
+          true);
     }
   }
 
@@ -158,13 +171,17 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     String name = message.readString();
     List<ParsedStatement> statements = session.parseStatements(message.readString());
     if (statements.size() > 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
     List<SqlType> types = new ArrayList<>();
     for (int count = message.readUnsignedShort(); count > 0; count--) {
       types.add(PostgresTypes.getType(message.readInt()));
     }
-    session.getObjects().addPreparedQuery(name, new PreparedQuery(statements.isEmpty() ? null : statements.getFirst(), types));
+    session
+        .getObjects()
+        .addPreparedQuery(
+            name, new PreparedQuery(statements.isEmpty() ? null : statements.getFirst(), types));
     writer.writeEmpty('1');
   }
 
@@ -175,17 +192,24 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     List<Constant> parameters = new ArrayList<>();
     for (boolean isBinary : Message.expandFormats(formats, message.readUnsignedShort())) {
       int length = message.readInt();
-      parameters.add(decodeParameter(query, parameters.size(), length == -1 ? null : message.readBytes(length), isBinary));
+      parameters.add(
+          decodeParameter(
+              query, parameters.size(), length == -1 ? null : message.readBytes(length), isBinary));
     }
     if (parameters.size() < query.getParameterTypes().size()) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies %d parameters, but the prepared statement requires %d".formatted(parameters.size(), query.getParameterTypes().size()));
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the prepared statement requires %d"
+              .formatted(parameters.size(), query.getParameterTypes().size()));
     }
-    session.getObjects().addPortal(portalName, new Portal(query, parameters, message.readFormats()));
+    session
+        .getObjects()
+        .addPortal(portalName, new Portal(query, parameters, message.readFormats()));
     writer.writeEmpty('2');
   }
 
-  private Constant decodeParameter(PreparedQuery query, int index, byte @Nullable [] bytes, boolean isBinary) {
+  private Constant decodeParameter(
+      PreparedQuery query, int index, byte @Nullable [] bytes, boolean isBinary) {
     if (bytes != null && isBinary && query.getParameterType(index).kind() == TypeKind.UNKNOWN) {
       var _ = session.describeQuery(query);
     }
@@ -193,7 +217,11 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     if (bytes == null) {
       return new Constant(type, null);
     }
-    return new Constant(type, isBinary ? BinaryFormat.parse(type, bytes) : TextFormat.parse(type, Message.decodeText(bytes), session.getFormatContext()));
+    return new Constant(
+        type,
+        isBinary
+            ? BinaryFormat.parse(type, bytes)
+            : TextFormat.parse(type, Message.decodeText(bytes), session.getFormatContext()));
   }
 
   private void describeObject(Message message) {
@@ -224,15 +252,20 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       return;
     }
     // A client awaits no reply before it has sent Sync or Flush, so the next message will come.
-    Successor successor = parsed.statement() instanceof Statement.CopyFrom ? Successor.UNKNOWN : switch (reader.peekType()) {
-      case 'S' -> Successor.SYNC;
-      case 'B', 'P' -> Successor.STATEMENT;
-      default -> Successor.UNKNOWN;
-    };
+    Successor successor =
+        parsed.statement() instanceof Statement.CopyFrom
+            ? Successor.UNKNOWN
+            : switch (reader.peekType()) {
+              case 'S' -> Successor.SYNC;
+              case 'B', 'P' -> Successor.STATEMENT;
+              default -> Successor.UNKNOWN;
+            };
     runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
   }
 
-  private void runPortal(Portal portal, long maxRowCount, Successor successor, boolean sendsDescription) throws IOException {
+  private void runPortal(
+      Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
+      throws IOException {
     session.startCommand();
     try {
       switch (session.startPortal(portal, successor)) {
@@ -244,16 +277,24 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
   }
 
-  private void sendRows(Portal portal, StatementResult.Rows rows, long maxRowCount, boolean sendsDescription) throws IOException {
+  private void sendRows(
+      Portal portal, StatementResult.Rows rows, long maxRowCount, boolean sendsDescription)
+      throws IOException {
     ResultSender sender = new ResultSender(writer);
     if (rows.copyFormatter() != null) {
-      writer.writeCommandComplete(rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatter())));
+      writer.writeCommandComplete(
+          rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatter())));
       return;
     }
     if (sendsDescription) {
       writer.writeRowDescription(rows.columns(), List.of());
     }
-    long rowCount = sender.sendDataRows(portal.fetchRows(maxRowCount), rows.columns().types(), portal.getBinaryColumns(), session.getFormatContext());
+    long rowCount =
+        sender.sendDataRows(
+            portal.fetchRows(maxRowCount),
+            rows.columns().types(),
+            portal.getBinaryColumns(),
+            session.getFormatContext());
     if (rowCount == maxRowCount) {
       writer.writeEmpty('s');
     } else {

@@ -1,14 +1,14 @@
 package dev.convoy.server.protocol;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.Collections;
-import java.util.List;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** A message from the client. Reading past its end raises 08P01. */
 final class Message {
@@ -20,13 +20,21 @@ final class Message {
     this.body = ByteBuffer.wrap(body);
   }
 
-  char getType() { return type; }
+  char getType() {
+    return type;
+  }
 
-  char readCharacter() { return (char) require(1).get(); }
+  char readCharacter() {
+    return (char) require(1).get();
+  }
 
-  int readUnsignedShort() { return Short.toUnsignedInt(require(Short.BYTES).getShort()); }
+  int readUnsignedShort() {
+    return Short.toUnsignedInt(require(Short.BYTES).getShort());
+  }
 
-  int readInt() { return require(Integer.BYTES).getInt(); }
+  int readInt() {
+    return require(Integer.BYTES).getInt();
+  }
 
   byte[] readBytes(int length) {
     ByteBuffer source = require(length);
@@ -69,7 +77,9 @@ final class Message {
       return Collections.nCopies(count, formats.contains(true));
     }
     if (formats.size() != count) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "bind message has " + formats.size() + " formats for " + count + " values");
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has " + formats.size() + " formats for " + count + " values");
     }
     return formats;
   }
@@ -78,13 +88,17 @@ final class Message {
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     } catch (CharacterCodingException exception) {
-      throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"", exception);
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\"",
+          exception);
     }
   }
 
   private ByteBuffer require(int byteCount) {
     if (byteCount < 0 || byteCount > body.remaining()) {
-      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "message of type '" + type + "' is too short");
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION, "message of type '" + type + "' is too short");
     }
     return body;
   }

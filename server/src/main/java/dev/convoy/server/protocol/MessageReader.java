@@ -1,13 +1,12 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-
 import java.net.ProtocolException;
 
 /** Reads the messages of a client. A {@link ProtocolException} ends the connection. */
@@ -54,7 +53,8 @@ final class MessageReader {
   private static int readLength(DataInputStream source, int maxByteCount) throws IOException {
     int length = source.readInt();
     if (length < Integer.BYTES || length - Integer.BYTES > maxByteCount) {
-      throw new ProtocolException("invalid message length " + length + "; the limit is " + maxByteCount + " bytes");
+      throw new ProtocolException(
+          "invalid message length " + length + "; the limit is " + maxByteCount + " bytes");
     }
     return length - Integer.BYTES;
   }
@@ -73,7 +73,6 @@ final class MessageReader {
     input.skipNBytes(remainingCopyBytes);
     remainingCopyBytes = 0;
   }
-
 
   private final class CopyDataStream extends InputStream {
     private boolean isDone;
@@ -110,8 +109,13 @@ final class MessageReader {
       switch (message.getType()) {
         case 'c' -> isDone = true;
         case 'H', 'S' -> {}
-        case 'f' -> throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
-        default -> throw new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected message type '" + message.getType() + "' during COPY from stdin");
+        case 'f' ->
+            throw new SqlException(
+                SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+        default ->
+            throw new SqlException(
+                SqlState.PROTOCOL_VIOLATION,
+                "unexpected message type '" + message.getType() + "' during COPY from stdin");
       }
     }
   }

@@ -1,20 +1,21 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.types.io.ByteWriter;
-import java.util.function.Consumer;
-import dev.convoy.types.vector.FlatVector;
-import java.io.IOException;
-import java.util.List;
-import java.io.OutputStream;
-import dev.convoy.types.format.PostgresTypes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.server.session.PreparedQuery;
+import dev.convoy.server.session.TransactionStatus;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.server.session.TransactionStatus;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.ValueWriter;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.FlatVector;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Buffers and sends the messages of the server. */
 final class MessageWriter {
@@ -77,11 +78,12 @@ final class MessageWriter {
 
   void writeReadyForQuery(TransactionStatus status) {
     int start = startMessage('Z');
-    buffer.writeByte(switch (status) {
-      case IDLE -> 'I';
-      case IN_BLOCK -> 'T';
-      case FAILED -> 'E';
-    });
+    buffer.writeByte(
+        switch (status) {
+          case IDLE -> 'I';
+          case IN_BLOCK -> 'T';
+          case FAILED -> 'E';
+        });
     endMessage(start);
   }
 
@@ -134,7 +136,8 @@ final class MessageWriter {
         } else {
           int lengthOffset = buffer.extend(Integer.BYTES);
           writers[column].writeValue(vectors[column], row, buffer);
-          buffer.setInt(lengthOffset, Integer.reverseBytes(buffer.getSize() - lengthOffset - Integer.BYTES));
+          buffer.setInt(
+              lengthOffset, Integer.reverseBytes(buffer.getSize() - lengthOffset - Integer.BYTES));
         }
       }
     } catch (RuntimeException failure) {

@@ -1,18 +1,18 @@
 package dev.convoy.server.protocol;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.server.copy.CopyFormatter;
-import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.types.vector.FlatVector;
-import java.io.IOException;
-import java.util.List;
-import dev.convoy.types.SqlType;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.format.ValueWriter;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
 
 /** Streams result sets to the client. */
 record ResultSender(MessageWriter writer) {
@@ -21,10 +21,17 @@ record ResultSender(MessageWriter writer) {
   }
 
   /** Sends {@code source} as DataRow messages, and returns the row count. */
-  long sendDataRows(BatchSource source, List<SqlType> types, List<Boolean> formats, EvaluationContext context) throws IOException {
+  long sendDataRows(
+      BatchSource source, List<SqlType> types, List<Boolean> formats, EvaluationContext context)
+      throws IOException {
     List<Boolean> binaryColumns = Message.expandFormats(formats, types.size());
     ValueWriter[] writers = new ValueWriter[types.size()];
-    Arrays.setAll(writers, column -> binaryColumns.get(column) ? BinaryFormat.createWriter(types.get(column)) : TextFormat.createWriter(types.get(column), context));
+    Arrays.setAll(
+        writers,
+        column ->
+            binaryColumns.get(column)
+                ? BinaryFormat.createWriter(types.get(column))
+                : TextFormat.createWriter(types.get(column), context));
     return sendRows(source, (vectors, row) -> writer.writeDataRow(vectors, writers, row));
   }
 
@@ -34,7 +41,11 @@ record ResultSender(MessageWriter writer) {
     if (formatter.hasHeader()) {
       writer.writeCopyData(formatter::writeHeader);
     }
-    long rowCount = sendRows(rows.source(), (vectors, row) -> writer.writeCopyData(output -> formatter.writeRow(vectors, row, output)));
+    long rowCount =
+        sendRows(
+            rows.source(),
+            (vectors, row) ->
+                writer.writeCopyData(output -> formatter.writeRow(vectors, row, output)));
     writer.writeEmpty('c');
     return rowCount;
   }

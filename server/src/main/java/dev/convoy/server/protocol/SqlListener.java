@@ -1,15 +1,15 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.server.security.AccessPolicy;
-import java.time.Duration;
+import dev.convoy.server.statement.NodeServices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.convoy.server.statement.NodeServices;
-import java.util.concurrent.Semaphore;
-import java.net.ServerSocket;
 
 /** Accepts SQL clients. */
 public final class SqlListener implements AutoCloseable {
@@ -30,27 +30,35 @@ public final class SqlListener implements AutoCloseable {
   public void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) {
     Semaphore sessionSlots = new Semaphore(maxConnectionCount);
     Semaphore socketSlots = new Semaphore(maxConnectionCount + EXTRA_SOCKET_COUNT);
-    Thread.ofPlatform().daemon().name("sql-listener").start(() -> {
-      while (!serverSocket.isClosed()) {
-        socketSlots.acquireUninterruptibly();
-        try {
-          ClientConnection connection = new ClientConnection(serverSocket.accept(), node, policy, sessionSlots);
-          Thread.ofVirtual().name("sql-client").start(() -> {
-            try {
-              connection.serve();
-            } finally {
-              socketSlots.release();
-            }
-          });
-        } catch (IOException failure) {
-          socketSlots.release();
-          if (!serverSocket.isClosed()) {
-            LOGGER.warn("Could not accept a client", failure);
-            LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
-          }
-        }
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .name("sql-listener")
+        .start(
+            () -> {
+              while (!serverSocket.isClosed()) {
+                socketSlots.acquireUninterruptibly();
+                try {
+                  ClientConnection connection =
+                      new ClientConnection(serverSocket.accept(), node, policy, sessionSlots);
+                  Thread.ofVirtual()
+                      .name("sql-client")
+                      .start(
+                          () -> {
+                            try {
+                              connection.serve();
+                            } finally {
+                              socketSlots.release();
+                            }
+                          });
+                } catch (IOException failure) {
+                  socketSlots.release();
+                  if (!serverSocket.isClosed()) {
+                    LOGGER.warn("Could not accept a client", failure);
+                    LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+                  }
+                }
+              }
+            });
   }
 
   @Override

@@ -1,23 +1,24 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.security.Role;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.server.system.SystemContext;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import dev.convoy.server.security.Role;
-import java.util.Set;
-import dev.convoy.server.settings.Setting;
-import dev.convoy.server.settings.Settings;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.server.system.SystemContext;
 
 /** The parameters of a startup message. */
 record StartupParameters(Map<String, String> values) {
   private static final String PROTOCOL_OPTION_PREFIX = "_pq_.";
   private static final Set<String> CONNECTION_PARAMETERS = Set.of("user", "database", "options");
-  private static final Pattern COMMAND_LINE_OPTION = Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
+  private static final Pattern COMMAND_LINE_OPTION =
+      Pattern.compile("\\G\\s*(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
 
   static StartupParameters read(Message message) {
     Map<String, String> values = new LinkedHashMap<>();
@@ -30,7 +31,8 @@ record StartupParameters(Map<String, String> values) {
   String getUserName() {
     String userName = values.getOrDefault("user", "");
     if (userName.isEmpty()) {
-      throw new SqlException(SqlState.INVALID_AUTHORIZATION, "no user name specified in startup packet");
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION, "no user name specified in startup packet");
     }
     return userName;
   }
@@ -38,12 +40,17 @@ record StartupParameters(Map<String, String> values) {
   void checkDatabase() {
     String database = values.getOrDefault("database", SystemContext.DATABASE_NAME);
     if (!database.equals(SystemContext.DATABASE_NAME)) {
-      throw new SqlException(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist; the only database is \"%s\"".formatted(database, SystemContext.DATABASE_NAME));
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist; the only database is \"%s\""
+              .formatted(database, SystemContext.DATABASE_NAME));
     }
   }
 
   List<String> getProtocolOptions() {
-    return values.keySet().stream().filter(name -> name.startsWith(PROTOCOL_OPTION_PREFIX)).toList();
+    return values.keySet().stream()
+        .filter(name -> name.startsWith(PROTOCOL_OPTION_PREFIX))
+        .toList();
   }
 
   /** Returns the defaults, overridden by the settings of {@code role} and then by the client's. */
@@ -53,17 +60,21 @@ record StartupParameters(Map<String, String> values) {
     Matcher matcher = COMMAND_LINE_OPTION.matcher(options);
     int end = 0;
     while (matcher.find()) {
-      overrides.put(matcher.group(1).replace('-', '_'), matcher.group(2).replaceAll("\\\\(.)", "$1"));
+      overrides.put(
+          matcher.group(1).replace('-', '_'), matcher.group(2).replaceAll("\\\\(.)", "$1"));
       end = matcher.end();
     }
     if (end < options.length()) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "invalid connection options \"" + options + "\": expected -c name=value");
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "invalid connection options \"" + options + "\": expected -c name=value");
     }
-    values.forEach((name, value) -> {
-      if (!CONNECTION_PARAMETERS.contains(name) && !name.startsWith(PROTOCOL_OPTION_PREFIX)) {
-        overrides.put(name, value);
-      }
-    });
+    values.forEach(
+        (name, value) -> {
+          if (!CONNECTION_PARAMETERS.contains(name) && !name.startsWith(PROTOCOL_OPTION_PREFIX)) {
+            overrides.put(name, value);
+          }
+        });
     Settings settings = Settings.DEFAULTS;
     for (Map.Entry<String, String> override : overrides.entrySet()) {
       settings = settings.withValue(Setting.getByName(override.getKey()), override.getValue());

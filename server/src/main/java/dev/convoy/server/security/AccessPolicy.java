@@ -1,15 +1,14 @@
 package dev.convoy.server.security;
 
-import dev.convoy.cluster.NodeState;
-import java.util.Optional;
-
 import dev.convoy.cluster.Cluster;
-import org.jspecify.annotations.Nullable;
+import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides who may connect. A node with credentials requires TLS and a password. One without
- * listens on loopback only, and asks for a password only if the role has one.
+ * Decides who may connect. A node with credentials requires TLS and a password. One without listens
+ * on loopback only, and asks for a password only if the role has one.
  */
 public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
   /**
@@ -18,20 +17,27 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
    * @param role null if no such role may log in
    * @param password null if no password is right
    */
-  public record Challenge(@Nullable Role role, boolean requiresPassword, @Nullable PasswordVerifier password) {}
+  public record Challenge(
+      @Nullable Role role, boolean requiresPassword, @Nullable PasswordVerifier password) {}
 
   /**
- * Returns the role if {@code password} is right. Roles cannot be read while the cluster is unavailable, so
- * then the administrator's password from the credentials directory applies.
- */
-public Optional<Role> checkPassword(String userName, String password) {
-  Challenge challenge = credentials != null && cluster.getState() != NodeState.UP && userName.equals(Role.ADMINISTRATOR.name())
-      ? new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword()) : getChallenge(userName);
-  PasswordVerifier verifier = challenge.password();
-  return verifier != null && verifier.matchesPassword(password) ? Optional.ofNullable(challenge.role()) : Optional.empty();
-}
+   * Returns the role if {@code password} is right. Roles cannot be read while the cluster is
+   * unavailable, so then the administrator's password from the credentials directory applies.
+   */
+  public Optional<Role> checkPassword(String userName, String password) {
+    Challenge challenge =
+        credentials != null
+                && cluster.getState() != NodeState.UP
+                && userName.equals(Role.ADMINISTRATOR.name())
+            ? new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword())
+            : getChallenge(userName);
+    PasswordVerifier verifier = challenge.password();
+    return verifier != null && verifier.matchesPassword(password)
+        ? Optional.ofNullable(challenge.role())
+        : Optional.empty();
+  }
 
-public Challenge getChallenge(String userName) {
+  public Challenge getChallenge(String userName) {
     Role role;
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       role = Role.find(snapshot, userName).filter(Role::canLogin).orElse(null);

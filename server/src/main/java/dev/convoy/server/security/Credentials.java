@@ -1,13 +1,12 @@
 package dev.convoy.server.security;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-
 import dev.convoy.transport.TransportConfiguration.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 
 /**
@@ -16,16 +15,26 @@ import javax.net.ssl.SSLContext;
  * @param tlsContext serves SQL and HTTP clients
  * @param administratorPassword applies until ALTER ROLE sets another
  */
-public record Credentials(TlsFiles tlsFiles, SSLContext tlsContext, PasswordVerifier administratorPassword) {
+public record Credentials(
+    TlsFiles tlsFiles, SSLContext tlsContext, PasswordVerifier administratorPassword) {
   static final String AUTHORITY_CERTIFICATE = "ca.crt";
   static final String NODE_CERTIFICATE = "node.crt";
   static final String NODE_KEY = "node.key";
   static final String ADMINISTRATOR_VERIFIER = "convoy.scram";
 
   public static Credentials load(Path directory) throws IOException {
-    PasswordVerifier password = PasswordVerifier.parse(Files.readString(directory.resolve(ADMINISTRATOR_VERIFIER)).strip());
-    TlsFiles files = new TlsFiles(directory.resolve(AUTHORITY_CERTIFICATE), directory.resolve(NODE_CERTIFICATE), directory.resolve(NODE_KEY));
-    var context = (JdkSslContext) SslContextBuilder.forServer(files.certificate().toFile(), files.privateKey().toFile()).sslProvider(SslProvider.JDK).build();
+    PasswordVerifier password =
+        PasswordVerifier.parse(Files.readString(directory.resolve(ADMINISTRATOR_VERIFIER)).strip());
+    TlsFiles files =
+        new TlsFiles(
+            directory.resolve(AUTHORITY_CERTIFICATE),
+            directory.resolve(NODE_CERTIFICATE),
+            directory.resolve(NODE_KEY));
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forServer(files.certificate().toFile(), files.privateKey().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
     return new Credentials(files, context.context(), password);
   }
 }

@@ -1,24 +1,25 @@
 package dev.convoy.server.security;
 
-import java.util.ArrayList;
-import java.util.Base64;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.UUID;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Creates a cluster's credentials with the JDK's keytool. The certificate authority and the password
- * are kept if they exist, so that a certificate for more hosts is valid in the running cluster.
+ * Creates a cluster's credentials with the JDK's keytool. The certificate authority and the
+ * password are kept if they exist, so that a certificate for more hosts is valid in the running
+ * cluster.
  */
 public record CredentialsGenerator(Path directory) {
   private static final String VALIDITY_DAYS = "3650";
@@ -40,36 +41,83 @@ public record CredentialsGenerator(Path directory) {
   }
 
   /** Issues a node certificate that is valid for {@code hosts}, and for loopback. */
-  public void createCredentials(List<String> hosts) throws IOException, InterruptedException, GeneralSecurityException {
+  public void createCredentials(List<String> hosts)
+      throws IOException, InterruptedException, GeneralSecurityException {
     Files.createDirectories(getNodeDirectory());
     for (Path secretDirectory : List.of(directory, getNodeDirectory())) {
       Files.setPosixFilePermissions(secretDirectory, PosixFilePermissions.fromString("rwx------"));
     }
     if (!Files.exists(getStoreFile())) {
-      createKeyPair("authority", "-dname", "CN=Convoy authority", "-ext", "bc:critical=ca:true", "-ext", "ku:critical=keyCertSign");
+      createKeyPair(
+          "authority",
+          "-dname",
+          "CN=Convoy authority",
+          "-ext",
+          "bc:critical=ca:true",
+          "-ext",
+          "ku:critical=keyCertSign");
     }
     if (!Files.exists(getPasswordFile())) {
-      writeSecret(getPasswordFile(), HexFormat.of().formatHex(PasswordVerifier.createRandomBytes(PASSWORD_BYTES)) + "\n");
+      writeSecret(
+          getPasswordFile(),
+          HexFormat.of().formatHex(PasswordVerifier.createRandomBytes(PASSWORD_BYTES)) + "\n");
     }
     String alias = "node-" + UUID.randomUUID();
-    String names = Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1")).distinct()
-        .map(host -> (host.matches("[\\d.]+|.*:.*") ? "ip:" : "dns:") + host).collect(Collectors.joining(","));
-    createKeyPair(alias, "-signer", "authority", "-dname", "CN=Convoy node", "-ext", "san=" + names, "-ext", "eku=serverAuth,clientAuth");
+    String names =
+        Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1"))
+            .distinct()
+            .map(host -> (host.matches("[\\d.]+|.*:.*") ? "ip:" : "dns:") + host)
+            .collect(Collectors.joining(","));
+    createKeyPair(
+        alias,
+        "-signer",
+        "authority",
+        "-dname",
+        "CN=Convoy node",
+        "-ext",
+        "san=" + names,
+        "-ext",
+        "eku=serverAuth,clientAuth");
     KeyStore store = KeyStore.getInstance(getStoreFile().toFile(), STORE_PASSWORD.toCharArray());
-    Files.writeString(getAuthorityCertificate(), formatPem("CERTIFICATE", store.getCertificate("authority").getEncoded()));
-    Files.writeString(getNodeDirectory().resolve(Credentials.NODE_CERTIFICATE), formatPem("CERTIFICATE", store.getCertificate(alias).getEncoded()));
-    writeSecret(getNodeDirectory().resolve(Credentials.NODE_KEY), formatPem("PRIVATE KEY", store.getKey(alias, STORE_PASSWORD.toCharArray()).getEncoded()));
-    writeSecret(getNodeDirectory().resolve(Credentials.ADMINISTRATOR_VERIFIER), PasswordVerifier.parse(Files.readString(getPasswordFile()).strip()).toStoredForm() + "\n");
+    Files.writeString(
+        getAuthorityCertificate(),
+        formatPem("CERTIFICATE", store.getCertificate("authority").getEncoded()));
+    Files.writeString(
+        getNodeDirectory().resolve(Credentials.NODE_CERTIFICATE),
+        formatPem("CERTIFICATE", store.getCertificate(alias).getEncoded()));
+    writeSecret(
+        getNodeDirectory().resolve(Credentials.NODE_KEY),
+        formatPem("PRIVATE KEY", store.getKey(alias, STORE_PASSWORD.toCharArray()).getEncoded()));
+    writeSecret(
+        getNodeDirectory().resolve(Credentials.ADMINISTRATOR_VERIFIER),
+        PasswordVerifier.parse(Files.readString(getPasswordFile()).strip()).toStoredForm() + "\n");
   }
 
   private Path getStoreFile() {
     return directory.resolve("authority.p12");
   }
 
-  private void createKeyPair(String alias, String... options) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-        "-genkeypair", "-alias", alias, "-keyalg", "EC", "-groupname", "secp256r1", "-startdate", "-1d", "-validity", VALIDITY_DAYS,
-        "-keystore", getStoreFile().toString(), "-storepass", STORE_PASSWORD));
+  private void createKeyPair(String alias, String... options)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-genkeypair",
+                "-alias",
+                alias,
+                "-keyalg",
+                "EC",
+                "-groupname",
+                "secp256r1",
+                "-startdate",
+                "-1d",
+                "-validity",
+                VALIDITY_DAYS,
+                "-keystore",
+                getStoreFile().toString(),
+                "-storepass",
+                STORE_PASSWORD));
     command.addAll(List.of(options));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -84,6 +132,12 @@ public record CredentialsGenerator(Path directory) {
   }
 
   private static String formatPem(String label, byte[] encoded) {
-    return "-----BEGIN " + label + "-----\n" + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded) + "\n-----END " + label + "-----\n";
+    return "-----BEGIN "
+        + label
+        + "-----\n"
+        + Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(encoded)
+        + "\n-----END "
+        + label
+        + "-----\n";
   }
 }

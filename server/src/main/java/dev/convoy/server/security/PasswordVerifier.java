@@ -1,24 +1,25 @@
 package dev.convoy.server.security;
 
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** What the server keeps of a SCRAM-SHA-256 password (RFC 5802). */
-public record PasswordVerifier(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+public record PasswordVerifier(
+    int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   static final int ITERATION_COUNT = 4096;
   static final int SALT_BYTES = 16;
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String BASE64 = "([A-Za-z0-9+/]+=*)";
-  private static final Pattern STORED_FORM = Pattern.compile("SCRAM-SHA-256\\$([1-9]\\d{0,6}):" + BASE64 + "\\$" + BASE64 + ":" + BASE64);
+  private static final Pattern STORED_FORM =
+      Pattern.compile("SCRAM-SHA-256\\$([1-9]\\d{0,6}):" + BASE64 + "\\$" + BASE64 + ":" + BASE64);
 
   /** Returns the verifier of a password, or decodes one that is in PostgreSQL's stored form. */
   public static PasswordVerifier parse(String passwordOrStoredForm) {
@@ -27,16 +28,26 @@ public record PasswordVerifier(int iterationCount, byte[] salt, byte[] storedKey
       return derive(passwordOrStoredForm, createRandomBytes(SALT_BYTES), ITERATION_COUNT);
     }
     Base64.Decoder decoder = Base64.getDecoder();
-    return new PasswordVerifier(Integer.parseInt(matcher.group(1)), decoder.decode(matcher.group(2)), decoder.decode(matcher.group(3)), decoder.decode(matcher.group(4)));
+    return new PasswordVerifier(
+        Integer.parseInt(matcher.group(1)),
+        decoder.decode(matcher.group(2)),
+        decoder.decode(matcher.group(3)),
+        decoder.decode(matcher.group(4)));
   }
 
   public String toStoredForm() {
     Base64.Encoder encoder = Base64.getEncoder();
-    return "SCRAM-SHA-256$%d:%s$%s:%s".formatted(iterationCount, encoder.encodeToString(salt), encoder.encodeToString(storedKey), encoder.encodeToString(serverKey));
+    return "SCRAM-SHA-256$%d:%s$%s:%s"
+        .formatted(
+            iterationCount,
+            encoder.encodeToString(salt),
+            encoder.encodeToString(storedKey),
+            encoder.encodeToString(serverKey));
   }
 
   public boolean matchesPassword(String password) {
-    return !password.isEmpty() && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey());
+    return !password.isEmpty()
+        && MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey());
   }
 
   static byte[] createRandomBytes(int byteCount) {
@@ -46,7 +57,17 @@ public record PasswordVerifier(int iterationCount, byte[] salt, byte[] storedKey
   }
 
   private static PasswordVerifier derive(String password, byte[] salt, int iterationCount) {
-    byte[] salted = ScramFunctions.saltedPassword(MECHANISM, StringPreparation.POSTGRESQL_PREPARATION, password.toCharArray(), salt, iterationCount);
-    return new PasswordVerifier(iterationCount, salt, ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)), ScramFunctions.serverKey(MECHANISM, salted));
+    byte[] salted =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            iterationCount);
+    return new PasswordVerifier(
+        iterationCount,
+        salt,
+        ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted)),
+        ScramFunctions.serverKey(MECHANISM, salted));
   }
 }

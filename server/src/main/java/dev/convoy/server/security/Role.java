@@ -1,14 +1,14 @@
 package dev.convoy.server.security;
 
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.types.io.RecordCodec;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.convoy.types.io.RecordCodec;
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.Transaction;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user. Every role may read all tables.
@@ -16,29 +16,40 @@ import java.util.TreeMap;
  * @param canWrite whether the role may change rows and the schema
  * @param settings the parameter values with which its sessions start
  */
-public record Role(String name, boolean canLogin, boolean isSuperuser, boolean canWrite, @Nullable PasswordVerifier password, Map<String, String> settings) {
+public record Role(
+    String name,
+    boolean canLogin,
+    boolean isSuperuser,
+    boolean canWrite,
+    @Nullable PasswordVerifier password,
+    Map<String, String> settings) {
   /** The superuser that every cluster has. */
   public static final Role ADMINISTRATOR = new Role("convoy", true, true, true, null, Map.of());
 
   /** Membership in this predefined role is {@code canWrite}. */
-public static final String WRITER_ROLE_NAME = "pg_write_all_data";
+  public static final String WRITER_ROLE_NAME = "pg_write_all_data";
 
-private static final String KEY_PREFIX = "role/";
+  private static final String KEY_PREFIX = "role/";
 
   public static Optional<Role> find(Snapshot snapshot, String name) {
-    return snapshot.findProperty(KEY_PREFIX + name).map(Role::decode)
+    return snapshot
+        .findProperty(KEY_PREFIX + name)
+        .map(Role::decode)
         .or(() -> Optional.of(ADMINISTRATOR).filter(role -> role.name().equals(name)));
   }
 
   /** Returns all roles, ordered by name. */
   public static List<Role> listAll(Snapshot snapshot) {
     Map<String, Role> roles = new TreeMap<>(Map.of(ADMINISTRATOR.name(), ADMINISTRATOR));
-    snapshot.getProperties(KEY_PREFIX).values().stream().map(Role::decode).forEach(role -> roles.put(role.name(), role));
+    snapshot.getProperties(KEY_PREFIX).values().stream()
+        .map(Role::decode)
+        .forEach(role -> roles.put(role.name(), role));
     return List.copyOf(roles.values());
   }
 
   public void store(Transaction transaction) {
-    transaction.setProperty(KEY_PREFIX + name, Base64.getEncoder().encodeToString(RecordCodec.encode(this)));
+    transaction.setProperty(
+        KEY_PREFIX + name, Base64.getEncoder().encodeToString(RecordCodec.encode(this)));
   }
 
   public void remove(Transaction transaction) {

@@ -1,22 +1,24 @@
 package dev.convoy.server.session;
 
-import java.util.Arrays;
-import dev.convoy.server.statement.ClientChannel;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.server.statement.ResultColumns;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.types.SqlState;
-import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
-import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.types.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that control the transaction and the settings. */
-record ControlStatementRunner(TransactionState transactions, Settings initialSettings, ClientChannel client) {
+record ControlStatementRunner(
+    TransactionState transactions, Settings initialSettings, ClientChannel client) {
   StatementResult beginBlock(Statement.Begin begin) {
     if (transactions.getStatus() == TransactionStatus.IN_BLOCK) {
-      client.sendNotice(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+      client.sendNotice(
+          SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
     transactions.beginBlock();
     setModes(begin.modes(), false);
@@ -37,17 +39,24 @@ record ControlStatementRunner(TransactionState transactions, Settings initialSet
 
   void setModes(Statement.TransactionModes modes, boolean isSessionDefault) {
     if (modes.isolationLevel() != null) {
-      transactions.changeSetting(isSessionDefault ? Setting.DEFAULT_TRANSACTION_ISOLATION : Setting.TRANSACTION_ISOLATION, modes.isolationLevel(), !isSessionDefault);
+      transactions.changeSetting(
+          isSessionDefault ? Setting.DEFAULT_TRANSACTION_ISOLATION : Setting.TRANSACTION_ISOLATION,
+          modes.isolationLevel(),
+          !isSessionDefault);
     }
     if (modes.isReadOnly() != null) {
-      transactions.changeSetting(isSessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY, modes.isReadOnly().toString(), !isSessionDefault);
+      transactions.changeSetting(
+          isSessionDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY,
+          modes.isReadOnly().toString(),
+          !isSessionDefault);
     }
   }
 
   /** A null {@code value} restores the session's initial value. */
   void changeSetting(String name, @Nullable String value, boolean isLocal) {
     Setting setting = Setting.getByName(name);
-    transactions.changeSetting(setting, value == null ? initialSettings.getValue(setting) : value, isLocal);
+    transactions.changeSetting(
+        setting, value == null ? initialSettings.getValue(setting) : value, isLocal);
   }
 
   /** A null {@code name} resets all settings. */
@@ -62,10 +71,17 @@ record ControlStatementRunner(TransactionState transactions, Settings initialSet
   StatementResult.Rows showSetting(Statement.ShowSetting show) {
     Settings settings = transactions.getSettings();
     if (show.name() == null) {
-      return StatementResult.Rows.of(ResultColumns.ofText("name", "setting", "description"),
-          Arrays.stream(Setting.values()).map(setting -> List.of(setting.getParameterName(), settings.getValue(setting), "")).toList(), "SHOW");
+      return StatementResult.Rows.of(
+          ResultColumns.ofText("name", "setting", "description"),
+          Arrays.stream(Setting.values())
+              .map(setting -> List.of(setting.getParameterName(), settings.getValue(setting), ""))
+              .toList(),
+          "SHOW");
     }
     Setting setting = Setting.getByName(show.name());
-    return StatementResult.Rows.of(ResultColumns.ofText(setting.getParameterName()), List.of(List.of(settings.getValue(setting))), "SHOW");
+    return StatementResult.Rows.of(
+        ResultColumns.ofText(setting.getParameterName()),
+        List.of(List.of(settings.getValue(setting))),
+        "SHOW");
   }
 }

@@ -1,9 +1,9 @@
 package dev.convoy.server.session;
 
+import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlException;
 
 /** Reports once that a source has ended, failed or been closed. */
 final class ObservedSource implements BatchSource {

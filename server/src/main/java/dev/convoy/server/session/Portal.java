@@ -1,15 +1,19 @@
 package dev.convoy.server.session;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.expression.Constant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.convoy.server.statement.StatementResult;
-import static java.util.Objects.requireNonNull;
 
-/** A statement with its parameters, whose rows can be fetched in several steps. A cursor is a portal. */
+/**
+ * A statement with its parameters, whose rows can be fetched in several steps. A cursor is a
+ * portal.
+ */
 public final class Portal implements AutoCloseable {
   private final PreparedQuery query;
   private final List<Constant> parameters;
@@ -18,23 +22,36 @@ public final class Portal implements AutoCloseable {
   private @Nullable Batch batch;
   private int batchOffset;
 
-  /** {@code binaryColumns} is empty for all text, or has one element for all columns or one for each. */
+  /**
+   * {@code binaryColumns} is empty for all text, or has one element for all columns or one for
+   * each.
+   */
   public Portal(PreparedQuery query, List<Constant> parameters, List<Boolean> binaryColumns) {
     this.query = query;
     this.parameters = parameters;
     this.binaryColumns = binaryColumns;
   }
 
-  public PreparedQuery getQuery() { return query; }
+  public PreparedQuery getQuery() {
+    return query;
+  }
 
-  public List<Boolean> getBinaryColumns() { return binaryColumns; }
+  public List<Boolean> getBinaryColumns() {
+    return binaryColumns;
+  }
 
-  List<Constant> getParameters() { return parameters; }
+  List<Constant> getParameters() {
+    return parameters;
+  }
 
   /** Returns null until the statement has been started. */
-  @Nullable StatementResult getResult() { return result; }
+  @Nullable StatementResult getResult() {
+    return result;
+  }
 
-  void setResult(StatementResult result) { this.result = result; }
+  void setResult(StatementResult result) {
+    this.result = result;
+  }
 
   /** Returns a view of the next {@code maxRowCount} rows. Closing it leaves the portal open. */
   public BatchSource fetchRows(long maxRowCount) {
@@ -44,7 +61,10 @@ public final class Portal implements AutoCloseable {
 
       @Override
       public @Nullable Batch readBatch() {
-        Batch next = remainingCount == 0 ? null : readRows(rows, (int) Math.min(remainingCount, Batch.MAX_ROW_COUNT));
+        Batch next =
+            remainingCount == 0
+                ? null
+                : readRows(rows, (int) Math.min(remainingCount, Batch.MAX_ROW_COUNT));
         remainingCount -= next == null ? 0 : next.getRowCount();
         return next;
       }

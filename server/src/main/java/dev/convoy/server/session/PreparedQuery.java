@@ -1,13 +1,13 @@
 package dev.convoy.server.session;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, which is bound anew at each execution. */
 public final class PreparedQuery {
@@ -18,7 +18,10 @@ public final class PreparedQuery {
   private List<SqlType> parameterTypes;
   private @Nullable List<SqlType> describedTypes;
 
-  /** {@code parsed} is null for an empty query. A parameter type is UNKNOWN or missing if it is to be inferred. */
+  /**
+   * {@code parsed} is null for an empty query. A parameter type is UNKNOWN or missing if it is to
+   * be inferred.
+   */
   public PreparedQuery(@Nullable ParsedStatement parsed, List<SqlType> parameterTypes) {
     this.parsed = parsed;
     this.parameterTypes = parameterTypes;

@@ -4,7 +4,9 @@ import java.util.Arrays;
 
 /** An immutable assignment of a value to every parameter. */
 public final class Settings {
-  public static final Settings DEFAULTS = new Settings(Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new));
+  public static final Settings DEFAULTS =
+      new Settings(
+          Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new));
 
   private final String[] values;
 

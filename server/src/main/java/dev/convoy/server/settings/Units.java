@@ -9,12 +9,27 @@ record Units(List<Unit> units, long defaultMultiplier) {
   record Unit(String suffix, long multiplier) {}
 
   static final Units COUNT = new Units(List.of(new Unit("", 1)), 1);
-  static final Units BYTES = new Units(
-      List.of(new Unit("TB", 1L << 40), new Unit("GB", 1 << 30), new Unit("MB", 1 << 20), new Unit("kB", 1 << 10), new Unit("B", 1)), 1 << 10);
-  static final Units MILLISECONDS = new Units(
-      List.of(new Unit("d", 86_400_000), new Unit("h", 3_600_000), new Unit("min", 60_000), new Unit("s", 1000), new Unit("ms", 1)), 1);
+  static final Units BYTES =
+      new Units(
+          List.of(
+              new Unit("TB", 1L << 40),
+              new Unit("GB", 1 << 30),
+              new Unit("MB", 1 << 20),
+              new Unit("kB", 1 << 10),
+              new Unit("B", 1)),
+          1 << 10);
+  static final Units MILLISECONDS =
+      new Units(
+          List.of(
+              new Unit("d", 86_400_000),
+              new Unit("h", 3_600_000),
+              new Unit("min", 60_000),
+              new Unit("s", 1000),
+              new Unit("ms", 1)),
+          1);
 
-  private static final Pattern QUANTITY = Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{1,6})?)\\s*([A-Za-z]*)\\s*");
+  private static final Pattern QUANTITY =
+      Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{1,6})?)\\s*([A-Za-z]*)\\s*");
 
   /** Returns {@code text} in the smallest unit. */
   long parse(String text) {
@@ -31,7 +46,11 @@ record Units(List<Unit> units, long defaultMultiplier) {
     if (quantity == 0) {
       return "0";
     }
-    Unit unit = units.stream().filter(candidate -> quantity % candidate.multiplier() == 0).findFirst().orElseThrow();
+    Unit unit =
+        units.stream()
+            .filter(candidate -> quantity % candidate.multiplier() == 0)
+            .findFirst()
+            .orElseThrow();
     return quantity / unit.multiplier() + unit.suffix();
   }
 
@@ -39,8 +58,13 @@ record Units(List<Unit> units, long defaultMultiplier) {
     if (suffix.isEmpty()) {
       return defaultMultiplier;
     }
-    return units.stream().filter(unit -> unit.suffix().equalsIgnoreCase(suffix)).findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("valid units are " + units.stream().map(Unit::suffix).toList()))
+    return units.stream()
+        .filter(unit -> unit.suffix().equalsIgnoreCase(suffix))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "valid units are " + units.stream().map(Unit::suffix).toList()))
         .multiplier();
   }
 }

@@ -1,8 +1,8 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
-import dev.convoy.types.SqlState;
 
 /** What a running statement may exchange with its client. */
 public interface ClientChannel {

@@ -1,9 +1,9 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.List;
-import dev.convoy.types.SqlType;
 
 /** The names and types of the columns of a result. */
 public record ResultColumns(List<String> names, List<SqlType> types) {

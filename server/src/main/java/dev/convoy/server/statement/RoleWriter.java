@@ -1,16 +1,16 @@
 package dev.convoy.server.statement;
 
-import java.util.List;
-import java.util.Map;
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.security.PasswordVerifier;
 import dev.convoy.server.security.Role;
-import java.util.Set;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.parser.syntax.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Runs the statements that change roles. A role may change its own password and settings. */
@@ -20,15 +20,20 @@ public record RoleWriter(StatementContext context) {
 
   public StatementResult createRole(Statement.CreateRole create) {
     checkSuperuser();
-    if (create.name().startsWith("pg_") || Role.find(context.snapshot(), create.name()).isPresent()) {
-      throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + create.name() + "\" already exists or is reserved");
+    if (create.name().startsWith("pg_")
+        || Role.find(context.snapshot(), create.name()).isPresent()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "role \"" + create.name() + "\" already exists or is reserved");
     }
-    applyOptions(new Role(create.name(), false, false, false, null, Map.of()), create.options()).store(context.transaction());
+    applyOptions(new Role(create.name(), false, false, false, null, Map.of()), create.options())
+        .store(context.transaction());
     return new StatementResult.Command("CREATE ROLE");
   }
 
   public StatementResult alterRole(Statement.AlterRole alter) {
-    if (!isCurrentUser(alter.name()) || alter.options().stream().anyMatch(option -> !option.name().equals("password"))) {
+    if (!isCurrentUser(alter.name())
+        || alter.options().stream().anyMatch(option -> !option.name().equals("password"))) {
       checkSuperuser();
     }
     Role role = applyOptions(getRole(alter.name()), alter.options());
@@ -50,10 +55,19 @@ public record RoleWriter(StatementContext context) {
       settings.putAll(role.settings());
       settings.remove(setting.getParameterName());
       if (alter.value() != null) {
-        settings.put(setting.getParameterName(), Settings.DEFAULTS.withValue(setting, alter.value()).getValue(setting));
+        settings.put(
+            setting.getParameterName(),
+            Settings.DEFAULTS.withValue(setting, alter.value()).getValue(setting));
       }
     }
-    new Role(role.name(), role.canLogin(), role.isSuperuser(), role.canWrite(), role.password(), settings).store(context.transaction());
+    new Role(
+            role.name(),
+            role.canLogin(),
+            role.isSuperuser(),
+            role.canWrite(),
+            role.password(),
+            settings)
+        .store(context.transaction());
     return new StatementResult.Command("ALTER ROLE");
   }
 
@@ -80,7 +94,9 @@ public record RoleWriter(StatementContext context) {
     for (String name : grant.members()) {
       Role role = getRole(name);
       boolean canWrite = changesWriter ? !grant.isRevoke() : role.canWrite();
-      new Role(name, role.canLogin(), role.isSuperuser(), canWrite, role.password(), role.settings()).store(context.transaction());
+      new Role(
+              name, role.canLogin(), role.isSuperuser(), canWrite, role.password(), role.settings())
+          .store(context.transaction());
     }
     return new StatementResult.Command(grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE");
   }
@@ -94,7 +110,11 @@ public record RoleWriter(StatementContext context) {
       switch (option.name()) {
         case "login", "nologin" -> canLogin = option.name().equals("login");
         case "superuser", "nosuperuser" -> isSuperuser = option.name().equals("superuser");
-        case "password" -> password = option.values().isEmpty() || option.getValue().isEmpty() ? null : PasswordVerifier.parse(option.getValue());
+        case "password" ->
+            password =
+                option.values().isEmpty() || option.getValue().isEmpty()
+                    ? null
+                    : PasswordVerifier.parse(option.getValue());
         case "in_role" -> canWrite |= containsWriterRole(option.values());
         case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
         default -> throw SqlException.createUnsupported("the role attribute " + option.name());
@@ -105,13 +125,18 @@ public record RoleWriter(StatementContext context) {
 
   private static boolean containsWriterRole(List<String> names) {
     if (!Set.of(READER_ROLE, WRITER_ROLE).containsAll(names)) {
-      throw SqlException.createUnsupported("membership in a role other than " + READER_ROLE + " and " + WRITER_ROLE);
+      throw SqlException.createUnsupported(
+          "membership in a role other than " + READER_ROLE + " and " + WRITER_ROLE);
     }
     return names.contains(WRITER_ROLE);
   }
 
   private Role getRole(String name) {
-    return Role.find(context.snapshot(), name).orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+    return Role.find(context.snapshot(), name)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
   }
 
   private boolean isCurrentUser(String name) {
@@ -120,13 +145,16 @@ public record RoleWriter(StatementContext context) {
 
   private void checkSuperuser() {
     if (!context.getSystemContext().getRole().isSuperuser()) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may manage roles");
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may manage roles");
     }
   }
 
   private static void checkNotAdministrator(Role role) {
     if (role.name().equals(Role.ADMINISTRATOR.name())) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "role \"" + role.name() + "\" must remain a superuser that can log in");
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "role \"" + role.name() + "\" must remain a superuser that can log in");
     }
   }
 }

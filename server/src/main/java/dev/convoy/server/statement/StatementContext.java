@@ -1,37 +1,53 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
-import dev.convoy.types.function.EvaluationContext;
-import java.util.List;
 import dev.convoy.server.activity.SessionActivity;
-import dev.convoy.server.settings.Settings;
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.types.SqlState;
-import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
 import dev.convoy.server.system.SystemFunctions;
-import dev.convoy.cluster.Transaction;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.List;
 
 /** The environment of one attempt of a statement. */
-public record StatementContext(NodeServices node, Transaction transaction, Snapshot snapshot, SessionActivity session, StatementTrace trace,
-    Settings settings, EvaluationContext evaluation, ClientChannel client) {
+public record StatementContext(
+    NodeServices node,
+    Transaction transaction,
+    Snapshot snapshot,
+    SessionActivity session,
+    StatementTrace trace,
+    Settings settings,
+    EvaluationContext evaluation,
+    ClientChannel client) {
   public Catalog getCatalog() {
     return new SystemCatalog(snapshot.getCatalog());
   }
 
   public SystemContext getSystemContext() {
-    return new SystemContext(node.nodeId(), node.cluster(), snapshot, node.queryLog(), node.sessions(), session, trace, settings);
+    return new SystemContext(
+        node.nodeId(),
+        node.cluster(),
+        snapshot,
+        node.queryLog(),
+        node.sessions(),
+        session,
+        trace,
+        settings);
   }
-
 
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
-    BoundStatement bound = new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings)).bind(statement, parameters);
+    BoundStatement bound =
+        new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
+            .bind(statement, parameters);
     trace.setPlanningNanos(System.nanoTime() - startNanos);
     return bound;
   }

@@ -1,25 +1,26 @@
 package dev.convoy.server.system;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.convoy.optimizer.binder.Binder;
-import java.util.zip.CRC32C;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import dev.convoy.types.function.EvaluationContext;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.convoy.parser.SqlParser;
-import dev.convoy.types.SqlType;
-import dev.convoy.parser.syntax.Statement;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table, a view, or the index that stands for a primary key.
@@ -28,8 +29,16 @@ import dev.convoy.plan.catalog.ViewDescriptor;
  * @param table the table itself, or the one that an index belongs to; null for a view
  * @param tableOid the OID of {@code table}
  */
-record CatalogRelation(long oid, String schema, String name, String kind, @Nullable TableDescriptor table, long tableOid,
-    Supplier<List<ColumnDescriptor>> columns, @Nullable String definition, double rowCount) {
+record CatalogRelation(
+    long oid,
+    String schema,
+    String name,
+    String kind,
+    @Nullable TableDescriptor table,
+    long tableOid,
+    Supplier<List<ColumnDescriptor>> columns,
+    @Nullable String definition,
+    double rowCount) {
   private static final int FIRST_USER_OID = 16_384;
 
   /** Returns the user's relations and the system tables. */
@@ -37,27 +46,62 @@ record CatalogRelation(long oid, String schema, String name, String kind, @Nulla
     Catalog catalog = context.snapshot().getCatalog();
     Set<Long> usedOids = new HashSet<>();
     List<CatalogRelation> relations = new ArrayList<>();
-    for (TableDescriptor table : Stream.concat(SystemCatalog.getSystemTables().stream(), catalog.getTables().stream()).toList()) {
+    for (TableDescriptor table :
+        Stream.concat(SystemCatalog.getSystemTables().stream(), catalog.getTables().stream())
+            .toList()) {
       long oid = allocateOid(table.schema() + "." + table.name(), usedOids);
       boolean isStored = table.distribution() != TableDistribution.VIRTUAL;
-      relations.add(new CatalogRelation(oid, table.schema(), table.name(), isStored ? "r" : "v", isStored ? table : null, oid, table::columns, null,
-          isStored ? catalog.getStatistics(table.tableId()).rowCount() : -1));
+      relations.add(
+          new CatalogRelation(
+              oid,
+              table.schema(),
+              table.name(),
+              isStored ? "r" : "v",
+              isStored ? table : null,
+              oid,
+              table::columns,
+              null,
+              isStored ? catalog.getStatistics(table.tableId()).rowCount() : -1));
       if (!table.primaryKey().isEmpty()) {
         String name = table.name() + "_pkey";
-        String definition = "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)".formatted(
-            SchemaFormatter.quoteName(name), SchemaFormatter.quoteName(table.name()), SchemaFormatter.joinColumnNames(table, table.primaryKey()));
-        relations.add(new CatalogRelation(allocateOid(name, usedOids), table.schema(), name, "i", table, oid,
-            () -> table.primaryKey().stream().map(table.columns()::get).toList(), definition, -1));
+        String definition =
+            "CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)"
+                .formatted(
+                    SchemaFormatter.quoteName(name),
+                    SchemaFormatter.quoteName(table.name()),
+                    SchemaFormatter.joinColumnNames(table, table.primaryKey()));
+        relations.add(
+            new CatalogRelation(
+                allocateOid(name, usedOids),
+                table.schema(),
+                name,
+                "i",
+                table,
+                oid,
+                () -> table.primaryKey().stream().map(table.columns()::get).toList(),
+                definition,
+                -1));
       }
     }
     for (ViewDescriptor view : catalog.getViews()) {
-      relations.add(new CatalogRelation(allocateOid(view.schema() + "." + view.name(), usedOids), view.schema(), view.name(), "v", null, 0,
-          () -> bindViewColumns(view, context), view.querySql(), -1));
+      relations.add(
+          new CatalogRelation(
+              allocateOid(view.schema() + "." + view.name(), usedOids),
+              view.schema(),
+              view.name(),
+              "v",
+              null,
+              0,
+              () -> bindViewColumns(view, context),
+              view.querySql(),
+              -1));
     }
     return relations;
   }
 
-  /** Derives a 31-bit OID from a name, so that it is the same in every statement and on every node. */
+  /**
+   * Derives a 31-bit OID from a name, so that it is the same in every statement and on every node.
+   */
   static long allocateOid(String name, Set<Long> usedOids) {
     CRC32C checksum = new CRC32C();
     checksum.update(name.getBytes(UTF_8));
@@ -68,9 +112,21 @@ record CatalogRelation(long oid, String schema, String name, String kind, @Nulla
     return oid;
   }
 
-  private static List<ColumnDescriptor> bindViewColumns(ViewDescriptor view, SystemContext context) {
-    Binder binder = new Binder(new SystemCatalog(context.snapshot().getCatalog()), EvaluationContext.DEFAULT, new SystemFunctions(context.session(), context.settings()));
-    List<SqlType> types = binder.describe(new Statement.Select(SqlParser.parseQuery(view.querySql())), List.of()).columnTypes();
-    return IntStream.range(0, view.columnNames().size()).mapToObj(index -> new ColumnDescriptor(view.columnNames().get(index), types.get(index), true, null)).toList();
+  private static List<ColumnDescriptor> bindViewColumns(
+      ViewDescriptor view, SystemContext context) {
+    Binder binder =
+        new Binder(
+            new SystemCatalog(context.snapshot().getCatalog()),
+            EvaluationContext.DEFAULT,
+            new SystemFunctions(context.session(), context.settings()));
+    List<SqlType> types =
+        binder
+            .describe(new Statement.Select(SqlParser.parseQuery(view.querySql())), List.of())
+            .columnTypes();
+    return IntStream.range(0, view.columnNames().size())
+        .mapToObj(
+            index ->
+                new ColumnDescriptor(view.columnNames().get(index), types.get(index), true, null))
+        .toList();
   }
 }

@@ -1,39 +1,59 @@
 package dev.convoy.server.system;
 
-import java.util.ArrayList;
 import dev.convoy.plan.catalog.Catalog;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.convoy.server.security.Role;
-import java.util.Set;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The statement that creates a table, a view or a role. */
 record Definition(int creationOrder, String kind, String name, String sql) {
-  /** Returns the definitions in an order in which they can be run. Only a superuser gets the roles. */
+  /**
+   * Returns the definitions in an order in which they can be run. Only a superuser gets the roles.
+   */
   static List<Definition> listAll(SystemContext context) {
     List<Definition> definitions = new ArrayList<>();
     Catalog catalog = context.snapshot().getCatalog();
     for (TableDescriptor table : catalog.getTables()) {
-      definitions.add(new Definition(definitions.size(), "table", table.name(), SchemaFormatter.formatCreateTable(table)));
+      definitions.add(
+          new Definition(
+              definitions.size(), "table", table.name(), SchemaFormatter.formatCreateTable(table)));
     }
     Set<ViewDescriptor> views = new LinkedHashSet<>();
     catalog.getViews().forEach(view -> addAfterDependencies(view, catalog, views));
     for (ViewDescriptor view : views) {
-      definitions.add(new Definition(definitions.size(), "view", view.name(), SchemaFormatter.formatCreateView(view)));
+      definitions.add(
+          new Definition(
+              definitions.size(), "view", view.name(), SchemaFormatter.formatCreateView(view)));
     }
     if (context.getRole().isSuperuser()) {
       // The administrator's password belongs to the cluster, not to its data.
-      Role.listAll(context.snapshot()).stream().filter(role -> !role.name().equals(Role.ADMINISTRATOR.name()))
-          .forEachOrdered(role -> definitions.add(new Definition(definitions.size(), "role", role.name(), SchemaFormatter.formatCreateRole(role))));
+      Role.listAll(context.snapshot()).stream()
+          .filter(role -> !role.name().equals(Role.ADMINISTRATOR.name()))
+          .forEachOrdered(
+              role ->
+                  definitions.add(
+                      new Definition(
+                          definitions.size(),
+                          "role",
+                          role.name(),
+                          SchemaFormatter.formatCreateRole(role))));
     }
     return definitions;
   }
 
-  private static void addAfterDependencies(ViewDescriptor view, Catalog catalog, Set<ViewDescriptor> views) {
+  private static void addAfterDependencies(
+      ViewDescriptor view, Catalog catalog, Set<ViewDescriptor> views) {
     if (!views.contains(view)) {
-      view.dependencies().forEach(name -> catalog.findView(view.schema(), name).ifPresent(dependency -> addAfterDependencies(dependency, catalog, views)));
+      view.dependencies()
+          .forEach(
+              name ->
+                  catalog
+                      .findView(view.schema(), name)
+                      .ifPresent(dependency -> addAfterDependencies(dependency, catalog, views)));
       views.add(view);
     }
   }

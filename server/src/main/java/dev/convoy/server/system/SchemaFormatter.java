@@ -1,15 +1,14 @@
 package dev.convoy.server.system;
 
-import dev.convoy.server.security.Role;
-import dev.convoy.plan.catalog.ViewDescriptor;
-
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.Role;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Formats schema objects as SQL. */
 public final class SchemaFormatter {
@@ -26,29 +25,55 @@ public final class SchemaFormatter {
   static String formatCreateTable(TableDescriptor table) {
     List<String> elements = new ArrayList<>();
     for (ColumnDescriptor column : table.columns()) {
-      elements.add(quoteName(column.name()) + " " + column.type() + (column.isNullable() ? "" : " NOT NULL")
-          + (column.defaultSql() == null ? "" : " DEFAULT " + column.defaultSql()));
+      elements.add(
+          quoteName(column.name())
+              + " "
+              + column.type()
+              + (column.isNullable() ? "" : " NOT NULL")
+              + (column.defaultSql() == null ? "" : " DEFAULT " + column.defaultSql()));
     }
     if (!table.primaryKey().isEmpty()) {
       elements.add("PRIMARY KEY (" + joinColumnNames(table, table.primaryKey()) + ")");
     }
-    String options = getOptions(table).entrySet().stream().map(option -> option.getKey() + " = " + quoteLiteral(option.getValue())).collect(Collectors.joining(", "));
-    return "CREATE TABLE %s (%s) WITH (%s)".formatted(quoteName(table.name()), String.join(", ", elements), options);
+    String options =
+        getOptions(table).entrySet().stream()
+            .map(option -> option.getKey() + " = " + quoteLiteral(option.getValue()))
+            .collect(Collectors.joining(", "));
+    return "CREATE TABLE %s (%s) WITH (%s)"
+        .formatted(quoteName(table.name()), String.join(", ", elements), options);
   }
 
   static String formatCreateView(ViewDescriptor view) {
-return "CREATE VIEW %s (%s) AS %s".formatted(quoteName(view.name()), view.columnNames().stream().map(SchemaFormatter::quoteName).collect(Collectors.joining(", ")), view.querySql());
-}
+    return "CREATE VIEW %s (%s) AS %s"
+        .formatted(
+            quoteName(view.name()),
+            view.columnNames().stream()
+                .map(SchemaFormatter::quoteName)
+                .collect(Collectors.joining(", ")),
+            view.querySql());
+  }
 
-static String formatCreateRole(Role role) {
-String name = quoteName(role.name());
-StringBuilder sql = new StringBuilder("CREATE ROLE " + name + (role.canLogin() ? " LOGIN" : "") + (role.isSuperuser() ? " SUPERUSER" : "")
- + (role.password() == null ? "" : " PASSWORD " + quoteLiteral(role.password().toStoredForm())) + (role.canWrite() ? " IN ROLE " + Role.WRITER_ROLE_NAME : ""));
-role.settings().forEach((setting, value) -> sql.append("; ALTER ROLE %s SET %s = %s".formatted(name, setting, quoteLiteral(value))));
-return sql.toString();
-}
+  static String formatCreateRole(Role role) {
+    String name = quoteName(role.name());
+    StringBuilder sql =
+        new StringBuilder(
+            "CREATE ROLE "
+                + name
+                + (role.canLogin() ? " LOGIN" : "")
+                + (role.isSuperuser() ? " SUPERUSER" : "")
+                + (role.password() == null
+                    ? ""
+                    : " PASSWORD " + quoteLiteral(role.password().toStoredForm()))
+                + (role.canWrite() ? " IN ROLE " + Role.WRITER_ROLE_NAME : ""));
+    role.settings()
+        .forEach(
+            (setting, value) ->
+                sql.append(
+                    "; ALTER ROLE %s SET %s = %s".formatted(name, setting, quoteLiteral(value))));
+    return sql.toString();
+  }
 
-/** Returns the entries of the table's WITH clause. */
+  /** Returns the entries of the table's WITH clause. */
   static Map<String, String> getOptions(TableDescriptor table) {
     Map<String, String> options = new TreeMap<>();
     if (table.shardKey() < 0) {
@@ -57,12 +82,18 @@ return sql.toString();
       options.put("shard_key", table.columns().get(table.shardKey()).name());
     }
     if (!table.sortKey().isEmpty()) {
-      options.put("sort_key", table.sortKey().stream().map(ordinal -> table.columns().get(ordinal).name()).collect(Collectors.joining(", ")));
+      options.put(
+          "sort_key",
+          table.sortKey().stream()
+              .map(ordinal -> table.columns().get(ordinal).name())
+              .collect(Collectors.joining(", ")));
     }
     return options;
   }
 
   static String joinColumnNames(TableDescriptor table, List<Integer> ordinals) {
-    return ordinals.stream().map(ordinal -> quoteName(table.columns().get(ordinal).name())).collect(Collectors.joining(", "));
+    return ordinals.stream()
+        .map(ordinal -> quoteName(table.columns().get(ordinal).name()))
+        .collect(Collectors.joining(", "));
   }
 }

@@ -1,25 +1,36 @@
 package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.server.activity.QueryLog;
-import dev.convoy.server.security.Role;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.Role;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.server.activity.StatementTrace;
 
 /** What the system tables and functions of one statement are computed from. */
-public record SystemContext(int nodeId, Cluster cluster, Snapshot snapshot, QueryLog queryLog, SessionRegistry sessions,
-    SessionActivity session, StatementTrace trace, Settings settings) {
+public record SystemContext(
+    int nodeId,
+    Cluster cluster,
+    Snapshot snapshot,
+    QueryLog queryLog,
+    SessionRegistry sessions,
+    SessionActivity session,
+    StatementTrace trace,
+    Settings settings) {
   public static final String DATABASE_NAME = "convoy";
 
   /** Returns the current definition of the session's role. Raises 28000 if it has been dropped. */
   public Role getRole() {
     return Role.find(snapshot, session.getUserName())
-        .orElseThrow(() -> new SqlException(SqlState.INVALID_AUTHORIZATION, "role \"" + session.getUserName() + "\" does not exist"));
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.INVALID_AUTHORIZATION,
+                    "role \"" + session.getUserName() + "\" does not exist"));
   }
 
   /** Returns whether the session may see the statements of {@code userName}. */

@@ -35,7 +35,7 @@ public record SystemFunctions(SessionActivity session, Settings settings)
       case "current_database", "current_catalog" -> formatText(SystemContext.DATABASE_NAME);
       case "current_schema" -> formatText("public");
       case "convoy_session_key" -> formatText(session.getKey());
-case "pg_backend_pid" -> Integer.toString(session.getProcessId());
+      case "pg_backend_pid" -> Integer.toString(session.getProcessId());
       default -> null;
     };
   }

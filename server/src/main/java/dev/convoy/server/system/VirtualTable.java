@@ -1,15 +1,15 @@
 package dev.convoy.server.system;
 
-import java.util.ArrayList;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.SqlType;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A system table with one row per object of type {@code T}. */
 final class VirtualTable<T> {
@@ -32,7 +32,9 @@ final class VirtualTable<T> {
     return this;
   }
 
-  /** Adds columns that have {@code value} in every row. {@code columnNames} is separated by spaces. */
+  /**
+   * Adds columns that have {@code value} in every row. {@code columnNames} is separated by spaces.
+   */
   VirtualTable<T> addConstants(String columnNames, SqlType type, @Nullable Object value) {
     for (String columnName : columnNames.split(" ", -1)) {
       addColumn(columnName, type, _ -> value);
@@ -41,7 +43,15 @@ final class VirtualTable<T> {
   }
 
   TableDescriptor createDescriptor(long tableId) {
-    return new TableDescriptor(tableId, schema, name, List.copyOf(columns), TableDistribution.VIRTUAL, -1, List.of(), List.of());
+    return new TableDescriptor(
+        tableId,
+        schema,
+        name,
+        List.copyOf(columns),
+        TableDistribution.VIRTUAL,
+        -1,
+        List.of(),
+        List.of());
   }
 
   Batch readRows(SystemContext context) {
