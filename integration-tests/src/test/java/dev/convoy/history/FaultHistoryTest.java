@@ -16,7 +16,7 @@ class FaultHistoryTest {
   @Test
   void keepsEveryPromiseThroughOneFaultOfEachKind(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    List<FaultKind> kinds = List.of(FaultKind.values());
+    List<FaultKind> kinds = FaultKind.listAvailable();
     History history =
         HistoryMain.recordHistory(
             directory, 3, TestCluster.findFreePorts(), SEED, kinds, kinds.size());

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
 /** Injects one fault at a time, and waits for the cluster to recover from it. */
@@ -18,6 +19,7 @@ final class FaultInjector {
   private static final int MIN_FAULT_MILLISECONDS = 300;
   private static final int MAX_FAULT_MILLISECONDS = 5000;
   private static final int MAX_GAP_MILLISECONDS = 1500;
+  private static final int FLAP_COUNT = 5;
   private static final int CORRUPT_FILE_COUNT = 3;
 
   private final FaultyCluster cluster;
@@ -59,7 +61,11 @@ final class FaultInjector {
     int target = findTarget(role, randomNodeId);
     int other = (target + faultRandom.nextInt(nodeIds.size() - 1)) % nodeIds.size() + 1;
     Duration duration =
-        Duration.ofMillis(faultRandom.nextInt(MIN_FAULT_MILLISECONDS, MAX_FAULT_MILLISECONDS));
+        Duration.ofMillis(faultRandom.nextInt(MIN_FAULT_MILLISECONDS, MAX_FAULT_MILLISECONDS))
+            .plus(
+                kind == FaultKind.LONG_PAUSE || kind == FaultKind.LONG_ISOLATE
+                    ? FaultyCluster.REPLACEMENT_DELAY.plusSeconds(2)
+                    : Duration.ZERO);
     long startTime = System.nanoTime();
     String details = applyFault(kind, target, other, duration, faultRandom);
     List<Integer> missing = cluster.waitUntilUp(RECOVERY_TIMEOUT);
@@ -77,11 +83,17 @@ final class FaultInjector {
             + details;
     Set<Integer> affectedNodeIds =
         switch (kind) {
-          case KILL_TWO, RESTART_CLUSTER, RESTART_CLUSTER_WITH_LOST_DISK -> Set.copyOf(nodeIds);
+          case CLOCK_JUMP -> Set.of();
+          case FLAPPING_LINKS, KILL_TWO, RESTART_CLUSTER, RESTART_CLUSTER_WITH_LOST_DISK ->
+              Set.copyOf(nodeIds);
           case CUT_LINK -> Set.of(target, other);
           case KILL,
               PAUSE,
+              LONG_PAUSE,
               ISOLATE,
+              LONG_ISOLATE,
+              FULL_DISK,
+              KILL_DURING_RECOVERY,
               BLOCK_OUTBOUND,
               BLOCK_INBOUND,
               EMPTY_DISK,
@@ -101,6 +113,7 @@ final class FaultInjector {
             + Duration.ofNanos(endTime - startTime).toMillis()
             + " ms");
     if (!missing.isEmpty()) {
+      cluster.dumpThreads();
       history.violations.add(
           new Violation(
               Promise.RECOVERY, "nodes " + missing + " did not recover from " + description));
@@ -138,12 +151,39 @@ final class FaultInjector {
       FaultKind kind, int target, int other, Duration duration, Random faultRandom)
       throws IOException, InterruptedException {
     switch (kind) {
-      case PAUSE -> {
+      case PAUSE, LONG_PAUSE -> {
         cluster.signalNode(target, "STOP");
         Thread.sleep(duration);
         cluster.signalNode(target, "CONT");
       }
-      case ISOLATE ->
+      case FLAPPING_LINKS -> {
+        for (int round = 0; round < FLAP_COUNT; round++) {
+          long linkSeed = faultRandom.nextLong();
+          cluster
+              .getProxy()
+              .blockLinks(
+                  (source, destination) ->
+                      new SplittableRandom(linkSeed + 1000L * source + destination).nextInt(3)
+                          == 0);
+          Thread.sleep(duration.dividedBy(2));
+        }
+        cluster.getProxy().healLinks();
+      }
+      case CLOCK_JUMP -> {
+        cluster.setClockOffset(target, Duration.ofSeconds(faultRandom.nextInt(-86_400, 86_400)));
+        Thread.sleep(duration.plusSeconds(1));
+      }
+      case FULL_DISK -> {
+        cluster.setDiskFull(target, true);
+        Thread.sleep(duration);
+        cluster.setDiskFull(target, false);
+      }
+      case KILL_DURING_RECOVERY -> {
+        restartWithDiskFault(FaultKind.EMPTY_DISK, target, Duration.ZERO, faultRandom);
+        Thread.sleep(duration);
+        restartNodes(List.of(target), Duration.ZERO);
+      }
+      case ISOLATE, LONG_ISOLATE ->
           blockLinks((source, destination) -> source == target || destination == target, duration);
       case BLOCK_OUTBOUND -> blockLinks((source, _) -> source == target, duration);
       case BLOCK_INBOUND -> blockLinks((_, destination) -> destination == target, duration);

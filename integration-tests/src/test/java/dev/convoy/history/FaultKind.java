@@ -1,5 +1,8 @@
 package dev.convoy.history;
 
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The injected faults. Every node is a gateway; the target is a random node, a shard's leader or
  * the metadata leader.
@@ -13,6 +16,20 @@ enum FaultKind {
   BLOCK_INBOUND,
   /** The target and one other node cannot reach each other; both reach the rest. */
   CUT_LINK,
+  /**
+   * Longer than a gateway's lease and the replacement delay, so that transactions are aborted and
+   * replicas move.
+   */
+  LONG_PAUSE,
+  LONG_ISOLATE,
+  /** Random links fail in one direction, and change every second or so. */
+  FLAPPING_LINKS,
+  /** The target's wall clock jumps by up to a day and stays there. It needs libfaketime. */
+  CLOCK_JUMP,
+  /** Every file write of the target fails, through a file size limit of 0. */
+  FULL_DISK,
+  /** The target restarts with an empty disk, and is killed again while it copies its data. */
+  KILL_DURING_RECOVERY,
   EMPTY_DISK,
   OLD_DISK,
   CORRUPT_DISK,
@@ -23,5 +40,12 @@ enum FaultKind {
    * While another node is down, the target helps to commit writes. Then all stop, and the target
    * returns first, without those writes.
    */
-  RESTART_CLUSTER_WITH_LOST_DISK
+  RESTART_CLUSTER_WITH_LOST_DISK;
+
+  /** Returns the kinds that this machine can inject. */
+  static List<FaultKind> listAvailable() {
+    return Arrays.stream(values())
+        .filter(kind -> kind != CLOCK_JUMP || FaultyCluster.findClockLibrary().isPresent())
+        .toList();
+  }
 }

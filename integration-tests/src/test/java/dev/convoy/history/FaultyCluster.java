@@ -9,11 +9,14 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -26,6 +29,7 @@ import picocli.CommandLine;
  * composed. Node ids count from 1.
  */
 final class FaultyCluster implements AutoCloseable {
+  static final Duration REPLACEMENT_DELAY = Duration.ofSeconds(10);
   private static final int SHARD_COUNT = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int HEALTH_TIMEOUT_MILLISECONDS = 2000;
@@ -44,6 +48,7 @@ final class FaultyCluster implements AutoCloseable {
     this.firstPort = firstPort;
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int nodeId : getNodeIds()) {
+      setClockOffset(nodeId, Duration.ZERO);
       proxy.addNode(nodeId, getPorts(nodeId).getClusterPort());
       startNode(nodeId);
     }
@@ -101,11 +106,32 @@ final class FaultyCluster implements AutoCloseable {
             peers,
             "--shards",
             Integer.toString(SHARD_COUNT),
+            "--replacement-delay-s",
+            Long.toString(REPLACEMENT_DELAY.toSeconds()),
             "--memory",
             "768m",
             "--cores",
             "2");
     builder.environment().putAll(TestCluster.getLauncherEnvironment());
+    findClockLibrary()
+        .ifPresent(
+            library ->
+                builder
+                    .environment()
+                    .putAll(
+                        Map.of(
+                            "LD_PRELOAD",
+                            library.toString(),
+                            "FAKETIME_TIMESTAMP_FILE",
+                            getClockFile(nodeId).toString(),
+                            "FAKETIME_CACHE_DURATION",
+                            "1",
+                            "FAKETIME_DONT_FAKE_MONOTONIC",
+                            "1",
+                            "FAKETIME_FORCE_MONOTONIC_FIX",
+                            "0",
+                            "NO_FAKE_STAT",
+                            "1")));
     processes.put(
         nodeId,
         builder
@@ -128,6 +154,36 @@ final class FaultyCluster implements AutoCloseable {
     runCommand("kill", "-" + signal, Long.toString(processes.get(nodeId).pid()));
   }
 
+  /**
+   * Returns libfaketime if the property {@code convoy.faketime} names it. Log times are then those
+   * of the shifted clocks.
+   */
+  static Optional<Path> findClockLibrary() {
+    return Optional.ofNullable(System.getProperty("convoy.faketime")).map(Path::of);
+  }
+
+  private Path getClockFile(int nodeId) {
+    return directory.resolve("clock-" + nodeId).toAbsolutePath();
+  }
+
+  void setClockOffset(int nodeId, Duration offset) throws IOException {
+    Path newFile =
+        Files.writeString(
+            directory.resolve("clock.new"),
+            String.format(Locale.ROOT, "%+d%n", offset.toSeconds()));
+    Files.move(newFile, getClockFile(nodeId), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void setDiskFull(int nodeId, boolean isFull) {
+    if (processes.get(nodeId).isAlive()) {
+      runCommand(
+          "prlimit",
+          "--pid",
+          Long.toString(processes.get(nodeId).pid()),
+          "--fsize=" + (isFull ? "0" : "unlimited") + ":");
+    }
+  }
+
   private static void runCommand(String... command) {
     CommandResult.run(Map.of(), List.of(command)).getCheckedOutput();
   }
@@ -141,6 +197,15 @@ final class FaultyCluster implements AutoCloseable {
 
   void eraseDisk(int nodeId) {
     runCommand("rm", "-rf", getDataDirectory(nodeId).toString());
+    runCommand("mkdir", getDataDirectory(nodeId).toString());
+  }
+
+  /** Makes every running node write its threads' stacks to its log. */
+  void dumpThreads() throws InterruptedException {
+    getNodeIds().stream()
+        .filter(nodeId -> processes.get(nodeId).isAlive())
+        .forEach(nodeId -> signalNode(nodeId, "QUIT"));
+    Thread.sleep(HEALTH_TIMEOUT_MILLISECONDS);
   }
 
   /** Copies the disk of a node that is stopped. */
@@ -156,8 +221,7 @@ final class FaultyCluster implements AutoCloseable {
 
   void restoreBackup(int nodeId) {
     eraseDisk(nodeId);
-    runCommand(
-        "cp", "-a", getBackupDirectory(nodeId).toString(), getDataDirectory(nodeId).toString());
+    runCommand("cp", "-a", getBackupDirectory(nodeId) + "/.", getDataDirectory(nodeId).toString());
   }
 
   /**

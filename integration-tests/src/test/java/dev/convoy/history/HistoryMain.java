@@ -42,7 +42,7 @@ public final class HistoryMain implements Callable<Integer> {
   private int faultsPerCluster = 36;
 
   @Option(names = "--kinds", split = ",", description = "${COMPLETION-CANDIDATES}. Default: all.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+  private List<FaultKind> kinds = FaultKind.listAvailable();
 
   @Option(names = "--nodes", description = "The node count of a local cluster, at least 3.")
   private int nodeCount = 3;

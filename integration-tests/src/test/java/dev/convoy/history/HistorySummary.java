@@ -68,10 +68,19 @@ final class HistorySummary {
             .mapToLong(write -> write.span().endTime())
             .sorted()
             .toArray();
+    long nextFaultTime =
+        history.faults.stream()
+            .mapToLong(History.Fault::startTime)
+            .filter(time -> time > fault.startTime())
+            .min()
+            .orElse(Long.MAX_VALUE);
     return Duration.ofNanos(
         IntStream.range(1, times.length)
             .filter(index -> times[index] > fault.startTime() && times[index - 1] < fault.endTime())
-            .mapToLong(index -> times[index] - Math.max(times[index - 1], fault.startTime()))
+            .mapToLong(
+                index ->
+                    Math.min(times[index], nextFaultTime)
+                        - Math.max(times[index - 1], fault.startTime()))
             .max()
             .orElse(0));
   }

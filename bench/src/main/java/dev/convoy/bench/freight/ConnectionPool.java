@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -34,6 +36,7 @@ final class ConnectionPool implements AutoCloseable {
 
   private static final class Slot {
     private int hostIndex;
+    private long connectTime;
     private @Nullable Connection connection;
 
     Slot(int hostIndex) {
@@ -45,6 +48,12 @@ final class ConnectionPool implements AutoCloseable {
   private final List<String> setupStatements;
   private final Duration timeout;
   private final BlockingQueue<Slot> idleSlots;
+
+  /**
+   * When a connection to each host last broke. The older connections to that host are not used
+   * again.
+   */
+  private final Map<Integer, Long> hostFailureTimes = new ConcurrentHashMap<>();
 
   /** {@code timeout} limits the wait for a connection, and each statement. */
   ConnectionPool(
@@ -71,6 +80,7 @@ final class ConnectionPool implements AutoCloseable {
         slots.stream().<Callable<?>>map(slot -> () -> getConnection(slot)).toList());
   }
 
+  /** Throws SQLRecoverableException if the connection broke. */
   <T> T runOperation(Operation<T> operation) throws SQLException, InterruptedException {
     Slot slot = idleSlots.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
     if (slot == null) {
@@ -79,18 +89,31 @@ final class ConnectionPool implements AutoCloseable {
     }
     try {
       return operation.run(getConnection(slot));
+    } catch (SQLException failure) {
+      if (slot.connection != null && slot.connection.isClosed()) {
+        hostFailureTimes.put(slot.hostIndex % cluster.getHostCount(), System.nanoTime());
+        throw new java.sql.SQLRecoverableException(
+            failure.getMessage(), failure.getSQLState(), failure);
+      }
+      throw failure;
     } finally {
       idleSlots.add(slot);
     }
   }
 
   private Connection getConnection(Slot slot) throws SQLException {
-    if (slot.connection != null && slot.connection.isClosed()) {
+    if (slot.connection != null
+        && (slot.connection.isClosed()
+            || hostFailureTimes.getOrDefault(
+                    slot.hostIndex % cluster.getHostCount(), slot.connectTime)
+                > slot.connectTime)) {
+      slot.connection.close();
       slot.connection = null;
       slot.hostIndex++;
     }
     for (int attempt = 1; slot.connection == null; attempt++) {
       try {
+        slot.connectTime = System.nanoTime();
         slot.connection = openConnection(slot.hostIndex);
       } catch (SQLException failure) {
         slot.hostIndex++;

@@ -55,6 +55,14 @@ sealed interface Event {
     }
   }
 
+  /** A query was sent again, because its connection broke. */
+  record Resend(double arrivalSeconds) implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("resend", arrivalSeconds);
+    }
+  }
+
   /** A query's result, as {@link Sql#queryText} formats it. */
   record Answer(
       QueryTemplate template, QueryParameters parameters, long snapshotVersion, String rows)
@@ -100,6 +108,7 @@ sealed interface Event {
                   Long.parseLong(fields[7]),
                   Boolean.parseBoolean(fields[8])),
               fields[9]);
+      case "resend" -> new Resend(Double.parseDouble(fields[1]));
       case "answer" ->
           new Answer(
               QueryTemplate.findByPrefix(fields[1]),

@@ -146,7 +146,10 @@ final class LoadDriver {
       throws InterruptedException {
     Event.Timing timing;
     try {
-      timing = pool.runOperation(statement);
+      timing =
+          kind.equals(Event.Timing.WRITE_KIND)
+              ? pool.runOperation(statement)
+              : runQuery(arrivalSeconds, pool, statement);
     } catch (SQLException failure) {
       timing =
           new Event.Timing(
@@ -158,6 +161,21 @@ final class LoadDriver {
     }
     log.appendEvent(timing);
     return timing;
+  }
+
+  /**
+   * Sends a query once more if its connection broke, as an application's pool would. The latency
+   * includes both attempts.
+   */
+  private Event.Timing runQuery(
+      double arrivalSeconds, ConnectionPool pool, ConnectionPool.Operation<Event.Timing> query)
+      throws SQLException, InterruptedException {
+    try {
+      return pool.runOperation(query);
+    } catch (java.sql.SQLRecoverableException _) {
+      log.appendEvent(new Event.Resend(arrivalSeconds));
+      return pool.runOperation(query);
+    }
   }
 
   /** Finds out whether a write committed, and between which versions, by looking for its effect. */

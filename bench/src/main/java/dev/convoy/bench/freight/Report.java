@@ -14,12 +14,17 @@ final class Report {
   private static final int MAX_LISTED_ERROR_COUNT = 5;
 
   private final List<Event.Start> starts;
+  private final long resendCount;
   private final List<Event.Timing> timings;
   private final List<Event.Timing> queries;
   private final List<Event.Timing> dashboards;
 
   Report(List<Event> events) {
     starts = Event.selectKind(events, Event.Start.class);
+    resendCount =
+        Event.selectKind(events, Event.Resend.class).stream()
+            .filter(resend -> resend.arrivalSeconds() >= 0)
+            .count();
     timings =
         Event.selectKind(events, Event.Timing.class).stream()
             .filter(timing -> timing.arrivalSeconds() >= 0)
@@ -97,6 +102,7 @@ final class Report {
                         WINDOW_SECONDS,
                         worst.getValue(),
                         worst.getKey())));
+    lines.add("queries sent again after their connection broke: " + resendCount);
     lines.add(
         "queries above their round-trip bound: "
             + queries.stream().filter(timing -> !timing.counters().isWithinBound()).count());

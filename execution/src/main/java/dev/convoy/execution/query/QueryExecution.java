@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryExecution implements BatchSource {
   // Results up to this size are complete before the first row is returned, so any failure can be
   // retried.
-  private static final int WITHHELD_ROW_COUNT = 4096;
+  private static final long WITHHELD_BYTE_COUNT = 4 << 20;
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long BACKOFF_MILLIS = 40;
@@ -137,13 +137,15 @@ public final class QueryExecution implements BatchSource {
     CoordinatedAttempt current = coordinator.startAttempt(request, suspicions);
     attempt = current;
     waiter.checkpoint();
-    for (int rowCount = 0; rowCount < WITHHELD_ROW_COUNT; ) {
+    for (long byteCount = 0; byteCount < WITHHELD_BYTE_COUNT; ) {
       Batch batch = readAttempt(current);
       if (batch == null) {
         return;
       }
-      withheld.add(batch.copy());
-      rowCount += batch.getRowCount();
+      Batch copy = batch.copy();
+      withheld.add(copy);
+      // A result may have no column.
+      byteCount += Math.max(copy.getRetainedBytes(), copy.getRowCount());
     }
   }
 
