@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean isGreeted;
   private List<ByteBuf> queue = new ArrayList<>();
   private long unwrittenBytes;
+  private boolean isFlushRequested;
   private CompletableFuture<Void> writability = new CompletableFuture<>();
   private @Nullable Channel channel;
   private @Nullable SqlException failure;
@@ -94,14 +96,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * Queues a frame; the future completes when the connection is established and its queue is short.
    * Frames queued together share one system call.
    */
-  synchronized CompletableFuture<Void> write(ByteBuf frame) {
+  CompletableFuture<Void> write(ByteBuf frame) {
+    return write(frame, false);
+  }
+
+  /**
+   * A deferrable frame waits up to a millisecond for others, and its sender is not interrupted by
+   * the event loop.
+   */
+  synchronized CompletableFuture<Void> write(ByteBuf frame, boolean isDeferrable) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
     queue.add(frame);
     unwrittenBytes += frame.readableBytes();
-    if (queue.size() == 1 && isGreeted) {
+    if (isGreeted && !isDeferrable && !isFlushRequested) {
+      isFlushRequested = true;
       requireNonNull(channel).eventLoop().execute(this::flushQueue);
+    } else if (isGreeted && queue.size() == 1) {
+      var _ =
+          requireNonNull(channel).eventLoop().schedule(this::flushQueue, 1, TimeUnit.MILLISECONDS);
     }
     if (unwrittenBytes > MAX_QUEUED_BYTES && writability.isDone()) {
       writability = new CompletableFuture<>();
@@ -188,6 +202,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Channel target;
     synchronized (this) {
       frames = queue;
+      isFlushRequested = false;
       queue = new ArrayList<>();
       target = requireNonNull(channel);
     }

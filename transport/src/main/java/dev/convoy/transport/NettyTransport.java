@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class NettyTransport implements Transport, Connection.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
 
+  // From this size, a query sends so many frames that saving system calls is worth a millisecond.
+  private static final int MIN_DEFERRING_PEER_COUNT = 16;
+
   private final TransportConfiguration configuration;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final Map<Integer, Handler<?>> handlers = new ConcurrentHashMap<>();
@@ -203,9 +206,9 @@ final class NettyTransport implements Transport, Connection.Listener {
     if (!connection.isGreeted()) {
       acceptHello(connection, frame);
     }
-    Peer peer = connection.isOutbound() ? peers.get(connection.getPeerId()) : null;
+    Peer peer = peers.get(connection.getPeerId());
     if (peer != null) {
-      peer.markAnswered();
+      peer.markHeard(connection.isOutbound());
     }
     switch (frame.kind()) {
       case HELLO, PONG -> {}
@@ -343,7 +346,8 @@ final class NettyTransport implements Transport, Connection.Listener {
     try {
       ByteBuf frame = Frame.encode(Frame.Kind.MESSAGE, endpoint.name().hashCode(), 0, message);
       count(counters, TrafficCounters::bytes, frame.readableBytes());
-      return getConnection(nodeId, endpoint).write(frame);
+      return getConnection(nodeId, endpoint)
+          .write(frame, counters != null && peers.size() >= MIN_DEFERRING_PEER_COUNT);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -14,7 +14,7 @@ final class Peer {
   // Counted in ticks, not in time, so that a pause of this process does not condemn its peers.
   private static final int PING_TIMEOUT_TICKS = 20;
   private static final int RETRY_TICKS = 4;
-  private static final long RECENT_NANOS = 100_000_000;
+  private static final long RECENT_NANOS = 300_000_000;
 
   private final InetSocketAddress address;
   private final Function<TrafficClass, Connection> connector;
@@ -46,11 +46,16 @@ final class Peer {
     return connection;
   }
 
-  /** Records a frame on an outbound connection, which shows that both directions work. */
-  void markAnswered() {
+  /**
+   * Records a frame from the peer. Only an answer, on an outbound connection, shows that both
+   * directions work.
+   */
+  void markHeard(boolean isAnswer) {
     lastHeardNanos = System.nanoTime();
-    isReachable = true;
-    isPingPending = false;
+    if (isAnswer) {
+      isReachable = true;
+      isPingPending = false;
+    }
   }
 
   void markUnreachable() {

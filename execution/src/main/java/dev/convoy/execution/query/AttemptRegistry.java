@@ -29,7 +29,7 @@ final class AttemptRegistry {
   // How long frames wait for their attempt's request, and how long late frames are recognized.
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
   // Probes between workers grow with the square of their count, so only slow attempts send them.
-  private static final long PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Transport transport;
   private final NodeResources resources;

@@ -33,7 +33,7 @@ final class CoordinatedAttempt implements BatchSource {
   // The reports normally follow the last frames closely, so most attempts need no stop message.
   private static final Executor STOP_DELAY =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
-  private static final long PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  private static final long PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final Transport transport;

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class QueryCoordinator implements AutoCloseable {
   private static final long PROBE_PERIOD_MILLIS = 100;
-  private static final long MAINTENANCE_PERIOD_MILLIS = 1000;
+  private static final long MAINTENANCE_PERIOD_MILLIS = 2000;
   private static final int MIN_SLOT_COUNT = 16;
 
   private final Transport transport;

@@ -6,12 +6,14 @@ import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Chooses a replica for each shard and groups the shards into workers.
@@ -48,20 +50,8 @@ final class ReplicaSelector {
             && getPenalty(localId, suspicions) == 0
             && shardIds.stream()
                 .allMatch(shardId -> request.replicaNodeIds().apply(shardId).contains(localId));
-    int preferredPosition = ThreadLocalRandom.current().nextInt(1 << 20);
-    Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
-    for (int shardId : shardIds) {
-      int nodeId =
-          isLocal
-              ? localId
-              : selectReplica(
-                  shardId,
-                  request.replicaNodeIds().apply(shardId),
-                  preferredPosition,
-                  shardsByNode,
-                  suspicions);
-      shardsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(shardId);
-    }
+    Map<Integer, List<Integer>> shardsByNode =
+        isLocal ? Map.of(localId, shardIds) : spreadShards(request, shardIds, suspicions);
     List<WorkerLayout.Worker> workers = new ArrayList<>();
     shardsByNode.forEach(
         (nodeId, shards) -> {
@@ -101,33 +91,63 @@ final class ReplicaSelector {
     failureNanos.put(nodeId, System.nanoTime());
   }
 
-  private int selectReplica(
-      int shardId,
-      List<Integer> replicas,
-      int preferredPosition,
-      Map<Integer, List<Integer>> shardsByNode,
-      Map<Integer, Integer> suspicions) {
-    int bestNodeId = 0;
-    long bestCost = Long.MAX_VALUE;
-    for (int i = 0; i < replicas.size(); i++) {
-      int nodeId = replicas.get((preferredPosition + i) % replicas.size());
-      // In order of weight: failures, shards of this query, shards of this coordinator's other
-      // queries.
-      long cost =
-          ((long) getPenalty(nodeId, suspicions) << 40)
-              + ((long) shardsByNode.getOrDefault(nodeId, List.of()).size() << 20)
-              + activeShardCounts.getOrDefault(nodeId, 0);
-      if (transport.isReachable(nodeId) && cost < bestCost) {
-        bestNodeId = nodeId;
-        bestCost = cost;
+  private Map<Integer, List<Integer>> spreadShards(
+      QueryRequest request, List<Integer> shardIds, Map<Integer, Integer> suspicions) {
+    List<List<Integer>> replicaLists =
+        shardIds.stream().map(request.replicaNodeIds()::apply).toList();
+    int position = selectPosition(replicaLists);
+    int fairShare =
+        Math.ceilDiv(
+            shardIds.size(),
+            Math.max(1, (int) replicaLists.stream().flatMap(List::stream).distinct().count()));
+    Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
+    for (int index = 0; index < shardIds.size(); index++) {
+      List<Integer> replicas = replicaLists.get(index);
+      int bestNodeId = 0;
+      long bestCost = Long.MAX_VALUE;
+      for (int offset = 0; offset < replicas.size(); offset++) {
+        int nodeId = replicas.get((position + offset) % replicas.size());
+        int excess =
+            Math.max(0, shardsByNode.getOrDefault(nodeId, List.of()).size() + 1 - fairShare);
+        long cost = ((long) getPenalty(nodeId, suspicions) << Integer.SIZE) + excess;
+        if (transport.isReachable(nodeId) && cost < bestCost) {
+          bestNodeId = nodeId;
+          bestCost = cost;
+        }
       }
+      if (bestCost == Long.MAX_VALUE) {
+        throw new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "shard "
+                + shardIds.get(index)
+                + " is unavailable: none of its nodes "
+                + replicas
+                + " is reachable");
+      }
+      shardsByNode.computeIfAbsent(bestNodeId, _ -> new ArrayList<>()).add(shardIds.get(index));
     }
-    if (bestCost == Long.MAX_VALUE) {
-      throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "shard " + shardId + " is unavailable: none of its nodes " + replicas + " is reachable");
-    }
-    return bestNodeId;
+    return shardsByNode;
+  }
+
+  /**
+   * Returns the position in the replica lists whose nodes have the least work from this
+   * coordinator; ties are broken at random.
+   */
+  private int selectPosition(List<List<Integer>> replicaLists) {
+    int positionCount = replicaLists.stream().mapToInt(List::size).max().orElse(1);
+    int start = ThreadLocalRandom.current().nextInt(positionCount);
+    return IntStream.range(start, start + positionCount)
+        .boxed()
+        .min(
+            Comparator.comparingInt(
+                position ->
+                    replicaLists.stream()
+                        .mapToInt(
+                            replicas ->
+                                activeShardCounts.getOrDefault(
+                                    replicas.get(position % replicas.size()), 0))
+                        .sum()))
+        .orElseThrow();
   }
 
   private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {

@@ -4,31 +4,53 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Encodes batches for exchanges and spill files: integers are bit-packed against their minimum. Not
- * a stored format.
- */
+/** Encodes batches for exchanges, spill files and the row samples of statistics. */
 public final class BatchCodec {
-  // One unaligned 8-byte read covers a value of up to 56 bits at any bit offset.
-  private static final int MAX_PACKED_WIDTH = 56;
+  private static final int FLAT = 0;
+  private static final int CONSTANT = 1;
+  private static final int DICTIONARY = 2;
+  // An earlier column plus a constant, such as the two ends of a time window.
+  private static final int SHIFTED = 3;
+  private static final int MIN_ENCODED_ROW_COUNT = 16;
 
   private BatchCodec() {}
 
   public static void write(Batch batch, ByteWriter output) {
-    output.writeVarLong(batch.getRowCount());
-    for (int i = 0; i < batch.getColumnCount(); i++) {
-      writeVector(batch.getVector(i).flatten(), batch.getRowCount(), output);
+    int rowCount = batch.getRowCount();
+    output.writeVarLong(rowCount);
+    for (int column = 0; column < batch.getColumnCount(); column++) {
+      Vector vector = batch.getVector(column);
+      int baseColumn = findShiftBase(batch, column);
+      if (vector instanceof ConstantVector constant && rowCount >= MIN_ENCODED_ROW_COUNT) {
+        output.writeByte(CONSTANT);
+        writeVector(constant.getSingleRow(), 1, output);
+      } else if (vector instanceof DictionaryVector encoded
+          && rowCount >= MIN_ENCODED_ROW_COUNT
+          && encoded.getDictionary().getRowCount() <= rowCount / 4) {
+        output.writeByte(DICTIONARY);
+        writeDictionary(encoded, output);
+      } else if (baseColumn >= 0) {
+        output.writeByte(SHIFTED);
+        output.writeVarLong(baseColumn);
+        output.writeVarLong(
+            ((LongVector) vector).getValues()[0]
+                - ((LongVector) batch.getVector(baseColumn)).getValues()[0]);
+      } else {
+        output.writeByte(FLAT);
+        writeVector(vector.flatten(), rowCount, output);
+      }
     }
   }
 
@@ -37,13 +59,86 @@ public final class BatchCodec {
     return readInto(input, types.stream().map(FlatVector::create).toArray(FlatVector[]::new));
   }
 
-  /** Returns a batch over {@code vectors}, which are overwritten. */
+  /** Returns a batch that may use {@code vectors}, which are overwritten. */
   public static Batch readInto(ByteReader input, FlatVector[] vectors) {
     int rowCount = input.readVarInt();
-    for (FlatVector vector : vectors) {
-      readVector(input, vector, rowCount);
+    Vector[] decoded = new Vector[vectors.length];
+    for (int column = 0; column < vectors.length; column++) {
+      FlatVector vector = vectors[column];
+      decoded[column] =
+          switch (input.readByte()) {
+            case CONSTANT ->
+                new ConstantVector(readNewVector(input, vector.getType(), 1), rowCount);
+            case DICTIONARY -> readDictionary(input, vector.getType(), rowCount);
+            case SHIFTED -> {
+              long[] base = ((LongVector) vectors[input.readVarInt()]).getValues();
+              long shift = input.readVarLong();
+              vector.reset(rowCount);
+              long[] values = ((LongVector) vector).getValues();
+              for (int row = 0; row < rowCount; row++) {
+                values[row] = base[row] + shift;
+              }
+              yield vector;
+            }
+            default -> {
+              readVector(input, vector, rowCount);
+              yield vector;
+            }
+          };
     }
-    return new Batch(rowCount, vectors);
+    return new Batch(rowCount, decoded);
+  }
+
+  /** Returns an earlier column from which {@code column} differs by a constant, or -1. */
+  private static int findShiftBase(Batch batch, int column) {
+    int rowCount = batch.getRowCount();
+    if (rowCount < MIN_ENCODED_ROW_COUNT
+        || !(batch.getVector(column) instanceof LongVector vector)
+        || vector.mayHaveNulls()) {
+      return -1;
+    }
+    long[] values = vector.getValues();
+    for (int candidate = 0; candidate < column; candidate++) {
+      if (batch.getVector(candidate) instanceof LongVector base && !base.mayHaveNulls()) {
+        long[] baseValues = base.getValues();
+        int row = 1;
+        while (row < rowCount && values[row] - baseValues[row] == values[0] - baseValues[0]) {
+          row++;
+        }
+        if (row == rowCount) {
+          return candidate;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private static void writeDictionary(DictionaryVector encoded, ByteWriter output) {
+    FlatVector dictionary = encoded.getDictionary();
+    output.writeVarLong(dictionary.getRowCount());
+    writeVector(dictionary, dictionary.getRowCount(), output);
+    long[] indexes = new long[encoded.getRowCount()];
+    for (int row = 0; row < indexes.length; row++) {
+      indexes[row] = encoded.getIndexes()[row];
+    }
+    LongPacking.write(indexes, null, indexes.length, output);
+  }
+
+  private static DictionaryVector readDictionary(ByteReader input, SqlType type, int rowCount) {
+    FlatVector dictionary = readNewVector(input, type, input.readVarInt());
+    long[] widened = new long[rowCount];
+    LongPacking.read(input, widened, rowCount);
+    int[] indexes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = (int) widened[row];
+    }
+    return new DictionaryVector(dictionary, indexes, rowCount);
+  }
+
+  private static FlatVector readNewVector(ByteReader input, SqlType type, int rowCount) {
+    FlatVector vector = FlatVector.create(type);
+    readVector(input, vector, rowCount);
+    return vector;
   }
 
   private static void writeVector(FlatVector vector, int rowCount, ByteWriter output) {
@@ -53,7 +148,7 @@ public final class BatchCodec {
       writeNulls(nulls, rowCount, output);
     }
     switch (vector) {
-      case LongVector longs -> writeLongs(longs.getValues(), nulls, rowCount, output);
+      case LongVector longs -> LongPacking.write(longs.getValues(), nulls, rowCount, output);
       case DoubleVector doubles -> {
         for (int row = 0; row < rowCount; row++) {
           output.writeLong(Double.doubleToRawLongBits(doubles.getValues()[row]));
@@ -65,7 +160,7 @@ public final class BatchCodec {
         for (int row = 0; row < rowCount; row++) {
           lengths[row] = (long) offsets[row + 1] - offsets[row];
         }
-        writeLongs(lengths, null, rowCount, output);
+        LongPacking.write(lengths, null, rowCount, output);
         output.writeBytes(text.getBytes(), offsets[0], offsets[rowCount] - offsets[0]);
       }
       case NumericVector numerics -> writeNumerics(numerics, rowCount, output);
@@ -88,7 +183,7 @@ public final class BatchCodec {
       }
     }
     switch (vector) {
-      case LongVector longs -> readLongs(input, longs.getValues(), rowCount);
+      case LongVector longs -> LongPacking.read(input, longs.getValues(), rowCount);
       case DoubleVector doubles -> {
         for (int row = 0; row < rowCount; row++) {
           doubles.getValues()[row] = Double.longBitsToDouble(input.readLong());
@@ -96,7 +191,7 @@ public final class BatchCodec {
       }
       case TextVector text -> {
         long[] lengths = new long[rowCount];
-        readLongs(input, lengths, rowCount);
+        LongPacking.read(input, lengths, rowCount);
         int[] offsets = text.getOffsets();
         for (int row = 0; row < rowCount; row++) {
           offsets[row + 1] = offsets[row] + (int) lengths[row];
@@ -133,8 +228,8 @@ public final class BatchCodec {
     for (int row = 0; row < rowCount; row++) {
       widenedScales[row] = scales[row];
     }
-    writeLongs(widenedScales, numerics.getNulls(), rowCount, output);
-    writeLongs(numerics.getUnscaled(), numerics.getNulls(), rowCount, output);
+    LongPacking.write(widenedScales, numerics.getNulls(), rowCount, output);
+    LongPacking.write(numerics.getUnscaled(), numerics.getNulls(), rowCount, output);
     for (int row = 0; row < rowCount; row++) {
       if (scales[row] == NumericVector.WIDE && !numerics.isNull(row)) {
         BoxedValueCodec.write(numerics.getDecimal(row), output);
@@ -145,81 +240,15 @@ public final class BatchCodec {
   private static void readNumerics(ByteReader input, NumericVector numerics, int rowCount) {
     byte[] scales = numerics.getScales();
     long[] unscaled = numerics.getUnscaled();
-    readLongs(input, unscaled, rowCount);
+    LongPacking.read(input, unscaled, rowCount);
     for (int row = 0; row < rowCount; row++) {
       scales[row] = numerics.isNull(row) ? 0 : (byte) unscaled[row];
     }
-    readLongs(input, unscaled, rowCount);
+    LongPacking.read(input, unscaled, rowCount);
     for (int row = 0; row < rowCount; row++) {
       if (scales[row] == NumericVector.WIDE) {
         numerics.setDecimal(row, (BigDecimal) requireNonNull(BoxedValueCodec.read(input)));
       }
     }
-  }
-
-  private static void writeLongs(
-      long[] values, boolean @Nullable [] nulls, int count, ByteWriter output) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      if (nulls == null || !nulls[i]) {
-        minimum = Math.min(minimum, values[i]);
-        maximum = Math.max(maximum, values[i]);
-      }
-    }
-    int width = minimum > maximum ? 0 : Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
-    output.writeByte(width);
-    if (width > MAX_PACKED_WIDTH) {
-      for (int i = 0; i < count; i++) {
-        output.writeLong(values[i]);
-      }
-      return;
-    }
-    output.writeVarLong(minimum > maximum ? 0 : minimum);
-    if (width == 0) {
-      return;
-    }
-    int position = output.extend(getPackedByteCount(count, width));
-    byte[] bytes = output.getBuffer();
-    long mask = (1L << width) - 1;
-    long pending = 0;
-    int pendingBitCount = 0;
-    for (int i = 0; i < count; i++) {
-      pending |= ((values[i] - minimum) & mask) << pendingBitCount;
-      pendingBitCount += width;
-      ByteWriter.LONGS.set(bytes, position, pending);
-      position += pendingBitCount >>> 3;
-      pending >>>= pendingBitCount & ~7;
-      pendingBitCount &= 7;
-    }
-  }
-
-  private static void readLongs(ByteReader input, long[] values, int count) {
-    int width = input.readByte();
-    if (width > MAX_PACKED_WIDTH) {
-      for (int i = 0; i < count; i++) {
-        values[i] = input.readLong();
-      }
-      return;
-    }
-    long minimum = input.readVarLong();
-    if (width == 0) {
-      Arrays.fill(values, 0, count, minimum);
-      return;
-    }
-    byte[] bytes = input.getBuffer();
-    long bitOffset = 8L * input.skip(getPackedByteCount(count, width));
-    long mask = (1L << width) - 1;
-    for (int i = 0; i < count; i++, bitOffset += width) {
-      values[i] =
-          minimum
-              + (((long) ByteWriter.LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7))
-                  & mask);
-    }
-  }
-
-  /** Includes the padding that lets the last value be read with one 8-byte load. */
-  private static int getPackedByteCount(int count, int width) {
-    return Math.toIntExact((((long) (count - 1) * width) >>> 3) + Long.BYTES);
   }
 }

@@ -9,12 +9,17 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DictionaryVector;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +82,29 @@ class CodecTest {
         assertThat(decoded.getRow(row)).isEqualTo(builder.toBatch().getRow(row));
       }
     }
+  }
+
+  @Test
+  void encodedAndShiftedColumnsSurviveEncoding() {
+    List<Long> times =
+        LongStream.range(0, 200).mapToObj(i -> 1_700_000_000_000_000L - i * i * 1000).toList();
+    Batch batch =
+        new Batch(
+            200,
+            FlatVector.of(SqlType.TIMESTAMP, times),
+            FlatVector.of(SqlType.TIMESTAMP, times.stream().map(time -> time + 7).toList()),
+            ConstantVector.of(SqlType.TEXT, "constant", 200),
+            new DictionaryVector(
+                FlatVector.of(SqlType.TEXT, Arrays.asList("first", null)),
+                IntStream.range(0, 200).map(i -> i % 2).toArray(),
+                200));
+    ByteWriter output = new ByteWriter();
+    BatchCodec.write(batch, output);
+    Batch decoded = BatchCodec.read(new ByteReader(output.toByteArray()), batch.getTypes());
+    for (int row = 0; row < 200; row++) {
+      assertThat(decoded.getRow(row)).isEqualTo(batch.getRow(row));
+    }
+    assertThat(output.getSize()).isLessThan(500);
   }
 
   @Test
