@@ -113,7 +113,7 @@ public final class CardinalityEstimator {
       ColumnEstimate estimate =
           ordinal >= 0 && ordinal < statistics.columns().size() && statistics.rowCount() > 0
               ? ColumnEstimate.createFromStatistics(
-                  column.type(), statistics.columns().get(ordinal))
+                  column.type(), statistics.columns().get(ordinal), rowCount)
               : ColumnEstimate.createUniform(
                   column.type(), isUnique ? rowCount : DEFAULT_DISTINCT_COUNT);
       columns.put(

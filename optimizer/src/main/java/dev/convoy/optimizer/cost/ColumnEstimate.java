@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     position
  * @param maximum the exclusive upper bound
  * @param statistics those of the table column that supplies the values
+ * @param tableRowCount the size of that table, or 0. Columns of one table have no more combinations
+ *     than it has rows
  */
 public record ColumnEstimate(
     double distinctCount,
@@ -23,7 +25,8 @@ public record ColumnEstimate(
     double maxFrequency,
     double minimum,
     double maximum,
-    @Nullable ColumnStatistics statistics) {
+    @Nullable ColumnStatistics statistics,
+    double tableRowCount) {
   /** How many times the mean frequency the most frequent value of a skewed column has. */
   private static final double MIN_SKEW = 50;
 
@@ -39,10 +42,12 @@ public record ColumnEstimate(
         1 / count,
         Double.NEGATIVE_INFINITY,
         Double.POSITIVE_INFINITY,
-        null);
+        null,
+        0);
   }
 
-  static ColumnEstimate createFromStatistics(SqlType type, ColumnStatistics statistics) {
+  static ColumnEstimate createFromStatistics(
+      SqlType type, ColumnStatistics statistics, double tableRowCount) {
     double count = Math.max(1, statistics.distinctCount());
     double maxFrequency = 1 / count;
     for (ColumnStatistics.FrequentValue value : statistics.frequentValues()) {
@@ -56,7 +61,8 @@ public record ColumnEstimate(
         maxFrequency,
         Double.NEGATIVE_INFINITY,
         Double.POSITIVE_INFINITY,
-        statistics);
+        statistics,
+        tableRowCount);
   }
 
   /**
@@ -126,6 +132,11 @@ public record ColumnEstimate(
             > MIN_SKEW;
   }
 
+  /** Returns whether filters have removed most of the values that the table column has. */
+  public boolean isMostlyFiltered() {
+    return statistics != null && distinctCount < statistics.distinctCount() / 2;
+  }
+
   public boolean isClustered() {
     return statistics != null && statistics.isClustered();
   }
@@ -141,21 +152,43 @@ public record ColumnEstimate(
             Math.max(maxFrequency, 1 / count),
             minimum,
             maximum,
-            statistics);
+            statistics,
+            tableRowCount);
   }
 
   ColumnEstimate withNullFraction(double newFraction) {
     return new ColumnEstimate(
-        distinctCount, newFraction, byteCount, maxFrequency, minimum, maximum, statistics);
+        distinctCount,
+        newFraction,
+        byteCount,
+        maxFrequency,
+        minimum,
+        maximum,
+        statistics,
+        tableRowCount);
   }
 
   ColumnEstimate withMaxFrequency(double newFrequency) {
     return new ColumnEstimate(
-        distinctCount, nullFraction, byteCount, newFrequency, minimum, maximum, statistics);
+        distinctCount,
+        nullFraction,
+        byteCount,
+        newFrequency,
+        minimum,
+        maximum,
+        statistics,
+        tableRowCount);
   }
 
   ColumnEstimate withBounds(double newMinimum, double newMaximum) {
     return new ColumnEstimate(
-        distinctCount, nullFraction, byteCount, maxFrequency, newMinimum, newMaximum, statistics);
+        distinctCount,
+        nullFraction,
+        byteCount,
+        maxFrequency,
+        newMinimum,
+        newMaximum,
+        statistics,
+        tableRowCount);
   }
 }

@@ -1,8 +1,10 @@
 package dev.convoy.optimizer.cost;
 
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.types.PhysicalType;
 import java.util.SplittableRandom;
@@ -21,6 +23,7 @@ public final class CostModel {
 
   private static final double DECODE_WORK_PER_BYTE = 0.25;
   private static final double EXPRESSION_WORK = 1;
+  private static final double NUMERIC_DIVISION_WORK = 500;
   private static final double COPY_WORK_PER_BYTE = 0.5;
 
   /**
@@ -30,7 +33,7 @@ public final class CostModel {
 
   private static final double CACHE_MISS_WORK = 35;
   private static final double CACHED_ENTRY_COUNT = 50_000;
-  private static final double INSERT_WORK = 15;
+  private static final double INSERT_WORK = 25;
   private static final double PAIR_WORK = 4;
   private static final double ACCUMULATE_WORK = 0.8;
   private static final double SORT_WORK_PER_LEVEL = 5;
@@ -138,6 +141,22 @@ public final class CostModel {
 
   public static double getDecodeWork(double rowCount, double rowByteCount) {
     return rowCount * rowByteCount * DECODE_WORK_PER_BYTE;
+  }
+
+  /**
+   * Returns the work of {@code expression} when its digits are needed, so that a numeric division
+   * cannot be approximated.
+   */
+  public static double getExactExpressionWork(Expression expression, double rowCount) {
+    boolean dividesNumerics =
+        Expressions.containsMatch(
+            expression,
+            part ->
+                part instanceof Call call
+                    && call.type().getPhysicalType() == PhysicalType.NUMERIC
+                    && call.function().name().equals("/"));
+    return getExpressionWork(expression, rowCount)
+        + (dividesNumerics ? rowCount * NUMERIC_DIVISION_WORK : 0);
   }
 
   public static double getExpressionWork(Expression expression, double rowCount) {

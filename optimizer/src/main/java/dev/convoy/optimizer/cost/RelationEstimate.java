@@ -3,8 +3,12 @@ package dev.convoy.optimizer.cost;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -82,19 +86,10 @@ public record RelationEstimate(
    * partitionCount} random partitions.
    */
   public double getGroupCount(Collection<Column> keys, int partitionCount) {
-    double[] counts =
-        keys.stream().mapToDouble(key -> getColumn(key).distinctCount()).sorted().toArray();
-    double maximum = counts.length == 0 ? 1 : counts[counts.length - 1];
-    double combinationCount = maximum;
-    for (int index = 0; index < counts.length - 1; index++) {
-      // Keys that are grouped together are usually correlated, unless they have few values.
-      combinationCount =
-          Math.min(
-              MAX_ROW_COUNT,
-              combinationCount
-                  * Math.max(
-                      Math.min(counts[index], INDEPENDENT_VALUE_COUNT), Math.sqrt(counts[index])));
-    }
+
+    double maximum =
+        keys.stream().mapToDouble(key -> getColumn(key).distinctCount()).max().orElse(1);
+    double combinationCount = countCombinations(countCombinationsPerTable(keys));
     boolean isSkewed = keys.stream().anyMatch(key -> getColumn(key).isSkewed());
     double groupCount =
         Math.min(
@@ -158,5 +153,40 @@ public record RelationEstimate(
     }
     double topCount = drawCount / Math.log(Math.E + valueCount);
     return topCount * Math.log1p(valueCount / topCount);
+  }
+
+  /**
+   * Returns the combinations of the {@code keys} from each table. A table is recognized by its
+   * size.
+   */
+  private List<Double> countCombinationsPerTable(Collection<Column> keys) {
+    Map<Double, List<Double>> countsByTable = new HashMap<>();
+    for (Column key : keys) {
+      ColumnEstimate column = getColumn(key);
+      countsByTable
+          .computeIfAbsent(
+              column.tableRowCount() > 0 ? column.tableRowCount() : MAX_ROW_COUNT,
+              _ -> new ArrayList<>())
+          .add(column.distinctCount());
+    }
+    List<Double> counts = new ArrayList<>();
+    countsByTable.forEach(
+        (tableRowCount, tableCounts) ->
+            counts.add(Math.min(tableRowCount, countCombinations(tableCounts))));
+    return counts;
+  }
+
+  /** Keys that are grouped together are usually correlated, unless they have few values. */
+  private static double countCombinations(List<Double> counts) {
+    counts.sort(Comparator.reverseOrder());
+    double product = counts.isEmpty() ? 1 : counts.getFirst();
+    for (int index = 1; index < counts.size(); index++) {
+      double count = counts.get(index);
+      product =
+          Math.min(
+              MAX_ROW_COUNT,
+              product * Math.max(Math.min(count, INDEPENDENT_VALUE_COUNT), Math.sqrt(count)));
+    }
+    return product;
   }
 }

@@ -129,10 +129,9 @@ public final class Candidate {
 
   Candidate addExchange(Distribution target, Routing routing, CostModel model) {
     int width = model.getWidth(target.placement());
-    double copyCount = target.isReplicated() ? width : 1;
+    double copyCount = target.isReplicated() ? model.getNodeCount(target.placement()) : 1;
     double transferWork = model.getTransferWork(estimate);
-    double sendWork =
-        transferWork * (target.isReplicated() ? model.getNodeCount(target.placement()) : 1);
+    double sendWork = transferWork * copyCount;
     double receivedFraction = 1;
     if (routing instanceof Routing.Hash hash) {
       double frequency = estimate.getMaxFrequency(hash.keys());

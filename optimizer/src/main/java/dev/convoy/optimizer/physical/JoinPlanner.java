@@ -181,13 +181,15 @@ public final class JoinPlanner {
         CostModel.getLookupWork(
             probe.estimate.rowCount() * effect.passFraction(), entryCount, keyCount);
     Candidate driver = placement.getDriver();
+    boolean isBuildShared = build.node instanceof Exchange && build.distribution.isReplicated();
     double cost =
-        build.getCostOfWork(buildWork, model)
+        (isBuildShared
+                ? model.getCost(buildWork, 1, model.getNodeCount(distribution.placement()))
+                : build.getCostOfWork(buildWork, model))
             + probe.getCostOfWork(probeWork, model)
             + driver.getCostOfWork(matchWork, model)
             + model.getOperatorCost(distribution.placement());
 
-    boolean isBuildShared = build.node instanceof Exchange && build.distribution.isReplicated();
     HashJoin node =
         new HashJoin(
             kind,

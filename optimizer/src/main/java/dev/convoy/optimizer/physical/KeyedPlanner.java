@@ -22,6 +22,9 @@ import java.util.function.UnaryOperator;
  * The first two can also reduce their input before the exchange.
  */
 public final class KeyedPlanner {
+  private static final double MIN_UNREDUCED_ROW_COUNT = 100_000;
+  private static final double MIN_UNREDUCED_GROUP_FRACTION = 0.05;
+
   private KeyedPlanner() {}
 
   public static void planAggregate(
@@ -53,6 +56,13 @@ public final class KeyedPlanner {
         candidate -> addAggregate(aggregate, candidate, estimate, model),
         output);
     AggregateSplit split = AggregateSplit.splitCalls(aggregate.aggregates(), ids);
+    if (split == null || isReductionUseless(input, estimate)) {
+      planAfterExchange(
+          aggregate.keys(),
+          input,
+          candidate -> addAggregate(aggregate, candidate, estimate, model),
+          output);
+    }
     if (split != null) {
       Aggregate partial =
           new Aggregate(aggregate.input(), aggregate.keys(), split.partialCalls(), true);
@@ -79,6 +89,9 @@ public final class KeyedPlanner {
     CostModel model = output.model;
     UnaryOperator<Candidate> global = candidate -> addTopN(top, candidate, estimate, model);
     planColocated(top, top.keys(), input, global, output);
+    if (isReductionUseless(input, estimate)) {
+      planAfterExchange(top.keys(), input, global, output);
+    }
     planTwoPhases(
         top.keys(),
         input,
@@ -101,13 +114,22 @@ public final class KeyedPlanner {
     double work =
         CostModel.getSortWork(estimate, estimate.rowCount())
             + CostModel.getAccumulateWork(estimate.rowCount(), 4 * window.calls().size());
-    planColocated(
-        window,
-        window.partitionKeys(),
-        input,
+    UnaryOperator<Candidate> operator =
         candidate ->
-            candidate.addOperator(window, candidate.distribution, estimate, work, output.model),
-        output);
+            candidate.addOperator(window, candidate.distribution, estimate, work, output.model);
+    planColocated(window, window.partitionKeys(), input, operator, output);
+    planAfterExchange(window.partitionKeys(), input, operator, output);
+  }
+
+  /**
+   * Reducing before an exchange guards against a low estimate, so only a large input with few
+   * duplicates may skip it.
+   */
+  private static boolean isReductionUseless(PlanSet input, RelationEstimate output) {
+    double rowCount = input.getCheapest().estimate.rowCount();
+    return input.model.isRandomized()
+        || (rowCount > MIN_UNREDUCED_ROW_COUNT
+            && output.rowCount() > MIN_UNREDUCED_GROUP_FRACTION * rowCount);
   }
 
   private static void planColocated(
@@ -122,7 +144,6 @@ public final class KeyedPlanner {
         output.addCandidate(operator.apply(candidate));
       }
     }
-    planAfterExchange(keys, input, operator, output);
   }
 
   private static void planTwoPhases(

@@ -4,6 +4,7 @@ import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
@@ -44,9 +45,12 @@ public final class OrderPlanner {
   public static void planLimit(
       Limit limit, PlanSet input, RelationEstimate estimate, PlanSet output) {
     CostModel model = output.model;
-    output.addCandidate(
-        addLimit(limit, input.enforceDistribution(Distribution.COORDINATOR), estimate, model));
     Limit local = createPrefixLimit(limit, limit.input());
+    Candidate gathered = input.enforceDistribution(Distribution.COORDINATOR);
+    // Rows are limited before they are gathered, however few are expected.
+    if (local == null || !(gathered.node instanceof Exchange)) {
+      output.addCandidate(addLimit(limit, gathered, estimate, model));
+    }
     if (local == null) {
       return;
     }

@@ -26,7 +26,10 @@ public final class RowwisePlanner {
     boolean isDeterministic = Determinism.isDeterministic(node);
     double workPerRow = 0;
     for (Expression expression : NodeExpressions.getExpressions(node)) {
-      workPerRow += CostModel.getExpressionWork(expression, 1);
+      workPerRow +=
+          node instanceof Project
+              ? CostModel.getExactExpressionWork(expression, 1)
+              : CostModel.getExpressionWork(expression, 1);
     }
     double copyWork = node instanceof Project ? 0 : CostModel.getCopyWork(estimate);
     for (Candidate candidate : input.getCandidates()) {

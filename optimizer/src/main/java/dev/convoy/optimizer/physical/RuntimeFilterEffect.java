@@ -38,6 +38,8 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
    */
   private static final double CLUSTERED_SAVING = 0.95;
 
+  private static final double SMALL_BUILD_RATIO = 1000;
+
   private static final double UNCLUSTERED_SAVING = 0.3;
 
   /**
@@ -52,8 +54,12 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
       double fraction =
           JoinEstimator.estimateMatchFraction(
               probe.estimate, List.of(key.left()), build.estimate, List.of(key.right()));
-      double savableCost =
-          key.isNullSafe() || fraction > MAX_PASS_FRACTION ? -1 : getSavableCost(probe, key.left());
+      // Containment may be wrong about a filtered small table, whose filter costs little.
+      boolean mayGain =
+          fraction <= MAX_PASS_FRACTION
+              || (build.estimate.getColumn(key.right()).isMostlyFiltered()
+                  && build.estimate.rowCount() * SMALL_BUILD_RATIO < probe.estimate.rowCount());
+      double savableCost = key.isNullSafe() || !mayGain ? -1 : getSavableCost(probe, key.left());
       if (savableCost >= 0 && !buildKeys.contains(key.right())) {
         buildKeys.add(key.right());
         passFraction = Math.min(passFraction, fraction);
