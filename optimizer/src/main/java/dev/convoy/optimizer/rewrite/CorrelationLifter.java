@@ -30,6 +30,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,27 @@ final class CorrelationLifter {
 
   static Optional<Lifted> liftCorrelation(PlanNode plan, RewriteContext context) {
     return new CorrelationLifter(context, context.properties.getFreeColumns(plan)).lift(plan);
+  }
+
+  /**
+   * Lifts the conjuncts on those of {@code candidates} that occur in no equality, and leaves all
+   * other correlation in the plan. Such columns then need not be in a domain, where they would
+   * multiply the inner rows.
+   */
+  static Lifted liftInequalities(
+      PlanNode plan, Collection<Column> candidates, RewriteContext context) {
+    Lifted result = new Lifted(plan, List.of());
+    for (Column column : candidates) {
+      Lifted next = new CorrelationLifter(context, Set.of(column)).lift(result.plan()).orElse(null);
+      if (next != null
+          && Correlation.classify(
+                  next.conjuncts(), context.properties.getOutputColumns(next.plan()))
+              .equalities()
+              .isEmpty()) {
+        result = new Lifted(next.plan(), Plans.concatenate(result.conjuncts(), next.conjuncts()));
+      }
+    }
+    return result;
   }
 
   private Optional<Lifted> lift(PlanNode node) {
@@ -159,7 +181,7 @@ final class CorrelationLifter {
         .map(
             input -> {
               Set<Column> columns = Predicates.getColumns(input.conjuncts());
-              columns.removeAll(outerColumns);
+              columns.retainAll(properties.getOutputColumns(input.plan()));
               return new Lifted(
                   node instanceof Project project
                       ? Plans.extendProject(project, input.plan(), columns)

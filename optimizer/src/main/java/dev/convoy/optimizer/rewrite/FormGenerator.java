@@ -22,6 +22,7 @@ import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Lists the equivalent forms of one Apply that has no free columns, best guess first. */
@@ -200,6 +201,12 @@ final class FormGenerator {
   }
 
   private Form createDomainForm() {
+    boolean hasNestedSubquery = Plans.containsMatch(apply.right(), Apply.class::isInstance);
+    CorrelationLifter.Lifted lifted =
+        CorrelationLifter.liftInequalities(
+            apply.right(),
+            hasNestedSubquery ? properties.getFreeColumns(apply.right()) : Set.of(),
+            context);
     // An equality of the condition, such as that of IN, joins the domain; without it that join
     // could be a cross product.
     List<Expression> conjuncts = new ArrayList<>(Expressions.getConjuncts(apply.condition()));
@@ -214,11 +221,12 @@ final class FormGenerator {
                             .isEmpty())
             .toList();
     conjuncts.removeAll(keys);
+    conjuncts.addAll(0, lifted.conjuncts());
     PlanNode right =
         keys.isEmpty()
-            ? apply.right()
+            ? lifted.plan()
             : new PredicatePushdown(context, false)
-                .rewrite(Plans.createFilter(apply.right(), keys));
+                .rewrite(Plans.createFilter(lifted.plan(), keys));
     Domain domain =
         Domain.createForBindings(
             outerRows, apply.guard(), properties.getFreeColumns(right), context);

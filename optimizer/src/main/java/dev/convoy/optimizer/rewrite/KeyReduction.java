@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -60,7 +61,8 @@ final class KeyReduction {
           reduceInput(node, 0, keys, selectGroupingKeys(keys, window.partitionKeys()));
       case TopNPerKey top -> reduceInput(node, 0, keys, selectGroupingKeys(keys, top.keys()));
       case Filter filter when !(filter.input() instanceof Scan) -> reduceInput(node, 0, keys, keys);
-      case Apply apply -> reduceInput(node, 0, keys, selectComputable(keys, apply.left()));
+      case Apply apply ->
+          reduceInput(reduceNested(apply, keys), 0, keys, selectComputable(keys, apply.left()));
       case Join join when join.kind() != JoinKind.FULL -> {
         List<Comparison> leftKeys = selectComputable(keys, join.left());
         List<Comparison> rightKeys = selectComputable(keys, join.right());
@@ -70,6 +72,36 @@ final class KeyReduction {
       }
       default -> joinDomain(node, keys);
     };
+  }
+
+  /** Also restricts a nested subquery that is correlated by equality with a key. */
+  private PlanNode reduceNested(Apply apply, List<Comparison> keys) {
+    CorrelationLifter.Lifted lifted =
+        CorrelationLifter.liftCorrelation(apply.right(), context).orElse(null);
+    if (lifted == null) {
+      return apply;
+    }
+    List<Comparison> nestedKeys = new ArrayList<>();
+    for (Comparison link :
+        Correlation.classify(lifted.conjuncts(), context.properties.getOutputColumns(lifted.plan()))
+            .equalities()) {
+      keys.stream()
+          .filter(
+              key ->
+                  key.left().equals(link.right())
+                      && link.operator() == ComparisonOperator.EQUAL
+                      && Predicates.isPure(link.left()))
+          .forEach(
+              key ->
+                  nestedKeys.add(
+                      new Comparison(ComparisonOperator.EQUAL, link.left(), key.right())));
+    }
+    return nestedKeys.isEmpty()
+        ? apply
+        : apply.withInputs(
+            List.of(
+                apply.left(),
+                Plans.createFilter(reduce(lifted.plan(), nestedKeys), lifted.conjuncts())));
   }
 
   private PlanNode reduceInput(

@@ -30,8 +30,11 @@ import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Rewrites each Apply into the shape that has the most forms. The result still has Apply nodes. */
@@ -113,7 +116,7 @@ final class SubqueryNormalizer {
       return summarizeQuantifier(apply);
     }
     if (testsExistence) {
-      return summarizeExistence(apply);
+      return exposeInequalities(apply).orElseGet(() -> summarizeExistence(apply));
     }
     if (apply.condition().equals(Constant.TRUE)
         && apply.right() instanceof Project project
@@ -378,5 +381,34 @@ final class SubqueryNormalizer {
             apply.right() instanceof Project project
                 ? Plans.replaceFirstInput(project, narrowed)
                 : narrowed));
+  }
+
+  /**
+   * Turns NOT EXISTS with at most one match into a left join, if that moves an inequality with a
+   * higher level's column above it, from where the higher level can lift it.
+   */
+  private Optional<PlanNode> exposeInequalities(Apply apply) {
+    if (apply.kind() != JoinKind.ANTI || !apply.condition().equals(Constant.TRUE)) {
+      return Optional.empty();
+    }
+    Set<Column> skippingColumns = new LinkedHashSet<>(properties.getFreeColumns(apply.right()));
+    skippingColumns.removeAll(properties.getOutputColumns(apply.left()));
+    CorrelationLifter.Lifted lifted =
+        CorrelationLifter.liftInequalities(apply.right(), skippingColumns, context);
+    if (lifted.conjuncts().isEmpty()
+        || !lifted.conjuncts().stream().allMatch(Predicates::isPure)
+        || !properties.isUnique(lifted.plan(), Set.of())) {
+      return Optional.empty();
+    }
+    Projection right = context.createProjection(lifted.plan());
+    Expression isMatch =
+        Expressions.createConjunction(
+            Plans.concatenate(
+                List.of(right.addColumn("matched", Constant.TRUE)), lifted.conjuncts()));
+    return Optional.of(
+        new Filter(
+            new Apply(
+                JoinKind.LEFT, apply.left(), right.build(), Constant.TRUE, null, Constant.TRUE),
+            new Not(new Coalesce(List.of(isMatch, Constant.FALSE)))));
   }
 }

@@ -4,16 +4,23 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -36,6 +43,8 @@ final class Unnester {
 
   private final RewriteContext context;
   private final PlanProperties properties;
+  private final Set<PlanNode> duplicateInsensitive =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   Unnester(RewriteContext context) {
     this.context = context;
@@ -56,6 +65,12 @@ final class Unnester {
     }
     Set<Column> inputColumns = NodeExpressions.getReadColumns(node);
     inputColumns.addAll(required);
+    if (node instanceof Join join
+        && (join.kind() == JoinKind.SEMI
+            || join.kind() == JoinKind.ANTI
+            || join.kind() == JoinKind.MARK)) {
+      markDuplicateInsensitive(join.right());
+    }
     if (!(node instanceof Apply apply)) {
       return Plans.mapInputs(node, input -> unnest(input, inputColumns, mode));
     }
@@ -78,7 +93,29 @@ final class Unnester {
                     apply.kind(), outerRows, apply.right(), apply.condition(), apply.mark(), guard),
                 outerRows)
             .generateForms();
-    return createChoice(apply, forms, outerRows, unnest(left, inputColumns, mode), required, mode);
+    PlanNode outer = unnest(left, inputColumns, mode);
+    // Under EXISTS, outer rows that hold nothing but a binding can be merged before they move.
+    if (duplicateInsensitive.contains(apply)
+        && !leftColumns.isEmpty()
+        && !properties.isUnique(left, Set.copyOf(leftColumns))
+        && properties.getFreeColumns(apply.right()).containsAll(leftColumns)
+        && leftColumns.stream().allMatch(column -> column.type().isEqualityIdentity())) {
+      outer = new Aggregate(outer, leftColumns, List.of(), true);
+    }
+    return createChoice(apply, forms, outerRows, outer, required, mode);
+  }
+
+  /**
+   * Records the Apply, if any, whose rows {@code node} returns to a consumer that ignores
+   * duplicates.
+   */
+  private void markDuplicateInsensitive(PlanNode node) {
+    if (node instanceof Apply && !properties.isVolatile(node)) {
+      duplicateInsensitive.add(node);
+    } else if ((node instanceof Filter || node instanceof Project)
+        && !properties.isVolatile(node)) {
+      markDuplicateInsensitive(node.getInputs().getFirst());
+    }
   }
 
   private PlanNode createChoice(
