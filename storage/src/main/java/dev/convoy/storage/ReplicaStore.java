@@ -102,6 +102,11 @@ public final class ReplicaStore implements AutoCloseable {
     return files.getStoredBytes();
   }
 
+  /** Returns the total size of the segments deleted so far. A checkpoint may still link them. */
+  public long getDeletedBytes() {
+    return files.getDeletedBytes();
+  }
+
   public TableSummary summarizeTable(TableDescriptor table) {
     return TableSummarizer.summarize(
         Objects.requireNonNullElseGet(

@@ -26,6 +26,7 @@ final class SegmentFiles {
   private final Path directory;
   private final Consumer<SqlException> corruptionListener;
   private final AtomicLong storedBytes = new AtomicLong();
+  private final AtomicLong deletedBytes = new AtomicLong();
   // A generation ends whenever segments are retired. A pin protects what is retired in or after its
   // generation.
   private final NavigableMap<Long, Integer> pinCounts = new TreeMap<>();
@@ -85,6 +86,10 @@ final class SegmentFiles {
     return storedBytes.get();
   }
 
+  long getDeletedBytes() {
+    return deletedBytes.get();
+  }
+
   synchronized Pin pin() {
     long pinnedGeneration = generation;
     pinCounts.merge(pinnedGeneration, 1, Integer::sum);
@@ -124,6 +129,7 @@ final class SegmentFiles {
   /** Deletes a segment that nothing reads. */
   void delete(Segment segment) {
     storedBytes.addAndGet(-segment.getByteCount());
+    deletedBytes.addAndGet(segment.getByteCount());
     segment.close();
     deleteFile(segment.getPath());
   }

@@ -40,9 +40,9 @@ final class HeartbeatSender {
     if (heartbeat.isDone()
         && now - heartbeatNanos >= Heartbeat.getInterval(topology.getTopology()).toNanos()) {
       if (heartbeat.isCompletedExceptionally() && !isFailing) {
-        LOG.warn(
-            "This node is out of contact with the cluster: {}",
-            heartbeat.exceptionNow().getMessage());
+        LOG.warn("Waiting for the metadata group: {}", heartbeat.exceptionNow().getMessage());
+      } else if (isFailing && !heartbeat.isCompletedExceptionally()) {
+        LOG.info("Reached the metadata group");
       }
       isFailing = heartbeat.isCompletedExceptionally();
       heartbeatNanos = now;

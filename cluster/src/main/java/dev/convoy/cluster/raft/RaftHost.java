@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,11 @@ public final class RaftHost implements AutoCloseable {
   /** Bounds the entries that a restart replays. */
   private static final long MAX_GROUP_LOG_BYTES = 64 << 20;
 
+  /** Leaves most of each core to queries while peers copy snapshots. */
+  private static final double COPY_BYTES_PER_CORE_SECOND = 48 << 20;
+
+  private final RateLimiter copyLimiter =
+      RateLimiter.create(COPY_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors());
   private final Transport transport;
   private final Membership membership;
   private final Path directory;
@@ -155,10 +161,15 @@ public final class RaftHost implements AutoCloseable {
       throw Futures.createUnavailable("node " + senderId + " was removed from the cluster");
     }
     if (call.kind() == RaftProtocol.Kind.GET_FILE) {
-      return CompletableFuture.completedFuture(call)
-          .thenComposeAsync(RequestDispatcher::readFile, executor);
+      return runAsync(() -> readFile(call));
     }
     return getReplica(call.groupId()).getRunning().handleCall(call);
+  }
+
+  private RaftProtocol.Reply readFile(RaftProtocol.Call call) {
+    RaftProtocol.Reply reply = RequestDispatcher.readFile(call);
+    copyLimiter.acquire(Math.max(1, reply.body().length));
+    return reply;
   }
 
   private ReplicaStatus getStatus(int groupId) {

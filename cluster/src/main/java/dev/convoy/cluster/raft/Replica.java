@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class Replica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
+  private static final long MAX_RESTART_MILLIS = 4000;
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RaftHost host;
@@ -32,7 +34,7 @@ public final class Replica<S extends ReplicatedState> {
   private final Semaphore restartRequests = new Semaphore(0);
   private final List<String> corruptFiles = new CopyOnWriteArrayList<>();
   private final Thread supervisor;
-  private volatile boolean isClosed;
+  private final CountDownLatch closeRequest = new CountDownLatch(1);
 
   /** Null while the files are not open, or while JRaft is stopping. */
   private volatile @Nullable Session<S> session;
@@ -65,7 +67,7 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Starts stopping; {@link #awaitClosed} waits for it. */
   void requestClose() {
-    isClosed = true;
+    closeRequest.countDown();
     restartRequests.release();
   }
 
@@ -129,13 +131,19 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   private void supervise() {
-    for (boolean hasFailed = false; !isClosed; hasFailed = true) {
+    long delayMillis = 0;
+    while (!isClosed()) {
+      long startNanos = System.nanoTime();
       try {
-        runSession(hasFailed);
+        runSession(delayMillis > 0);
       } catch (IOException | RuntimeException | InterruptedException e) {
         LOG.error("The replica of {} cannot run: {}", RaftHost.getGroupName(groupId), e.toString());
       }
-      waitBeforeRetry(MAX_RETRY_MILLIS);
+      boolean isRepeated =
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) < MAX_RESTART_MILLIS;
+      delayMillis =
+          Math.clamp(isRepeated ? 2 * delayMillis : 0, MAX_RETRY_MILLIS, MAX_RESTART_MILLIS);
+      waitBeforeRetry(delayMillis);
     }
   }
 
@@ -161,7 +169,7 @@ public final class Replica<S extends ReplicatedState> {
   /** Returns false if the replica was closed first. */
   private boolean passGate(RecoveryGate gate) {
     for (long delayMillis = MIN_RETRY_MILLIS;
-        !isClosed;
+        !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       try {
         gate.catchUp(corruptFiles);
@@ -189,7 +197,7 @@ public final class Replica<S extends ReplicatedState> {
     try {
       running.start();
       session = new Session<>(disk, running);
-      if (!isClosed) {
+      if (!isClosed()) {
         restartRequests.acquire();
       }
     } finally {
@@ -212,11 +220,11 @@ public final class Replica<S extends ReplicatedState> {
         .anyMatch(id -> id != host.getLocalNodeId());
   }
 
+  private boolean isClosed() {
+    return closeRequest.getCount() == 0;
+  }
+
   private void waitBeforeRetry(long delayMillis) {
-    if (!isClosed) {
-      var _ =
-          Uninterruptibles.tryAcquireUninterruptibly(
-              restartRequests, delayMillis, TimeUnit.MILLISECONDS);
-    }
+    var _ = Uninterruptibles.awaitUninterruptibly(closeRequest, delayMillis, TimeUnit.MILLISECONDS);
   }
 }

@@ -32,6 +32,16 @@ public interface ReplicatedState extends AutoCloseable {
 
   Capture capture();
 
+  /** Returns the size of the files that a capture would link. */
+  default long getStoredBytes() {
+    return 0;
+  }
+
+  /** Returns the total size of the files deleted so far, which an old snapshot keeps on disk. */
+  default long getDeletedBytes() {
+    return 0;
+  }
+
   /** Replaces the state with the one that a {@link Capture} wrote, on any replica. */
   void restore(Path directory) throws IOException;
 

@@ -19,12 +19,10 @@ final class RequestDispatcher implements RpcContext {
   private RequestDispatcher() {}
 
   /** Serves a snapshot file, which needs no running node. */
-  static CompletableFuture<RaftProtocol.Reply> readFile(RaftProtocol.Call call) {
-    RequestDispatcher dispatcher = new RequestDispatcher();
-    dispatcher.sendResponse(
+  static RaftProtocol.Reply readFile(RaftProtocol.Call call) {
+    return RaftProtocol.Reply.encode(
         FileService.getInstance()
-            .handleGetFile((RpcRequests.GetFileRequest) call.parseRequest(), dispatcher.closure));
-    return dispatcher.reply;
+            .handleGetFile((RpcRequests.GetFileRequest) call.parseRequest(), null));
   }
 
   static CompletableFuture<RaftProtocol.Reply> dispatch(JRaftNode node, RaftProtocol.Call call) {

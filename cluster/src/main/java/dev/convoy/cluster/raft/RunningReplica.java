@@ -26,8 +26,6 @@ public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final long APPLY_TIMEOUT_MILLIS = 700;
   private static final long MAX_PROPOSED_BYTES = 32 << 20;
-  private static final long SNAPSHOT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long SNAPSHOT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final RaftHost host;
   private final GroupOptions options;
@@ -36,13 +34,11 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final JRaftNode node;
   private final StateApplier applier;
   private final OrderedExecutor appendExecutor;
+  private final SnapshotScheduler snapshotScheduler;
   private final AtomicLong proposedBytes = new AtomicLong();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
-  private volatile boolean isSaving;
-  private volatile long savedLogBytes;
-  private volatile long saveNanos = System.nanoTime();
 
   RunningReplica(GroupOptions options, ReplicaDisk disk, S state, Runnable failureListener) {
     this.host = options.getHost();
@@ -52,6 +48,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     node = new JRaftNode(options);
     applier = new StateApplier(node, state, host.getExecutor(), failureListener);
     appendExecutor = new OrderedExecutor(host.getExecutor());
+    snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
 
   void start() throws IOException {
@@ -234,30 +231,13 @@ public final class RunningReplica<S extends ReplicatedState> {
               .thenRun(() -> isCurrent = true)
               .whenComplete((_, _) -> isConfirming.set(false));
     }
-    if (!memberChange.isDone()) {
-      // JRaft notices that a new member has caught up only when it acknowledges an entry.
+    // Only a new entry makes JRaft notice that a new member has caught up, or save a new snapshot.
+    if (!memberChange.isDone() || snapshotScheduler.needsEntry()) {
       var _ = propose(new byte[0], Object.class);
     }
-    long logBytes = disk.getLog().getAppendedBytes();
-    long elapsedNanos = System.nanoTime() - saveNanos;
-    boolean isLogLong =
-        logBytes - savedLogBytes > maxLogBytes && elapsedNanos > SNAPSHOT_RETRY_NANOS;
-    // Even a short log is replaced in time: the old snapshot pins segments that were compacted.
-    // A save with no new entry drops the log that JRaft keeps for lagging followers.
-    boolean isLogOld =
-        elapsedNanos > SNAPSHOT_INTERVAL_NANOS && node.getFirstIndex() <= node.getAppliedIndex();
-    if (!isSaving && isCurrent && (isLogLong || isLogOld)) {
-      isSaving = true;
-      host.getExecutor().execute(() -> node.snapshot(status -> finishSave(status, logBytes)));
+    if (isCurrent) {
+      snapshotScheduler.saveIfDue(maxLogBytes);
     }
-  }
-
-  private void finishSave(Status status, long logBytes) {
-    if (status.isOk()) {
-      savedLogBytes = logBytes;
-    }
-    saveNanos = System.nanoTime();
-    isSaving = false;
   }
 
   /**

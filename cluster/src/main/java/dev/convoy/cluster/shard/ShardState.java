@@ -145,6 +145,16 @@ public final class ShardState implements ReplicatedState {
   }
 
   @Override
+  public long getStoredBytes() {
+    return store.getStoredBytes();
+  }
+
+  @Override
+  public long getDeletedBytes() {
+    return store.getDeletedBytes();
+  }
+
+  @Override
   public void restore(Path directory) throws IOException {
     store.restoreCheckpoint(directory);
   }

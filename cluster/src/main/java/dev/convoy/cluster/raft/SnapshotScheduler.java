@@ -1,0 +1,79 @@
+package dev.convoy.cluster.raft;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when a replica saves a Raft snapshot. That truncates the log, and frees the files that
+ * the previous snapshot kept after compaction had deleted them.
+ */
+final class SnapshotScheduler {
+  private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_GARBAGE_BYTES = 128 << 20;
+
+  /** A save links every file, so the idle interval grows by this much per unit of stored bytes. */
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long STORED_BYTES_PER_INTERVAL = 256 << 20;
+
+  private final JRaftNode node;
+  private final RaftLog log;
+  private final ReplicatedState state;
+  private final Executor executor;
+  private volatile boolean isSaving;
+  private volatile long savedIndex;
+  private volatile long savedLogBytes;
+  private volatile long savedDeletedBytes;
+  private volatile long saveNanos = System.nanoTime();
+
+  SnapshotScheduler(JRaftNode node, RaftLog log, ReplicatedState state, Executor executor) {
+    this.node = node;
+    this.log = log;
+    this.state = state;
+    this.executor = executor;
+  }
+
+  /** Returns whether deleted files wait for a snapshot that JRaft saves only after a new entry. */
+  boolean needsEntry() {
+    return !isSaving && hasGarbage() && node.getAppliedIndex() == savedIndex;
+  }
+
+  /** Call from one thread. */
+  void saveIfDue(long maxLogBytes) {
+    long elapsedNanos = System.nanoTime() - saveNanos;
+    if (isSaving || elapsedNanos < MIN_INTERVAL_NANOS) {
+      return;
+    }
+    long index = node.getAppliedIndex();
+    long logBytes = log.getAppendedBytes();
+    long deletedBytes = index == savedIndex ? savedDeletedBytes : state.getDeletedBytes();
+    boolean isUrgent =
+        index != savedIndex && (logBytes - savedLogBytes > maxLogBytes || hasGarbage());
+    // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
+    if (isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index)) {
+      isSaving = true;
+      executor.execute(
+          () -> node.snapshot(status -> finishSave(status.isOk(), index, logBytes, deletedBytes)));
+    }
+  }
+
+  private boolean hasGarbage() {
+    return state.getDeletedBytes() - savedDeletedBytes
+        > (isIdleIntervalOver() ? 0 : MAX_GARBAGE_BYTES);
+  }
+
+  private boolean isIdleIntervalOver() {
+    return System.nanoTime() - saveNanos
+        > IDLE_INTERVAL_NANOS * (1 + state.getStoredBytes() / STORED_BYTES_PER_INTERVAL);
+  }
+
+  private void finishSave(boolean isSaved, long index, long logBytes, long deletedBytes) {
+    if (isSaved) {
+      savedIndex = index;
+      savedLogBytes = logBytes;
+      savedDeletedBytes = deletedBytes;
+    }
+    saveNanos = System.nanoTime();
+    isSaving = false;
+  }
+}
