@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
+  private static final int OUT_OF_MEMORY_EXIT_STATUS = 3;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
 
   @Option(names = "--directory", required = true, description = "The data directory.")
@@ -139,6 +140,7 @@ final class NodeCommand implements Callable<Integer> {
         throw new IOException("another node is using the data directory " + directory);
       }
       try (var _ = pidFile == null ? null : new PidFile(pidFile).acquire()) {
+        Thread.setDefaultUncaughtExceptionHandler(NodeCommand::handleUncaughtFailure);
         Node node = startNode(configuration);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
         LoggerFactory.getLogger(NodeCommand.class)
@@ -152,6 +154,21 @@ final class NodeCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /**
+   * A statement that exhausts the heap fails by itself. If another thread does, the node cannot be
+   * trusted.
+   */
+  private static void handleUncaughtFailure(Thread thread, Throwable failure) {
+    try {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .error("Thread {} failed", thread.getName(), failure);
+    } finally {
+      if (failure instanceof OutOfMemoryError) {
+        Runtime.getRuntime().halt(OUT_OF_MEMORY_EXIT_STATUS);
+      }
+    }
   }
 
   private static Node startNode(NodeConfiguration configuration) throws IOException {

@@ -173,6 +173,47 @@ class JdbcTest {
   }
 
   @Test
+  @org.junit.jupiter.api.Timeout(60)
+  void stopsTheQueryOfAClientThatHasGone() throws Exception {
+    String stateQuery =
+        "SELECT state FROM pg_stat_activity WHERE pid = "
+            + client.queryValue("SELECT pg_backend_pid()");
+    try (ExecutorService executor = Executors.newSingleThreadExecutor();
+        SqlClient other = new SqlClient(cluster.connect(2))) {
+      var _ = executor.submit(() -> client.execute(SLOW_QUERY));
+      while (!other.queryValue(stateQuery).equals("active")) {
+        Thread.sleep(20);
+      }
+      connection.abort(Runnable::run);
+      while (!other.queryRows(stateQuery).isEmpty()) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  @Test
+  void survivesAStatementThatExhaustsTheHeap() throws SQLException {
+    client.execute("INSERT INTO jdbc_items (id) VALUES (1000000000)");
+    for (String sql :
+        List.of(
+            "SELECT length(repeat('x', 1000000000))",
+            "SELECT length(repeat('x', id)) FROM jdbc_items")) {
+      assertThatThrownBy(() -> client.execute(sql))
+          .isInstanceOfSatisfying(
+              SQLException.class,
+              failure -> assertThat(failure.getSQLState()).isIn("53200", "54000"));
+      assertThat(client.queryValue("SELECT count(*) FROM jdbc_items")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void streamsALargeResultInOrder() throws SQLException {
+    assertThat(
+            client.queryRows("SELECT n, 'row ' || n FROM generate_series(1, 50000) n ORDER BY n"))
+        .isEqualTo(IntStream.rangeClosed(1, 50_000).mapToObj(n -> n + "|row " + n).toList());
+  }
+
+  @Test
   void copiesInAndOutAndStoresNothingOfABadCopy() throws Exception {
     CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
     assertThat(
@@ -240,6 +281,8 @@ class JdbcTest {
                 "INDEX_NAME",
                 "COLUMN_NAME"))
         .containsExactly("jdbc_items_pkey|id");
+    client.assertFails("42P01", "SELECT 'jdbc_missing'::regclass");
+    client.assertFails("42704", "SELECT current_setting('missing')");
     assertThat(metadata.getSQLKeywords()).isNotNull();
     assertThat(metadata.getMaxColumnsInIndex()).isPositive();
     assertThat(metadata.getMaxColumnNameLength()).isEqualTo(63);

@@ -64,7 +64,10 @@ public final class CopyFormatter {
       } else {
         value.clear();
         writers[column].writeValue(vectors[column], row, value);
-        writeValue(options.forceQuote().contains(columnNames.get(column)), output);
+        writeValue(
+            !options.forceQuote().isEmpty()
+                && options.forceQuote().contains(columnNames.get(column)),
+            output);
       }
     }
     output.writeByte('\n');

@@ -129,8 +129,8 @@ final class ClientConnection {
         node.sessions()
             .register(role.name(), plainSocket.getInetAddress().getHostAddress(), this::disconnect);
     try (CommandProcessor processor =
-        new CommandProcessor(reader, writer, node, activity, settings)) {
-      processor.processMessages(socket);
+        new CommandProcessor(socket, reader, writer, node, activity, settings)) {
+      processor.processMessages();
     } finally {
       sessionSlots.release();
     }

@@ -1,5 +1,7 @@
 package dev.convoy.server.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,34 +43,41 @@ import org.slf4j.LoggerFactory;
 final class CommandProcessor implements ClientChannel, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandProcessor.class);
 
+  private static final Duration COPY_IDLE_TIMEOUT = Duration.ofHours(1);
+
   private interface Command {
     void run() throws IOException;
   }
 
+  private final Socket socket;
   private final MessageReader reader;
+  private final DisconnectWatcher disconnectWatcher;
   private final MessageWriter writer;
   private final Session session;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
 
   CommandProcessor(
+      Socket socket,
       MessageReader reader,
       MessageWriter writer,
       NodeServices node,
       SessionActivity activity,
       Settings settings) {
+    this.socket = socket;
     this.reader = reader;
+    disconnectWatcher = new DisconnectWatcher(socket, reader, activity.getCanceller());
     this.writer = writer;
     session = new Session(node, activity, settings, this);
   }
 
   /** Returns when the client terminates the session. */
-  void processMessages(Socket socket) throws IOException {
+  void processMessages() throws IOException {
     writer.writeBackendKey(
         session.getActivity().getProcessId(), session.getActivity().getSecretKey());
     synchronize();
     while (true) {
-      socket.setSoTimeout(Math.clamp(session.getIdleTimeoutMillis(), 0, Integer.MAX_VALUE));
+      prepareToRead(session.getIdleTimeoutMillis());
       char type = reader.peekType();
       if (type == 'X') {
         return;
@@ -94,12 +104,18 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   public InputStream openCopyInput(int columnCount) throws IOException {
     writer.writeCopyResponse('G', columnCount);
     writer.flush();
+    prepareToRead(COPY_IDLE_TIMEOUT.toMillis());
     return reader.openCopyData();
   }
 
   @Override
   public void close() {
     session.close();
+  }
+
+  private void prepareToRead(long timeoutMillis) throws IOException {
+    disconnectWatcher.awaitInput();
+    socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
   }
 
   private void processMessage(Message message) throws IOException {
@@ -125,7 +141,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     try {
       command.run();
       return true;
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | VirtualMachineError failure) {
       if (!(failure instanceof SqlException)) {
         LOGGER.error("Internal error in a session", failure);
       }
@@ -267,12 +283,20 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
       throws IOException {
     session.startCommand();
+    Statement statement = requireNonNull(portal.getQuery().getParsed()).statement();
+    if (statement instanceof Statement.Select
+        || statement instanceof Statement.Explain
+        || statement instanceof Statement.CopyTo
+        || statement instanceof Statement.Fetch) {
+      disconnectWatcher.startQuery();
+    }
     try {
       switch (session.startPortal(portal, successor)) {
         case StatementResult.Command(String tag) -> writer.writeCommandComplete(tag);
         case StatementResult.Rows rows -> sendRows(portal, rows, maxRowCount, sendsDescription);
       }
     } finally {
+      disconnectWatcher.finishQuery();
       session.finishCommand();
     }
   }
@@ -281,9 +305,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       Portal portal, StatementResult.Rows rows, long maxRowCount, boolean sendsDescription)
       throws IOException {
     ResultSender sender = new ResultSender(writer);
-    if (rows.copyFormatter() != null) {
+    if (rows.copyFormatters() != null) {
       writer.writeCommandComplete(
-          rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatter())));
+          rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatters())));
       return;
     }
     if (sendsDescription) {

@@ -39,6 +39,23 @@ final class MessageReader {
     return type;
   }
 
+  /**
+   * As {@link #peekType}, but looks past a Sync, which follows a query of the extended protocol.
+   */
+  char peekPastSync() throws IOException {
+    input.mark(2 + Integer.BYTES);
+    try {
+      char type = (char) input.readUnsignedByte();
+      if (type != 'S') {
+        return type;
+      }
+      input.readInt();
+      return (char) input.readUnsignedByte();
+    } finally {
+      input.reset();
+    }
+  }
+
   /** Consumes the next message, of any size. */
   void skipMessage() throws IOException {
     input.readUnsignedByte();

@@ -30,7 +30,7 @@ final class MessageWriter {
   }
 
   void flush() throws IOException {
-    sendBuffer();
+    sendBuffer(buffer);
     if (buffer.getBuffer().length > MAX_IDLE_BUFFER_BYTES) {
       buffer = new ByteWriter();
     }
@@ -38,8 +38,14 @@ final class MessageWriter {
 
   void flushIfFull() throws IOException {
     if (buffer.getSize() >= FLUSH_THRESHOLD_BYTES) {
-      sendBuffer();
+      sendBuffer(buffer);
     }
+  }
+
+  /** Sends the buffered messages, and then those of {@code other}, which is left empty. */
+  void sendMessagesOf(MessageWriter other) throws IOException {
+    sendBuffer(buffer);
+    sendBuffer(other.buffer);
   }
 
   /** Writes a message without a body. */
@@ -173,10 +179,10 @@ final class MessageWriter {
     return failure;
   }
 
-  private void sendBuffer() throws IOException {
-    output.write(buffer.getBuffer(), 0, buffer.getSize());
+  private void sendBuffer(ByteWriter messages) throws IOException {
+    output.write(messages.getBuffer(), 0, messages.getSize());
     output.flush();
-    buffer.clear();
+    messages.clear();
   }
 
   private void writeReport(char type, String severity, SqlState state, String message) {

@@ -2,22 +2,50 @@ package dev.convoy.server.protocol;
 
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Streams result sets to the client. */
+/**
+ * Streams result sets to the client. After the first batch, several batches are encoded at once.
+ */
 record ResultSender(MessageWriter writer) {
+  private static final int PARALLELISM = Math.min(4, Runtime.getRuntime().availableProcessors());
+  // Larger batches are encoded by the sender, so that a result needs little memory.
+  private static final long MAX_PARALLEL_BATCH_BYTES = 2 << 20;
+
+  /** Writes rows to the MessageWriter that it was created for. Used by one thread at a time. */
   private interface RowEncoder {
     void writeRow(FlatVector[] vectors, int row);
+  }
+
+  /** The reusable buffers of a batch that is encoded on another thread. */
+  private record EncodingTask(BatchBuilder rows, MessageWriter messages, RowEncoder encoder) {
+    EncodingTask encodeRows() {
+      FlatVector[] vectors = flattenVectors(rows.toBatch());
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        encoder.writeRow(vectors, row);
+      }
+      rows.clear();
+      return this;
+    }
   }
 
   /** Sends {@code source} as DataRow messages, and returns the row count. */
@@ -25,44 +53,99 @@ record ResultSender(MessageWriter writer) {
       BatchSource source, List<SqlType> types, List<Boolean> formats, EvaluationContext context)
       throws IOException {
     List<Boolean> binaryColumns = Message.expandFormats(formats, types.size());
-    ValueWriter[] writers = new ValueWriter[types.size()];
-    Arrays.setAll(
-        writers,
-        column ->
-            binaryColumns.get(column)
-                ? BinaryFormat.createWriter(types.get(column))
-                : TextFormat.createWriter(types.get(column), context));
-    return sendRows(source, (vectors, row) -> writer.writeDataRow(vectors, writers, row));
+    return sendRows(
+        source,
+        target -> {
+          ValueWriter[] writers = new ValueWriter[types.size()];
+          Arrays.setAll(
+              writers,
+              column ->
+                  binaryColumns.get(column)
+                      ? BinaryFormat.createWriter(types.get(column))
+                      : TextFormat.createWriter(types.get(column), context));
+          return (vectors, row) -> target.writeDataRow(vectors, writers, row);
+        });
   }
 
   /** Sends the output of COPY TO, and returns the row count. */
-  long sendCopyData(StatementResult.Rows rows, CopyFormatter formatter) throws IOException {
+  long sendCopyData(StatementResult.Rows rows, Supplier<CopyFormatter> formatters)
+      throws IOException {
+    CopyFormatter headerFormatter = formatters.get();
     writer.writeCopyResponse('H', rows.columns().types().size());
-    if (formatter.hasHeader()) {
-      writer.writeCopyData(formatter::writeHeader);
+    if (headerFormatter.hasHeader()) {
+      writer.writeCopyData(headerFormatter::writeHeader);
     }
     long rowCount =
         sendRows(
             rows.source(),
-            (vectors, row) ->
-                writer.writeCopyData(output -> formatter.writeRow(vectors, row, output)));
+            target -> {
+              CopyFormatter formatter = formatters.get();
+              return (vectors, row) ->
+                  target.writeCopyData(output -> formatter.writeRow(vectors, row, output));
+            });
     writer.writeEmpty('c');
     return rowCount;
   }
 
-  private long sendRows(BatchSource source, RowEncoder encoder) throws IOException {
+  private long sendRows(BatchSource source, Function<MessageWriter, RowEncoder> encoders)
+      throws IOException {
+    RowEncoder encoder = encoders.apply(writer);
+    Deque<CompletableFuture<EncodingTask>> tasks = new ArrayDeque<>();
     long rowCount = 0;
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      FlatVector[] vectors = new FlatVector[batch.getColumnCount()];
-      for (int column = 0; column < vectors.length; column++) {
-        vectors[column] = batch.getVector(column).flatten();
-      }
-      for (int row = 0; row < batch.getRowCount(); row++) {
-        encoder.writeRow(vectors, row);
-        writer.flushIfFull();
+    for (Batch encoded = source.readBatch(); encoded != null; encoded = source.readBatch()) {
+      Batch batch = new Batch(encoded.getRowCount(), flattenVectors(encoded));
+      if (PARALLELISM == 1
+          || rowCount < Batch.MAX_ROW_COUNT
+          || batch.getRetainedBytes() > MAX_PARALLEL_BATCH_BYTES) {
+        sendAllTasks(tasks);
+        sendBatch(batch, encoder);
+      } else {
+        EncodingTask task =
+            tasks.size() == PARALLELISM ? sendOldestTask(tasks) : createTask(batch, encoders);
+        task.rows().appendAll(batch);
+        tasks.add(CompletableFuture.supplyAsync(task::encodeRows, Thread::startVirtualThread));
       }
       rowCount += batch.getRowCount();
     }
+    sendAllTasks(tasks);
     return rowCount;
+  }
+
+  private void sendBatch(Batch batch, RowEncoder encoder) throws IOException {
+    FlatVector[] vectors = flattenVectors(batch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      encoder.writeRow(vectors, row);
+      writer.flushIfFull();
+    }
+  }
+
+  private static EncodingTask createTask(
+      Batch batch, Function<MessageWriter, RowEncoder> encoders) {
+    MessageWriter messages = new MessageWriter(OutputStream.nullOutputStream());
+    return new EncodingTask(new BatchBuilder(batch.getTypes()), messages, encoders.apply(messages));
+  }
+
+  private EncodingTask sendOldestTask(Deque<CompletableFuture<EncodingTask>> tasks)
+      throws IOException {
+    EncodingTask task;
+    try {
+      task = tasks.removeFirst().join();
+    } catch (CompletionException failure) {
+      throw SqlException.from(failure);
+    }
+    writer.sendMessagesOf(task.messages());
+    return task;
+  }
+
+  private void sendAllTasks(Deque<CompletableFuture<EncodingTask>> tasks) throws IOException {
+    while (!tasks.isEmpty()) {
+      sendOldestTask(tasks);
+    }
+  }
+
+  private static FlatVector[] flattenVectors(Batch batch) {
+    FlatVector[] vectors = new FlatVector[batch.getColumnCount()];
+    Arrays.setAll(vectors, column -> batch.getVector(column).flatten());
+    return vectors;
   }
 }

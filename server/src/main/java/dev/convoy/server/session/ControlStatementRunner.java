@@ -20,8 +20,8 @@ record ControlStatementRunner(
       client.sendNotice(
           SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
     }
-    transactions.beginBlock();
     setModes(begin.modes(), false);
+    transactions.beginBlock();
     return new StatementResult.Command(begin.commandTag());
   }
 

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that need a snapshot, and retries writes after conflicts. */
 final class DataStatementRunner {
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
   private static final int MAX_DUPLICATE_KEY_RETRY_COUNT = 8;
 
@@ -153,7 +153,7 @@ final class DataStatementRunner {
       } catch (SqlException failure) {
         if (!canRetry
             || !isConflict(statement, failure, retryCount)
-            || trace.getDurationNanos() > RETRY_TIMEOUT.toNanos()) {
+            || trace.getDurationNanos() > getRetryTimeout().toNanos()) {
           throw failure;
         }
       }
@@ -179,6 +179,11 @@ final class DataStatementRunner {
 
   void discardBatch() {
     batchContext = null;
+  }
+
+  private Duration getRetryTimeout() {
+    long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
+    return milliseconds == 0 ? DEFAULT_RETRY_TIMEOUT : Duration.ofMillis(milliseconds);
   }
 
   private boolean isInBatch() {

@@ -31,7 +31,7 @@ final class ObservedSource implements BatchSource {
     Batch batch;
     try {
       batch = isClosed ? null : source.readBatch();
-    } catch (RuntimeException | StackOverflowError cause) {
+    } catch (RuntimeException | VirtualMachineError cause) {
       SqlException exception = SqlException.from(cause);
       failure = exception;
       close();

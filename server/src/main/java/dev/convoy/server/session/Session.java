@@ -104,7 +104,7 @@ public final class Session implements AutoCloseable {
   public List<ParsedStatement> parseStatements(String sql) {
     try {
       return SqlParser.parseStatements(sql);
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(activity.startTrace(hidePasswords(sql)), failure);
     }
   }
@@ -200,7 +200,7 @@ public final class Session implements AutoCloseable {
         dataRunner.flushBatch();
       }
       result = runStatement(parsed, parameters, trace, successor);
-    } catch (RuntimeException | StackOverflowError failure) {
+    } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(trace, failure);
     }
     if (result instanceof StatementResult.Rows rows) {

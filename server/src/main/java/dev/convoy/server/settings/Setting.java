@@ -26,6 +26,7 @@ public enum Setting {
   COST_NOISE_SEED("convoy.cost_noise_seed", "0", Units.COUNT::normalize),
   STATEMENT_TIMEOUT("statement_timeout", "0", Units.MILLISECONDS::normalize),
   LOCK_TIMEOUT("lock_timeout", "0", Units.MILLISECONDS::normalize),
+  TRANSACTION_TIMEOUT("transaction_timeout", "0", onlyMatching("0", "0")),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
       "idle_in_transaction_session_timeout", "10min", Units.MILLISECONDS::normalize),
   DEFAULT_TRANSACTION_ISOLATION(

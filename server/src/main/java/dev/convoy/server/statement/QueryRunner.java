@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Optimizes, runs and explains bound queries. */
@@ -41,11 +42,12 @@ public record QueryRunner(StatementContext context) {
 
   public StatementResult.Rows runCopyTo(BoundStatement.CopyTo copy) {
     BoundQuery query = copy.query();
-    CopyFormatter formatter =
-        new CopyFormatter(
-            copy.options(), query.columnNames(), query.getColumnTypes(), context.evaluation());
+    Supplier<CopyFormatter> formatters =
+        () ->
+            new CopyFormatter(
+                copy.options(), query.columnNames(), query.getColumnTypes(), context.evaluation());
     return new StatementResult.Rows(
-        ResultColumns.of(query), openQuery(query), rowCount -> "COPY " + rowCount, formatter);
+        ResultColumns.of(query), openQuery(query), rowCount -> "COPY " + rowCount, formatters);
   }
 
   public StatementResult.Rows runExplain(BoundStatement statement, List<Option> options) {

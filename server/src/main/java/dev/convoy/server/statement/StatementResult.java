@@ -6,6 +6,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a statement. The receiver closes a source of rows. */
@@ -17,13 +18,13 @@ public sealed interface StatementResult {
    * A result set.
    *
    * @param tagFormatter returns the command tag for a row count
-   * @param copyFormatter non-null if the rows are sent as COPY data
+   * @param copyFormatters non-null if the rows are sent as COPY data
    */
   record Rows(
       ResultColumns columns,
       BatchSource source,
       LongFunction<String> tagFormatter,
-      @Nullable CopyFormatter copyFormatter)
+      @Nullable Supplier<CopyFormatter> copyFormatters)
       implements StatementResult {
     public Rows(ResultColumns columns, BatchSource source, LongFunction<String> tagFormatter) {
       this(columns, source, tagFormatter, null);
@@ -36,7 +37,7 @@ public sealed interface StatementResult {
     }
 
     public Rows withSource(BatchSource newSource) {
-      return new Rows(columns, newSource, tagFormatter, copyFormatter);
+      return new Rows(columns, newSource, tagFormatter, copyFormatters);
     }
   }
 }

@@ -41,7 +41,7 @@ record CatalogRelation(
     double rowCount) {
   private static final int FIRST_USER_OID = 16_384;
 
-  /** Returns the user's relations and the system tables. */
+  /** Returns the user's relations and the system's. The columns of system views are left out. */
   static List<CatalogRelation> listAll(SystemContext context) {
     Catalog catalog = context.snapshot().getCatalog();
     Set<Long> usedOids = new HashSet<>();
@@ -82,6 +82,19 @@ record CatalogRelation(
                 definition,
                 -1));
       }
+    }
+    for (ViewDescriptor view : SystemCatalog.getSystemViews()) {
+      relations.add(
+          new CatalogRelation(
+              allocateOid(view.schema() + "." + view.name(), usedOids),
+              view.schema(),
+              view.name(),
+              "v",
+              null,
+              0,
+              List::of,
+              view.querySql(),
+              -1));
     }
     for (ViewDescriptor view : catalog.getViews()) {
       relations.add(

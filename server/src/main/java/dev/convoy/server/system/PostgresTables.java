@@ -40,7 +40,7 @@ final class PostgresTables {
   private static final SqlType SMALLINT_ARRAY = SqlType.createArray(SMALLINT);
   // These OIDs also appear in the SQL scripts.
   private static final Map<String, Integer> SCHEMA_OIDS =
-      Map.of(SCHEMA, 11, "public", 2200, "convoy", 13_001);
+      Map.of(SCHEMA, 11, "public", 2200, "information_schema", 13_000, "convoy", 13_001);
   private static final int ADMINISTRATOR_OID = 10;
   private static final int WRITER_ROLE_OID = 6182;
   private static final int DEFAULT_COLLATION_OID = 100;

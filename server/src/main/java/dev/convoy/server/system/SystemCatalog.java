@@ -37,6 +37,10 @@ public final class SystemCatalog implements Catalog {
     this.userCatalog = userCatalog;
   }
 
+  static List<ViewDescriptor> getSystemViews() {
+    return VIEWS.values().stream().sorted(Comparator.comparing(ViewDescriptor::name)).toList();
+  }
+
   static List<TableDescriptor> getSystemTables() {
     return DESCRIPTORS.values().stream()
         .sorted(Comparator.comparingLong(TableDescriptor::tableId))

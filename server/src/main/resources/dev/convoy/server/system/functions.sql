@@ -6,7 +6,8 @@ CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_ke
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
   (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));
-CREATE FUNCTION current_setting(text) RETURN current_setting($1, false);
+CREATE FUNCTION current_setting(text) RETURN
+  convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
 CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_my_temp_schema() RETURN 0::oid;
@@ -20,12 +21,13 @@ CREATE FUNCTION convoy_fold_name(text) RETURN CASE WHEN strpos($1, '"') > 0 THEN
 CREATE FUNCTION to_regclass(text) RETURN
   (SELECT max(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
    WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200) THEN c.relname END));
-CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid ELSE to_regclass($1) END;
+CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid
+  ELSE convoy_require(to_regclass($1), 'UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist') END;
 CREATE FUNCTION regclassout(oid) RETURN (SELECT max(quote_ident(relname)) FROM pg_catalog.pg_class WHERE oid = $1);
 CREATE FUNCTION to_regtype(text) RETURN
   (SELECT max(oid) FROM pg_catalog.pg_type
    WHERE replace(convoy_fold_name($1), 'pg_catalog.', '') IN (typname, typsqlname));
-CREATE FUNCTION regtypein(text) RETURN to_regtype($1);
+CREATE FUNCTION regtypein(text) RETURN convoy_require(to_regtype($1), 'UNDEFINED_OBJECT', 'type "' || $1 || '" does not exist');
 CREATE FUNCTION regtypeout(oid) RETURN format_type($1, -1);
 CREATE FUNCTION to_regnamespace(text) RETURN (SELECT max(oid) FROM pg_catalog.pg_namespace WHERE nspname = convoy_fold_name($1));
 CREATE FUNCTION regnamespacein(text) RETURN to_regnamespace($1);

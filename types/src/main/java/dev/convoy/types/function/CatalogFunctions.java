@@ -26,6 +26,25 @@ final class CatalogFunctions {
             List.of(SqlType.TEXT),
             call -> splitQualifiedName(call.getText(0)))
         .markFailing();
+    // convoy_require(value, state, message) raises the SqlState of that name if only the value is
+    // NULL.
+    table.defineTemplate(
+        "convoy_require",
+        types ->
+            types.size() != 3
+                ? null
+                : new Overload(
+                        types.getFirst(),
+                        List.of(types.getFirst(), SqlType.TEXT, SqlType.TEXT),
+                        call -> {
+                          if (!call.hasValue(0) && call.hasValue(2)) {
+                            throw new SqlException(
+                                SqlState.valueOf(call.getText(1)), call.getText(2));
+                          }
+                          return call.getValue(0);
+                        })
+                    .acceptNulls()
+                    .markFailing());
     // Resolves, because SQLAlchemy calls it for objects that Convoy does not have.
     table.defineTemplate(
         "json_build_object",
