@@ -20,14 +20,14 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Tables without rows, with the statistics that 45 days of freight data have. */
-final class StatisticsCatalog implements Catalog {
+public final class StatisticsCatalog implements Catalog {
   private static final int DAY_COUNT = 45;
   private static final long END_DAY = LocalDate.of(2027, 1, 1).toEpochDay();
 
   private final Map<String, TableDescriptor> tables = new LinkedHashMap<>();
   private final Map<Long, TableStatistics> statistics = new HashMap<>();
 
-  StatisticsCatalog(long shipmentsPerDay) {
+  public StatisticsCatalog(long shipmentsPerDay) {
     long laneCount = shipmentsPerDay / 100;
     long customerCount = shipmentsPerDay / 5;
     long rowCount = shipmentsPerDay * DAY_COUNT;
@@ -100,7 +100,7 @@ final class StatisticsCatalog implements Catalog {
         createSkewed(3, "disputed", 0.005));
   }
 
-  BoundStatement bindStatement(String sql) {
+  public BoundStatement bindStatement(String sql) {
     return new Binder(this, EvaluationContext.DEFAULT, SqlFunctionProvider.NONE)
         .bind(
             (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(), List.of());

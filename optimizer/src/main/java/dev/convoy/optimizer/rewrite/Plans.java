@@ -135,7 +135,12 @@ final class Plans {
   static boolean hasExactlyOneRow(PlanNode node) {
     return isScalarAggregate(node)
         || (node instanceof Values values && values.rows().size() == 1)
-        || (node instanceof Project project && hasExactlyOneRow(project.input()));
+        || (node instanceof Project project && hasExactlyOneRow(project.input()))
+        || (node instanceof Apply apply
+            && (apply.kind() == JoinKind.MARK
+                || apply.kind() == JoinKind.SINGLE
+                || findScalarAggregate(apply) != null)
+            && hasExactlyOneRow(apply.left()));
   }
 
   /** Returns {@code apply} as a join; its right input must not read the left. */

@@ -123,6 +123,18 @@ final class SubqueryNormalizer {
         && shouldHoist(project)) {
       return hoistProjection(apply, project);
     }
+    if (apply.condition().equals(Constant.TRUE)
+        && apply.guard().equals(Constant.TRUE)
+        && apply.right() instanceof Apply nested
+        && properties.isCorrelated(nested)
+        && Plans.hasExactlyOneRow(nested)) {
+      // A subquery of a one-row subquery is a subquery of the outer rows.
+      return Plans.replaceFirstInput(
+          nested,
+          simplifyApply(
+              new Apply(
+                  JoinKind.LEFT, apply.left(), nested.left(), Constant.TRUE, null, Constant.TRUE)));
+    }
     return narrowToFirstPosition(apply);
   }
 
