@@ -18,6 +18,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -49,6 +50,12 @@ final class BindingContext {
   /** The block in which each column was last resolved. */
   final Map<Column, Block> owners = new HashMap<>();
 
+  /**
+   * The owner of every reference so far, in order. It includes references that no plan keeps, such
+   * as in the select list of EXISTS.
+   */
+  final List<Block> referencedBlocks = new ArrayList<>();
+
   /** The user tables and views that the statement reads, directly or through views. */
   final Set<String> dependencies = new LinkedHashSet<>();
 
@@ -73,6 +80,11 @@ final class BindingContext {
     this.functions = functions;
     this.parameters = parameters;
     this.factory = new ExpressionFactory(evaluation);
+  }
+
+  void recordReference(Column column, Block owner) {
+    owners.put(column, owner);
+    referencedBlocks.add(owner);
   }
 
   <T> T bindNested(Supplier<T> binding) {

@@ -1,7 +1,9 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.WindowDefinition;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -13,6 +15,9 @@ final class Block {
 
   /** The set-returning calls in GROUP BY, which are expanded below the aggregation. */
   final SetCalls groupingSetCalls;
+
+  /** The plan of each FROM item that is not a join, by its name. */
+  final Map<String, PlanNode> sourcePlans = new HashMap<>();
 
   Clause clause = Clause.FROM;
 

@@ -167,7 +167,18 @@ final class CallBinder {
               ? name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP"
               : "WITHIN GROUP is required for ordered-set aggregate " + name);
     }
-    List<Expression> arguments = expressions.bindTerms(call.arguments());
+    int firstReferenceIndex = context.referencedBlocks.size();
+    List<Expression> arguments =
+        name.equals("count")
+                && call.arguments().size() == 1
+                && !call.isDistinct()
+                && CompositeValues.resolveWholeRow(scope, call.arguments().getFirst())
+                    instanceof Term.Star star
+            ? List.of(new CompositeValues(scope, expressions).bindRowPresence(star))
+            : expressions.bindTerms(call.arguments());
+    // The direct arguments of an ordered-set aggregate do not decide its level.
+    int aggregatedReferenceIndex =
+        call.isWithinGroup() ? context.referencedBlocks.size() : firstReferenceIndex;
     List<Ordering> order = expressions.bindOrderings(call.orderBy());
     Expression filter = expressions.bindCondition("FILTER", call.filter());
     List<Expression> orderValues = order.stream().map(Ordering::value).toList();
@@ -178,15 +189,14 @@ final class CallBinder {
     }
     Block owner =
         findAggregateOwner(
+            aggregatedReferenceIndex,
             Stream.of(
                     call.isWithinGroup() ? List.<Expression>of() : arguments,
                     orderValues,
                     List.of(filter))
                 .flatMap(List::stream)
                 .toList());
-    if (call.isWithinGroup()
-        && !owner.equals(
-            scope.findOwner(Stream.concat(arguments.stream(), orderValues.stream()).toList()))) {
+    if (call.isWithinGroup() && !owner.equals(scope.findOwner(firstReferenceIndex))) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
           "outer-level aggregate cannot contain a lower-level variable in its direct arguments");
@@ -218,11 +228,12 @@ final class CallBinder {
                 filter,
                 List.copyOf(typedOrder)),
             signature.resultType());
-    context.owners.put(output, owner);
+    context.recordReference(output, owner);
     return output;
   }
 
   private Expression bindGroupingCall(Term.FunctionCall call) {
+    int firstReferenceIndex = context.referencedBlocks.size();
     List<Expression> arguments =
         call.arguments().stream()
             .map(
@@ -231,17 +242,17 @@ final class CallBinder {
                         scope.block().grouping.findKeyBySyntax(term),
                         () -> expressions.bindTerm(term)))
             .toList();
-    Block owner = findAggregateOwner(arguments);
+    Block owner = findAggregateOwner(firstReferenceIndex, arguments);
     Column output = owner.grouping.addGroupingCall(arguments);
-    context.owners.put(output, owner);
+    context.recordReference(output, owner);
     return output;
   }
 
   /**
    * An aggregate belongs to the innermost block whose columns it reads, which may be an outer one.
    */
-  private Block findAggregateOwner(List<Expression> inputs) {
-    Block owner = scope.findOwner(inputs);
+  private Block findAggregateOwner(int firstReferenceIndex, List<Expression> inputs) {
+    Block owner = scope.findOwner(firstReferenceIndex);
     if (!owner.clause.allowsAggregates()) {
       throw owner.clause.createMisplacedCall(SqlState.GROUPING_ERROR, "aggregate");
     }

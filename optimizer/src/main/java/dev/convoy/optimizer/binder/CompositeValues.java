@@ -1,11 +1,14 @@
 package dev.convoy.optimizer.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
@@ -65,7 +68,7 @@ final class CompositeValues {
                   .toList());
       case Term.Star star -> {
         List<Expression> fields = getFields(star);
-        if (scope.findOwner(fields).hasOuterJoin) {
+        if (hasOuterJoin(fields)) {
           throw SqlException.createUnsupported("a whole-row reference above an outer join");
         }
         yield formatRow(fields);
@@ -74,6 +77,33 @@ final class CompositeValues {
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
       default -> expressions.bindTerm(term);
     };
+  }
+
+  /**
+   * Returns an argument for {@code count} that is NULL only where an outer join supplied no row of
+   * the table.
+   */
+  Expression bindRowPresence(Term.Star star) {
+    List<Expression> fields = getFields(star);
+    if (!hasOuterJoin(fields)) {
+      return Constant.TRUE;
+    }
+    PlanNode source =
+        requireNonNull(context.owners.get(fields.getFirst()))
+            .sourcePlans
+            .get(star.qualifier().getLast());
+    return fields.stream()
+        .filter(
+            field -> source != null && context.properties.getNonNullColumns(source).contains(field))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                SqlException.createUnsupported(
+                    "count of whole rows above an outer join, for a table without a NOT NULL column,"));
+  }
+
+  private boolean hasOuterJoin(List<Expression> fields) {
+    return !fields.isEmpty() && requireNonNull(context.owners.get(fields.getFirst())).hasOuterJoin;
   }
 
   private List<Expression> getFields(Term.Star star) {

@@ -99,10 +99,13 @@ final class FromBinder {
     Relation projected =
         (alias == null ? relation : relation.renameColumns(alias.name(), alias.columnNames()))
             .projectValues(context);
+    String name = alias == null ? defaultName : alias.name();
+    if (name != null) {
+      scope.block().sourcePlans.put(name, projected.plan());
+    }
     return new Source(
         projected.plan(),
-        Namespace.createTable(
-            alias == null ? defaultName : alias.name(), projected.names(), projected.getColumns()),
+        Namespace.createTable(name, projected.names(), projected.getColumns()),
         projected.order());
   }
 
@@ -192,7 +195,10 @@ final class FromBinder {
   private Source bindJoin(FromItem.Joined join, Scope lateralScope) {
     scope.block().hasOuterJoin |= join.type() != FromItem.JoinType.INNER;
     Source left = bindItem(join.left(), lateralScope);
-    Source right = bindItem(join.right(), lateralScope.nestNamespace(left.namespace()));
+    Source right =
+        bindItem(
+            join.right(),
+            lateralScope.withNamespace(lateralScope.namespace().merge(left.namespace())));
     Namespace namespace = left.namespace().concatenate(right.namespace());
     JoinPlanner planner = new JoinPlanner(context, left.plan(), right.plan());
     List<String> usingNames =

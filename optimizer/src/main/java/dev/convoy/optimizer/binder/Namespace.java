@@ -30,14 +30,22 @@ record Namespace(List<Field> fields, Map<String, List<Field>> tables) {
   }
 
   Namespace concatenate(Namespace other) {
+    for (String name : other.tables.keySet()) {
+      if (tables.containsKey(name)) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+      }
+    }
+    return merge(other);
+  }
+
+  /**
+   * As {@link #concatenate}, but a table of {@code other} hides one of the same name, which a
+   * join's alias may do later.
+   */
+  Namespace merge(Namespace other) {
     Map<String, List<Field>> allTables = new HashMap<>(tables);
-    other.tables.forEach(
-        (name, tableFields) -> {
-          if (allTables.put(name, tableFields) != null) {
-            throw new SqlException(
-                SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
-          }
-        });
+    allTables.putAll(other.tables);
     return new Namespace(Stream.concat(fields.stream(), other.fields.stream()).toList(), allTables);
   }
 

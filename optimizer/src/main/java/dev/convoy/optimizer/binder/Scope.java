@@ -5,10 +5,8 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,13 +37,6 @@ record Scope(
 
   Scope withNamespace(Namespace newNamespace) {
     return new Scope(context, parent, block, newNamespace, commonTables, arguments);
-  }
-
-  /**
-   * Returns a scope of the same block in which {@code innerNamespace} hides the names of this one.
-   */
-  Scope nestNamespace(Namespace innerNamespace) {
-    return new Scope(context, this, block, innerNamespace, commonTables, arguments);
   }
 
   Scope addCommonTable(String name, CommonTables.Definition definition) {
@@ -82,7 +73,7 @@ record Scope(
   @Nullable Column findColumn(String name) {
     Column column = Namespace.findColumn(namespace.fields(), name);
     if (column != null) {
-      context.owners.put(column, block);
+      context.recordReference(column, block);
       return column;
     }
     return parent == null ? null : parent.findColumn(name);
@@ -109,20 +100,17 @@ record Scope(
   }
 
   private List<Namespace.Field> recordOwner(List<Namespace.Field> fields) {
-    fields.forEach(field -> context.owners.put(field.column(), block));
+    fields.forEach(field -> context.recordReference(field.column(), block));
     return fields;
   }
 
   /**
-   * Returns the innermost block that owns a column which {@code expressions} read, or this scope's
-   * block if they read none.
+   * Returns the innermost block that has been referenced since {@code firstReferenceIndex}, else
+   * this scope's block.
    */
-  Block findOwner(List<Expression> expressions) {
-    Set<Block> owners = new HashSet<>();
-    context
-        .deferredValues
-        .getBaseColumns(expressions)
-        .forEach(column -> owners.add(context.owners.get(column)));
+  Block findOwner(int firstReferenceIndex) {
+    List<Block> owners =
+        context.referencedBlocks.subList(firstReferenceIndex, context.referencedBlocks.size());
     for (Scope scope = this; scope != null; scope = scope.parent) {
       if (owners.contains(scope.block)) {
         return scope.block;

@@ -137,7 +137,7 @@ queryPrimary: select | VALUES valuesRow (COMMA valuesRow)* | TABLE qualifiedName
 valuesRow: open expressions CLOSE_PAREN;
 
 select
-    : SELECT (ALL | DISTINCT (ON open expressions CLOSE_PAREN)?)? selectItems?
+    : SELECT (DISTINCT (ON open expressions CLOSE_PAREN)? selectItems | ALL? selectItems?)
       (FROM fromList)? (WHERE where=expression)? groupBy? (HAVING having=expression)?
       (WINDOW namedWindow (COMMA namedWindow)*)?
     ;
