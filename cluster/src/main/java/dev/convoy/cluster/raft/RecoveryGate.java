@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Restores what a replica may have forgotten, before it votes or answers. The disk may be empty or
@@ -28,8 +29,10 @@ final class RecoveryGate {
   private final RaftHost host;
   private final int groupId;
   private final ReplicaDisk disk;
+  private final BooleanSupplier isCancelled;
 
-  RecoveryGate(RaftHost host, int groupId, ReplicaDisk disk) {
+  RecoveryGate(RaftHost host, int groupId, ReplicaDisk disk, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.host = host;
     this.groupId = groupId;
     this.disk = disk;
@@ -143,7 +146,7 @@ final class RecoveryGate {
       isSnapshotHeld = reply instanceof RaftProtocol.SnapshotOffer;
       switch (reply) {
         case RaftProtocol.SnapshotOffer(String uri) -> {
-          disk.copySnapshot(uri);
+          disk.copySnapshot(uri, isCancelled);
           previous = disk.getLastPosition();
         }
         case RaftProtocol.Mismatch(long retryIndex) -> {

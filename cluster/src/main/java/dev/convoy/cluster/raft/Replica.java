@@ -156,7 +156,7 @@ public final class Replica<S extends ReplicatedState> {
         corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
       }
       session = new Session<>(disk, null);
-      if (passGate(new RecoveryGate(host, groupId, disk))) {
+      if (passGate(new RecoveryGate(host, groupId, disk, this::isClosed))) {
         runUntilFailure(options, disk);
       }
     } finally {

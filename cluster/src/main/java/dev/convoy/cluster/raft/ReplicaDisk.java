@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +72,8 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     return snapshotConfiguration.getId().getIndex();
   }
 
-  void copySnapshot(String uri) throws IOException {
-    snapshots.copySnapshot(uri);
+  void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
+    snapshots.copySnapshot(uri, isCancelled);
     alignLogWithSnapshot();
   }
 

@@ -9,13 +9,11 @@ import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
-import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import com.alipay.sofa.jraft.util.Utils;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** A replica's Raft snapshot, which the recovery gate also reads, copies and discards. */
 final class SnapshotDirectory extends LocalSnapshotStorage {
@@ -143,9 +142,8 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   }
 
   /** Replaces the snapshot with the one that a peer offers at {@code uri}. */
-  void copySnapshot(String uri) throws IOException {
-    DefaultRaftClientService client =
-        new DefaultRaftClientService(null, Utils.getDefaultAppendEntriesExecutor());
+  void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
+    SnapshotCopyClient client = new SnapshotCopyClient(isCancelled);
     client.init(options);
     Scheduler scheduler = NodeImpl.TIMER_FACTORY.getRaftScheduler(true, 1, "snapshot-copy");
     SnapshotCopierOptions copierOptions =
@@ -155,8 +153,9 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
       if (reader == null) {
         throw new IOException("cannot copy the snapshot at " + uri);
       }
+    } catch (IllegalStateException e) {
+      throw new IOException("the copy of the snapshot at " + uri + " was interrupted", e);
     } finally {
-      scheduler.shutdown();
       client.shutdown();
     }
   }

@@ -3,12 +3,15 @@ package dev.convoy.cluster.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.protobuf.Message;
 import dev.convoy.cluster.raft.RaftProtocol.Call;
@@ -22,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The outbound requests of one replica. */
 final class TransportRpcClient implements RpcClient {
+
+  /**
+   * After any other error, JRaft spends seconds on retries for each remaining file of a snapshot.
+   */
+  private static final Message COPY_CANCELLED =
+      ErrorResponse.newBuilder()
+          .setErrorCode(RaftError.ECANCELED.getNumber())
+          .setErrorMsg("the source failed")
+          .build();
 
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
   private @Nullable GroupOptions options;
@@ -77,7 +89,10 @@ final class TransportRpcClient implements RpcClient {
                   if (isBulk) {
                     link.bulkCallCount().decrementAndGet();
                   }
-                  Runnable completion = () -> callback.complete(response, failure);
+                  Runnable completion =
+                      kind == Kind.GET_FILE && !(response instanceof GetFileResponse)
+                          ? () -> callback.complete(COPY_CANCELLED, null)
+                          : () -> callback.complete(response, failure);
                   // JRaft holds locks until this method returns. Only a failure makes it wait for
                   // the disk.
                   if (hasReturned.get()

@@ -16,11 +16,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,6 +187,31 @@ final class RecoveryTest {
               CompletableFuture.supplyAsync(() -> accounts.read(2).size() == 100_000)
                   .exceptionally(_ -> false)
                   .join());
+    }
+  }
+
+  @Test
+  void resumesSnapshotCopyThatLostItsConnection() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      List<Accounts> tables =
+          IntStream.range(0, 100).mapToObj(i -> Accounts.create(cluster, "accounts" + i)).toList();
+      tables.forEach(accounts -> accounts.commitInsert(1, 0, 20_000));
+      long rowCount = tables.getFirst().insertUntilLogsAreTruncated(1, 20_000);
+      tables.getFirst().insertUntilLogsAreTruncated(2, rowCount);
+      cluster.stop(3);
+      cluster.eraseDisk(3);
+      cluster.start(3);
+      Path staging = cluster.getDirectory(3).resolve("replicas/shard-0/snapshot/temp");
+      waitUntil(
+          "the copy has begun",
+          () -> Objects.requireNonNullElse(staging.toFile().list(), new String[0]).length > 5);
+      cluster.isolate(3);
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+      assertThat(staging).isNotEmptyDirectory();
+      cluster.reconnectAll();
+      cluster.waitUntilUp();
+      assertThat(tables.subList(1, 100))
+          .allSatisfy(accounts -> assertThat(accounts.read(3).size()).isEqualTo(20_000));
     }
   }
 
