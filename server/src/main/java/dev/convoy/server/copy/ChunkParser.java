@@ -29,6 +29,7 @@ final class ChunkParser {
   private final Chunk chunk = new Chunk();
   private final CopyOptions options;
   private final RowTokenizer tokenizer;
+  private final PlainRowScanner plainRows;
   private final String tableName;
   private final List<ColumnDescriptor> fieldColumns;
   private final boolean hasColumnList;
@@ -36,12 +37,14 @@ final class ChunkParser {
   private final FlatVector[] fieldVectors;
   private final Vector[] tableVectors;
   private final Map<Integer, CompiledExpression> defaults = new TreeMap<>();
+  private boolean scansPlainRows;
 
   ChunkParser(BoundStatement.CopyFrom copy, CopyOptions options, EvaluationContext context) {
     this.options = options;
     tokenizer = new RowTokenizer(options);
     tableName = copy.table().name();
     fieldColumns = copy.ordinals().stream().map(copy.table().columns()::get).toList();
+    plainRows = new PlainRowScanner(options, fieldColumns.size());
     hasColumnList = !fieldColumns.equals(copy.table().columns());
     parsers =
         fieldColumns.stream()
@@ -67,6 +70,10 @@ final class ChunkParser {
 
   void startChunk() {
     tokenizer.reset(chunk);
+    plainRows.reset();
+    // With one column, a line can also be the end-of-copy marker.
+    scansPlainRows =
+        parsers.length > 1 && options.encoding().equals(UTF_8) && options.forceNotNull().isEmpty();
     if (chunk.isFirst && options.header() != CopyOptions.Header.ABSENT) {
       checkHeader();
     }
@@ -80,7 +87,15 @@ final class ChunkParser {
       vector.clear();
     }
     int rowCount = 0;
-    while (rowCount < Batch.MAX_ROW_COUNT && readRow()) {
+    while (rowCount < Batch.MAX_ROW_COUNT) {
+      int plainRowCount = scansPlainRows ? parsePlainRows(Batch.MAX_ROW_COUNT - rowCount) : 0;
+      if (plainRowCount > 0) {
+        rowCount += plainRowCount;
+        continue;
+      }
+      if (!readRow()) {
+        break;
+      }
       if (tokenizer.getFieldCount() != parsers.length) {
         throw createFieldCountError();
       }
@@ -102,6 +117,45 @@ final class ChunkParser {
     return tokenizer.getLineCount();
   }
 
+  /**
+   * Parses the next plain rows column by column, and returns their count. If one has an invalid
+   * value it returns 0, and parsing row by row then raises the first error, with its line.
+   */
+  private int parsePlainRows(int maxRowCount) {
+    int rowCount = plainRows.scanRows(chunk, tokenizer.getPosition(), maxRowCount);
+    try {
+      for (int field = 0; rowCount > 0 && field < parsers.length; field++) {
+        parsePlainColumn(field, rowCount);
+      }
+    } catch (SqlException _) {
+      scansPlainRows = false;
+      return 0;
+    }
+    tokenizer.skipRows(rowCount, plainRows.getEndPosition());
+    return rowCount;
+  }
+
+  private void parsePlainColumn(int field, int rowCount) {
+    ValueParser parser = parsers[field];
+    FlatVector vector = fieldVectors[field];
+    for (int row = 0; row < rowCount; row++) {
+      int start = plainRows.getStart(row, field);
+      int end = plainRows.getEnd(row, field);
+      if (tokenizer.isNullText(start, end)) {
+        appendNull(field);
+      } else {
+        parser.parseValue(chunk.bytes, start, end - start, vector);
+      }
+    }
+  }
+
+  private void appendNull(int field) {
+    if (!fieldColumns.get(field).isNullable()) {
+      throw NotNullConstraint.createViolation(tableName, fieldColumns.get(field));
+    }
+    fieldVectors[field].appendNull();
+  }
+
   /** Skips blank lines, except for a single column, where a blank line is a value. */
   private boolean readRow() {
     while (tokenizer.readRow()) {
@@ -115,10 +169,7 @@ final class ChunkParser {
   private void parseField(int field) {
     try {
       if (isNull(field)) {
-        if (!fieldColumns.get(field).isNullable()) {
-          throw NotNullConstraint.createViolation(tableName, fieldColumns.get(field));
-        }
-        fieldVectors[field].appendNull();
+        appendNull(field);
       } else if (options.encoding().equals(UTF_8)) {
         parsers[field].parseValue(
             tokenizer.getBytes(),

@@ -54,6 +54,16 @@ final class RowTokenizer {
     return true;
   }
 
+  int getPosition() {
+    return position;
+  }
+
+  /** Skips {@code rowCount} rows of one line each, which end at {@code endPosition}. */
+  void skipRows(int rowCount, int endPosition) {
+    position = endPosition;
+    lineCount += rowCount;
+  }
+
   byte[] getBytes() {
     return bytes;
   }
@@ -150,7 +160,7 @@ final class RowTokenizer {
     return index == limit || bytes[index] == options.delimiter() || isLineBreak(bytes[index]);
   }
 
-  private boolean isNullText(int start, int end) {
+  boolean isNullText(int start, int end) {
     return end - start == nullBytes.length
         && Arrays.equals(bytes, start, end, nullBytes, 0, nullBytes.length);
   }

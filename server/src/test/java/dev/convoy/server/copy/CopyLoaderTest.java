@@ -60,6 +60,36 @@ class CopyLoaderTest {
         .containsExactly(row(1, "a,\"b\"\nc"), row(2, null), row(3, ""), row(4, "xy,zw"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void readsPlainRowsBetweenOthers(String lineBreak) throws IOException {
+    Random random = new Random(1);
+    StringBuilder input = new StringBuilder();
+    List<List<Object>> expected = new ArrayList<>();
+    for (int id = 0; id < 100_000; id++) {
+      boolean isQuoted = random.nextInt(20) == 0;
+      String note = isQuoted ? "a,\nb" : "¬¢".repeat(id % 5000 == 0 ? 9000 : random.nextInt(4));
+      input
+          .append(id)
+          .append(',')
+          .append(isQuoted ? '"' + note + '"' : note)
+          .append(lineBreak.repeat(id % 777 == 0 ? 2 : 1));
+      expected.add(row(id, note.isEmpty() ? null : note));
+    }
+    assertThat(loadRows(input.toString(), CSV)).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsTheFirstErrorAmongPlainRows() {
+    String validRows = "1,note\n".repeat(50);
+    assertThatThrownBy(() -> loadRows(validRows + "2,\0\nx,note\n" + validRows, CSV))
+        .hasMessageContainingAll("line 51", "column note");
+    assertThatThrownBy(() -> loadRows(validRows + ",note\n" + validRows, CSV))
+        .hasMessageContainingAll("line 51", "not-null");
+    assertThatThrownBy(() -> loadRows(validRows + "1,a,b\n2\n" + validRows, CSV))
+        .hasMessageContainingAll("line 51", "extra data");
+  }
+
   @Test
   void readsTextEscapes() throws IOException {
     assertThat(loadRows("1\ta\\tb\\\\\\101\\x42\\\nc\n2\t\\N\n3\t\\\\N\n4\t\n\\.\n"))

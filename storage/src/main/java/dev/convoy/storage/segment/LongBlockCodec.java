@@ -40,6 +40,14 @@ final class LongBlockCodec {
 
   /** Writes row ids. Merging segments interleaves their consecutive ids. */
   void writeRowIds(long[] rowIds, int count, ByteWriter output) {
+    int consecutiveCount = 1;
+    while (consecutiveCount < count && rowIds[consecutiveCount] == rowIds[0] + consecutiveCount) {
+      consecutiveCount++;
+    }
+    if (consecutiveCount == count) {
+      write(rowIds, count, output);
+      return;
+    }
     reserveScratch(count);
     // A collision only starts one more sequence.
     int[] sequenceBySlot = new int[SEQUENCE_SLOT_COUNT];
@@ -55,7 +63,7 @@ final class LongBlockCodec {
       nextIds[sequence] = rowIds[row] + 1;
       sequenceBySlot[getSequenceSlot(rowIds[row] + 1)] = sequence;
     }
-    if (sequenceCount == 1 || sequenceCount > count / 2) {
+    if (sequenceCount > count / 2) {
       write(rowIds, count, output);
       return;
     }

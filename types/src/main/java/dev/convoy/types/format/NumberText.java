@@ -8,7 +8,10 @@ import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.numeric.NumberRanges;
 import dev.convoy.types.numeric.ScaledLongs;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.nio.ByteOrder;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -24,6 +27,9 @@ final class NumberText {
   private static final Pattern SPECIAL = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
   private static final int MAX_NUMBER_LENGTH = 150_000;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private NumberText() {}
 
   /**
@@ -31,6 +37,39 @@ final class NumberText {
    * long, else returns {@link #NOT_PARSED}.
    */
   static long tryParseScaled(byte[] bytes, int offset, int length, int scale) {
+    long value =
+        length <= Long.BYTES && offset <= bytes.length - Long.BYTES
+            ? tryParseWord((long) LONGS.get(bytes, offset), length, scale)
+            : NOT_PARSED;
+    return value != NOT_PARSED ? value : tryParseDigits(bytes, offset, length, scale);
+  }
+
+  /**
+   * Parses an unsigned number with exactly {@code scale} fraction digits, without a branch on its
+   * length.
+   */
+  private static long tryParseWord(long word, int length, int scale) {
+    if (length <= (scale == 0 ? 0 : scale + 1)) {
+      return NOT_PARSED;
+    }
+    // The last character is now the highest byte, and zeros precede the first.
+    long digits = (word ^ 0x3030_3030_3030_3030L) << (Long.SIZE - Byte.SIZE * length);
+    if (scale > 0) {
+      int pointShift = Byte.SIZE * (7 - scale);
+      if ((byte) (digits >>> pointShift) != ('.' ^ '0')) {
+        return NOT_PARSED;
+      }
+      digits = (digits & (-256L << pointShift)) | ((digits & ~(-1L << pointShift)) << Byte.SIZE);
+    }
+    if (((digits | (digits + 0x7676_7676_7676_7676L)) & 0x8080_8080_8080_8080L) != 0) {
+      return NOT_PARSED;
+    }
+    long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+    long quadruples = (pairs * 100 + (pairs >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+    return (quadruples * 10_000 + (quadruples >>> 32)) & 0xFFFF_FFFFL;
+  }
+
+  private static long tryParseDigits(byte[] bytes, int offset, int length, int scale) {
     int end = offset + length;
     boolean isNegative = length > 0 && bytes[offset] == '-';
     int start = isNegative ? offset + 1 : offset;
