@@ -140,24 +140,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Closes the connection and fails everything that waits on it. */
   void close(String reason) {
-    SqlException exception =
-        new SqlException(
-            SqlState.CONNECTION_FAILURE, "connection to node " + peerId + " failed: " + reason);
-    CompletableFuture<Void> blocked;
     synchronized (this) {
       if (failure != null) {
         return;
       }
-      failure = exception;
-      blocked = writability;
+      failure = createFailure(peerId, reason);
       queue = new ArrayList<>();
       if (channel != null) {
         var _ = channel.close();
       }
     }
     listener.handleClose(this);
+    failWaiters(reason);
+  }
+
+  /** Fails the pending requests and blocked senders. Their frames may still be delivered. */
+  void failWaiters(String reason) {
+    SqlException exception = createFailure(peerId, reason);
+    CompletableFuture<Void> blocked;
+    synchronized (this) {
+      blocked = writability;
+      writability = blocked.isDone() ? blocked : new CompletableFuture<>();
+    }
     blocked.completeExceptionally(exception);
     pendingRequests.values().forEach(response -> response.completeExceptionally(exception));
+  }
+
+  static SqlException createFailure(int peerId, String reason) {
+    return new SqlException(
+        SqlState.CONNECTION_FAILURE, "connection to node " + peerId + " failed: " + reason);
   }
 
   @Override

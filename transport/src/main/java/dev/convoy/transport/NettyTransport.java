@@ -55,7 +55,7 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   /** Also expires requests: a timer per request would wake a thread twice for each. */
   private void tick() {
-    peers.values().forEach(Peer::checkLiveness);
+    peers.forEach(this::checkLiveness);
     long now = System.nanoTime();
     for (Deadline deadline : deadlines) {
       if (now - deadline.nanos() >= 0) {
@@ -238,12 +238,22 @@ final class NettyTransport implements Transport, Connection.Listener {
   public void handleClose(Connection connection) {
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null && connection.isOutbound() && !connection.isGreeted()) {
-      peer.markUnreachable();
+      peer.markRefused();
     }
     if (connection.isOutbound() || connection.isGreeted()) {
       probe(connection.getPeerId());
-      disconnectListeners.forEach(listener -> listener.accept(connection.getPeerId()));
+      reportDisconnect(connection.getPeerId());
     }
+  }
+
+  private void checkLiveness(int nodeId, Peer peer) {
+    if (peer.checkLiveness()) {
+      reportDisconnect(nodeId);
+    }
+  }
+
+  private void reportDisconnect(int nodeId) {
+    disconnectListeners.forEach(listener -> listener.accept(nodeId));
   }
 
   private Connection connect(int nodeId, InetSocketAddress address, TrafficClass trafficClass) {
@@ -358,6 +368,9 @@ final class NettyTransport implements Transport, Connection.Listener {
     if (peer == null) {
       throw new SqlException(
           SqlState.CONNECTION_FAILURE, "the address of node " + nodeId + " is unknown");
+    }
+    if (!peer.isReachable()) {
+      throw Connection.createFailure(nodeId, "it is unreachable");
     }
     return peer.getConnection(endpoint.trafficClass());
   }

@@ -13,6 +13,7 @@ final class Peer {
 
   // Counted in ticks, not in time, so that a pause of this process does not condemn its peers.
   private static final int PING_TIMEOUT_TICKS = 20;
+  private static final int RECONNECT_TICKS = 120;
   private static final int RETRY_TICKS = 4;
   private static final long RECENT_NANOS = 300_000_000;
 
@@ -55,10 +56,13 @@ final class Peer {
     if (isAnswer) {
       isReachable = true;
       isPingPending = false;
+    } else if (!isReachable && !isPingPending) {
+      sendPing();
     }
   }
 
-  void markUnreachable() {
+  /** Records that a connection attempt failed. */
+  void markRefused() {
     isReachable = false;
     isPingPending = false;
     silentTicks = 0;
@@ -70,23 +74,41 @@ final class Peer {
     }
   }
 
+  /**
+   * Returns whether the peer has just become unreachable. Its connections stay open for much
+   * longer: an overloaded node would never recover if every peer answered its delay with a new TLS
+   * handshake.
+   */
   @SuppressWarnings(
       "NonAtomicVolatileUpdate") // A lost reset or increment moves a timeout by ticks.
-  void checkLiveness() {
-    if (isPingPending && ++silentTicks >= PING_TIMEOUT_TICKS) {
-      markUnreachable();
-      closeConnections("no answer within " + PING_TIMEOUT_TICKS * TICK_MILLIS + " ms");
-    } else if (!isReachable && !isPingPending && ++silentTicks >= RETRY_TICKS) {
-      sendPing();
+  boolean checkLiveness() {
+    if (!isPingPending) {
+      if (!isReachable && ++silentTicks >= RETRY_TICKS) {
+        sendPing();
+      }
+      return false;
     }
+    int tickCount = ++silentTicks;
+    String reason = "no answer within " + tickCount * TICK_MILLIS + " ms";
+    if (tickCount >= RECONNECT_TICKS) {
+      markRefused();
+      getConnections().stream()
+          .filter(Connection::isGreeted)
+          .forEach(connection -> connection.close(reason));
+    } else if (tickCount == PING_TIMEOUT_TICKS && isReachable) {
+      isReachable = false;
+      getConnections().forEach(connection -> connection.failWaiters(reason));
+      return true;
+    }
+    return false;
   }
 
   void closeConnections(String reason) {
-    List<Connection> open;
-    synchronized (this) {
-      open = List.copyOf(connections.values());
-    }
-    open.forEach(connection -> connection.close(reason));
+    getConnections().forEach(connection -> connection.close(reason));
+  }
+
+  private synchronized List<Connection> getConnections() {
+    return List.copyOf(connections.values());
   }
 
   private void sendPing() {

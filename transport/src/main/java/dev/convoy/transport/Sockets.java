@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** The listening socket, the event loops and TLS. */
 final class Sockets implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
-  private static final int GREETING_TIMEOUT_SECONDS = 20;
+  private static final int GREETING_TIMEOUT_SECONDS = 30;
   private static final int MAX_INBOUND_CONNECTIONS = 8192;
 
   private final EventLoopGroup controlLoops;

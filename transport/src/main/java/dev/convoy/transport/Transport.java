@@ -71,14 +71,14 @@ public interface Transport extends AutoCloseable {
 
   /**
    * Pings {@code nodeId} unless it was heard from just now. A ping unanswered for a second marks it
-   * unreachable and breaks its connections. Cheap enough to call for every node that a slow
+   * unreachable and fails what waits for it. Cheap enough to call for every node that a slow
    * operation waits for.
    */
   void probe(int nodeId);
 
   /**
-   * Registers a listener for the id of a node with which a connection broke, so that messages may
-   * have been lost.
+   * Registers a listener for the id of a node that became unreachable or with which a connection
+   * broke, so that messages may have been lost.
    */
   void addDisconnectListener(IntConsumer listener);
 

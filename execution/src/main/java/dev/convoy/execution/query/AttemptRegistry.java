@@ -98,7 +98,7 @@ final class AttemptRegistry {
   void maintain() {
     running.stream()
         .filter(attempt -> attempt.getAgeNanos() > PROBE_AGE_NANOS)
-        .forEach(attempt -> attempt.getRequiredPeers().forEach(transport::probe));
+        .forEach(attempt -> attempt.getRequiredPeers().forEach(this::checkPeer));
     slots.values().removeIf(Slot::isForgettable);
   }
 
@@ -114,6 +114,14 @@ final class AttemptRegistry {
             });
     attempt.release();
     return attempt;
+  }
+
+  private void checkPeer(int peerId) {
+    if (transport.isReachable(peerId)) {
+      transport.probe(peerId);
+    } else {
+      handleDisconnect(peerId);
+    }
   }
 
   private void handleDisconnect(int peerId) {
