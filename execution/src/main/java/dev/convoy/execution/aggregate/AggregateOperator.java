@@ -4,11 +4,14 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.HashTables;
 import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.range.KeyedPartitions;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
@@ -48,9 +51,24 @@ public final class AggregateOperator implements BatchSource {
         node.isPartial()
             && !node.keys().isEmpty()
             && node.aggregates().stream().noneMatch(AggregateCall::isDistinct);
-    return canFlush
-        ? new PartialAggregateOperator(node, input, context)
-        : new AggregateOperator(node, input, context, 0);
+    if (canFlush) {
+      return new PartialAggregateOperator(node, input, context);
+    }
+    if (node.keys().isEmpty()
+        || node.aggregates().stream()
+            .allMatch(
+                call -> call.order().isEmpty() && !AggregateRegistry.isHolistic(call.name()))) {
+      return new AggregateOperator(node, input, context, 0);
+    }
+    // These states keep their rows, so the input is partitioned before any group is started.
+    KeyedPartitions.Side side =
+        new KeyedPartitions.Side(node.input().getOutputColumns(), node.keys());
+    return new KeyedPartitions(
+            side,
+            side,
+            (rows, _) -> new AggregateOperator(node, new BatchSlicer(rows), context, 1),
+            context)
+        .process(input, BatchSource.of(List.of()));
   }
 
   @Override
@@ -91,10 +109,12 @@ public final class AggregateOperator implements BatchSource {
       context.checkpoint();
       groups.addRows(batch);
       long byteCount = groups.getRetainedBytes();
-      if (node.keys().isEmpty() || (depth > 0 && byteCount <= MIN_PARTITION_TABLE_BYTES)) {
+      if (depth > 0 && byteCount <= MIN_PARTITION_TABLE_BYTES) {
         reservation.resize(byteCount);
       } else if (byteCount > HashTables.MAX_TABLE_BYTES || !reservation.tryResize(byteCount)) {
+        groups.getStates().spillDistinctValues(context);
         spillRemainingInput(groups);
+        groups.getStates().addSpilledValues(context);
         break;
       }
     }

@@ -4,6 +4,7 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of an aggregation in memory: filled with rows, then read in batches. */
 final class AggregationTable {
+  // With fewer accumulators, clustering a batch costs more than it saves.
+  private static final int MIN_CLUSTERED_ACCUMULATOR_COUNT = 3;
+
   private final int[] keyIndexes;
+  private final @Nullable RowClusterer clusterer;
   private final GroupIdTable groups;
   private final GroupStates states;
   private final FlatVector[] outputVectors;
@@ -37,6 +42,14 @@ final class AggregationTable {
             .toArray(FlatVector[]::new);
     selectedRows = new BatchBuilder(ColumnLayout.getTypes(input));
     runKeySelector = new RowSelector(ColumnLayout.getTypes(node.keys()));
+    List<Column> arguments =
+        List.copyOf(
+            NodeExpressions.getReadColumns(
+                new Aggregate(node.input(), List.of(), node.aggregates(), false)));
+    clusterer =
+        states.getAccumulatorCount() < MIN_CLUSTERED_ACCUMULATOR_COUNT
+            ? null
+            : new RowClusterer(input, arguments);
     if (keyIndexes.length == 0) {
       groups.insertGroups(new Batch(1), groupIds);
       states.ensureGroupCount(1);
@@ -45,6 +58,10 @@ final class AggregationTable {
 
   int getGroupCount() {
     return groups.getGroupCount();
+  }
+
+  GroupStates getStates() {
+    return states;
   }
 
   long getRetainedBytes() {
@@ -62,7 +79,12 @@ final class AggregationTable {
     } else {
       groups.insertGroups(keys, groupIds);
       states.ensureGroupCount(groups.getGroupCount());
-      states.addRows(batch, groupIds);
+      Batch clustered = clusterer == null ? null : clusterer.clusterRows(batch, groupIds, runs);
+      if (clustered == null) {
+        states.addRows(batch, groupIds);
+      } else {
+        states.addRuns(clustered, runs);
+      }
     }
   }
 

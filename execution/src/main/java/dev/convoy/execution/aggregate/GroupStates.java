@@ -1,5 +1,6 @@
 package dev.convoy.execution.aggregate;
 
+import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.aggregate.Accumulator;
@@ -20,6 +21,7 @@ import java.util.Optional;
  */
 final class GroupStates {
   private final List<CallAccumulator> accumulators = new ArrayList<>();
+  private final List<DistinctAccumulator> distinctAccumulators = new ArrayList<>();
   private final ResultWriter[] writers;
 
   GroupStates(List<AggregateCall> calls, List<Column> input) {
@@ -53,8 +55,15 @@ final class GroupStates {
   private Accumulator addAccumulator(int callIndex, AggregateCall call, List<Column> input) {
     CallAccumulator accumulator = CallAccumulator.createAppendOnly(call, input);
     accumulators.add(accumulator);
+    if (accumulator.getDelegate() instanceof DistinctAccumulator distinct) {
+      distinctAccumulators.add(distinct);
+    }
     writers[callIndex] = accumulator::appendResults;
     return accumulator.getDelegate();
+  }
+
+  int getAccumulatorCount() {
+    return accumulators.size();
   }
 
   void ensureGroupCount(int groupCount) {
@@ -82,6 +91,16 @@ final class GroupStates {
     for (CallAccumulator accumulator : accumulators) {
       accumulator.addRuns(input, runs);
     }
+  }
+
+  /** Stops the DISTINCT states from growing: from now on, their new values wait on disk. */
+  void spillDistinctValues(OperatorContext context) {
+    distinctAccumulators.forEach(accumulator -> accumulator.startSpilling(context));
+  }
+
+  /** Adds the values that wait on disk. */
+  void addSpilledValues(OperatorContext context) {
+    distinctAccumulators.forEach(accumulator -> accumulator.finishSpilling(context));
   }
 
   void appendResults(int callIndex, int firstGroupId, int count, FlatVector output) {

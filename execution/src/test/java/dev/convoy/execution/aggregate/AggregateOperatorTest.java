@@ -7,6 +7,7 @@ import dev.convoy.execution.hash.TestRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.vector.BatchSource;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,12 @@ class AggregateOperatorTest {
   @TempDir Path spillDirectory;
 
   @ParameterizedTest
-  @CsvSource({"100000000, 3000, false", "1, 3000, true", "2000000, 1000000, true"})
+  @CsvSource({
+    "100000000, 3000, false",
+    "100000000, 4, false",
+    "1, 3000, true",
+    "2000000, 1000000, true"
+  })
   void aggregatesEachGroupOnce(long memoryLimit, int keyCount, boolean spills) {
     Random random = new Random(keyCount);
     List<List<Object>> rows = createRows(200_000, keyCount, random);
@@ -82,6 +89,52 @@ class AggregateOperatorTest {
             AggregateOperator.create(node, TestRows.createSource(INPUT, rows, random), context));
     assertThat(sumValues(actual).equals(sumValues(rows))).isTrue();
     assertThat(context.getTask().getQuery().getSpilledBytes()).isZero();
+  }
+
+  @Test
+  void spillsTheDistinctValuesOfOneGroup() {
+    Random random = new Random(1);
+    List<List<Object>> rows = createRows(300_000, 200_000, random);
+    AggregateCall call =
+        new AggregateCall(createOutput(10), "count", List.of(KEY), true, null, List.of());
+    OperatorContext context = OperatorContext.createStandalone(100_000, spillDirectory);
+    BatchSource operator =
+        AggregateOperator.create(
+            new Aggregate(TestRows.createInput(INPUT), List.of(), List.of(call), false),
+            TestRows.createSource(INPUT, rows, random),
+            context);
+    assertThat(TestRows.readRows(operator))
+        .containsExactly(
+            List.of(rows.stream().map(List::getFirst).filter(Objects::nonNull).distinct().count()));
+    assertThat(context.getTask().getQuery().getPeakMemoryBytes()).isLessThan(1_000_000);
+  }
+
+  @Test
+  void spillsTheRowsOfHolisticAggregates() {
+    Random random = new Random(1);
+    List<List<Object>> rows = createRows(300_000, 500, random);
+    AggregateCall call =
+        new AggregateCall(
+            new Column(10, "mode", SqlType.INTEGER),
+            "mode",
+            List.of(),
+            false,
+            null,
+            List.of(new SortKey(VALUE, false, false)));
+    Aggregate node = new Aggregate(TestRows.createInput(INPUT), List.of(KEY), List.of(call), false);
+    OperatorContext context = OperatorContext.createStandalone(2_000_000, spillDirectory);
+    List<List<Object>> expected =
+        TestRows.readRows(
+            AggregateOperator.create(
+                node,
+                TestRows.createSource(INPUT, rows, random),
+                OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory)));
+    assertThat(
+            TestRows.readRows(
+                AggregateOperator.create(
+                    node, TestRows.createSource(INPUT, rows, random), context)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(context.getTask().getQuery().getPeakMemoryBytes()).isLessThan(3_000_000);
   }
 
   @Test

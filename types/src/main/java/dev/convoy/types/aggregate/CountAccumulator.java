@@ -40,8 +40,10 @@ final class CountAccumulator implements Accumulator {
     int[] groupIds = runs.getGroupIds();
     for (int run = 0; run < runs.getRunCount(); run++) {
       int count = starts[run + 1] - starts[run];
-      for (int row = starts[run]; nulls != null && row < starts[run + 1]; row++) {
-        count -= nulls[row] ? 1 : 0;
+      for (int row = NullFlags.findNull(nulls, starts[run], starts[run + 1]);
+          row >= 0;
+          row = NullFlags.findNull(nulls, row + 1, starts[run + 1])) {
+        count--;
       }
       counts[groupIds[run]] += count;
     }

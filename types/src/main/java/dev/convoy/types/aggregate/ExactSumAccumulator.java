@@ -24,7 +24,6 @@ public final class ExactSumAccumulator implements Accumulator {
   private static final int LONG_RUN_LENGTH = 128;
   // A batch of values with this many digits cannot overflow a long.
   private static final int MAX_SMALL_PRECISION = 15;
-  private static final boolean[] NO_NULLS = new boolean[Batch.MAX_ROW_COUNT];
   // A prefix sum over a batch holds a count in its low bits, and above them a sum of small values.
   private static final int COUNT_BITS =
       Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT);
@@ -80,58 +79,78 @@ public final class ExactSumAccumulator implements Accumulator {
     }
   }
 
-  /**
-   * Takes each run's sum and count as a difference of prefix sums, so no branch depends on its
-   * length.
-   */
+  /** Short runs are differences of prefix sums, so that no branch depends on their length. */
   @Override
   public void addRuns(Batch arguments, GroupRuns runs) {
-    if (hasSmallType
-        && runs.getRunCount() * LONG_RUN_LENGTH <= arguments.getRowCount()
-        && arguments.getVector(0) instanceof LongVector longs) {
-      for (int run = 0; run < runs.getRunCount(); run++) {
-        addLongRun(
-            runs.getGroupIds()[run],
-            longs.getValues(),
-            longs.getNulls(),
-            runs.getStarts()[run],
-            runs.getStarts()[run + 1]);
-      }
-      return;
-    }
-    if (!(arguments.getVector(0) instanceof LongVector vector)
-        || !computePrefixSums(vector.getValues(), vector.getNulls(), arguments.getRowCount())) {
-      addRows(arguments, runs.getRowGroupIds());
+    FlatVector vector = arguments.getVector(0).flatten();
+    int rowCount = arguments.getRowCount();
+    long[] values =
+        vector instanceof NumericVector numerics
+            ? numerics.getUnscaled()
+            : ((LongVector) vector).getValues();
+    boolean[] nulls = vector.getNulls();
+    int scale = vector instanceof NumericVector numerics ? findUniformScale(numerics) : typeScale;
+    boolean hasLongRuns =
+        runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
+            && (hasSmallType || isSummable(values, rowCount));
+    if (scale == NumericVector.WIDE
+        || !(hasLongRuns || computePrefixSums(values, nulls, rowCount))) {
+      addRows(new Batch(rowCount, vector), runs.getRowGroupIds());
       return;
     }
     int[] starts = runs.getStarts();
     int[] groupIds = runs.getGroupIds();
     for (int run = 0; run < runs.getRunCount(); run++) {
-      long difference = prefixSums[starts[run + 1]] - prefixSums[starts[run]];
-      addScaled(groupIds[run], difference >> COUNT_BITS, difference & ((1 << COUNT_BITS) - 1));
+      if (hasLongRuns) {
+        addLongRun(groupIds[run], values, nulls, starts[run], starts[run + 1], scale);
+      } else {
+        long difference = prefixSums[starts[run + 1]] - prefixSums[starts[run]];
+        addRunSum(
+            groupIds[run], difference >> COUNT_BITS, difference & ((1 << COUNT_BITS) - 1), scale);
+      }
     }
   }
 
-  /** Sums all rows in a vectorized loop, then takes back the NULL ones. The sum cannot overflow. */
+  /** Sums all rows in a vectorized loop, then takes back the NULL ones. */
   private void addLongRun(
-      int groupId, long[] values, boolean @Nullable [] nulls, int start, int end) {
+      int groupId, long[] values, boolean @Nullable [] nulls, int start, int end, int scale) {
     long sum = 0;
     for (int row = start; row < end; row++) {
       sum += values[row];
     }
     int count = end - start;
-    for (int row = start; nulls != null && row < end; row++) {
-      if (!nulls[row]) {
-        int offset = Arrays.mismatch(nulls, row, end, NO_NULLS, row, end);
-        if (offset < 0) {
-          break;
-        }
-        row += offset;
-      }
+    for (int row = NullFlags.findNull(nulls, start, end);
+        row >= 0;
+        row = NullFlags.findNull(nulls, row + 1, end)) {
       sum -= values[row];
       count--;
     }
+    addRunSum(groupId, sum, count, scale);
+  }
+
+  private void addRunSum(int groupId, long sum, long count, int scale) {
+    if (hasScalePerRow && count > 0) {
+      setScale(groupId, (byte) scale);
+    }
     addScaled(groupId, sum, count);
+  }
+
+  /** Returns the scale of all rows, or WIDE if they differ. */
+  private static int findUniformScale(NumericVector vector) {
+    byte[] rowScales = vector.getScales();
+    int rowCount = vector.getRowCount();
+    return Arrays.equals(rowScales, 0, rowCount - 1, rowScales, 1, rowCount)
+        ? rowScales[0]
+        : NumericVector.WIDE;
+  }
+
+  /** Returns whether no sum of some of the values overflows. */
+  private static boolean isSummable(long[] values, int rowCount) {
+    long magnitudes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      magnitudes |= values[row] ^ (values[row] >> 63);
+    }
+    return Long.numberOfLeadingZeros(magnitudes) > COUNT_BITS;
   }
 
   /** Returns false if a value is not small. */

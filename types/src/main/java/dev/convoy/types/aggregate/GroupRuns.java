@@ -52,6 +52,18 @@ public final class GroupRuns {
     return false;
   }
 
+  public void clear() {
+    setRunCount(0, 0);
+  }
+
+  /** Adds a run of the next {@code length} rows, unless that is 0. */
+  public void appendRun(int groupId, int length) {
+    if (length > 0) {
+      groupIds[runCount] = groupId;
+      setRunCount(runCount + 1, starts[runCount] + length);
+    }
+  }
+
   private void setRunCount(int count, int rowCount) {
     runCount = count;
     starts[count] = rowCount;

@@ -95,24 +95,29 @@ public final class NumericVector extends FlatVector {
 
   @Override
   void copyRange(FlatVector source, int offset, int start, int count) {
-    for (int i = 0; i < count; i++) {
-      copyRow((NumericVector) source, offset + i, start + i);
+    NumericVector input = (NumericVector) source;
+    System.arraycopy(input.unscaled, offset, unscaled, start, count);
+    System.arraycopy(input.scales, offset, scales, start, count);
+    for (int i = 0; !input.isCompact() && i < count; i++) {
+      copyWide(input, offset + i, start + i);
     }
   }
 
   @Override
   void copySelected(FlatVector source, int[] rows, int offset, int start, int count) {
+    NumericVector input = (NumericVector) source;
     for (int i = 0; i < count; i++) {
-      copyRow((NumericVector) source, rows[offset + i], start + i);
+      unscaled[start + i] = input.unscaled[rows[offset + i]];
+      scales[start + i] = input.scales[rows[offset + i]];
+    }
+    for (int i = 0; !input.isCompact() && i < count; i++) {
+      copyWide(input, rows[offset + i], start + i);
     }
   }
 
-  private void copyRow(NumericVector source, int sourceRow, int row) {
+  private void copyWide(NumericVector source, int sourceRow, int row) {
     if (source.scales[sourceRow] == WIDE) {
       setWide(row, source.wideValues[sourceRow]);
-    } else {
-      unscaled[row] = source.unscaled[sourceRow];
-      scales[row] = source.scales[sourceRow];
     }
   }
 
