@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /** Tables without rows, with the statistics that 45 days of freight data have. */
 public final class StatisticsCatalog implements Catalog {
@@ -39,7 +40,7 @@ public final class StatisticsCatalog implements Catalog {
             END_DAY * Interval.MICROSECONDS_PER_DAY,
             true);
     ColumnStatistics shipment = createRange(rowCount, 1, rowCount, true);
-    ColumnStatistics customer = createSkewed(customerCount, 1L, 0.06);
+    ColumnStatistics customer = createZipf(customerCount, 0.06);
     ColumnStatistics amount = createRange(100_000, 40, 1500, false);
     addTable(
         "carriers (carrier_id integer PRIMARY KEY, name text NOT NULL, country text NOT NULL, mode text NOT NULL) WITH (distribution = 'replicated')",
@@ -71,8 +72,8 @@ public final class StatisticsCatalog implements Catalog {
           tracking_code text NOT NULL)""",
         rowCount,
         shipment,
-        createSkewed(laneCount * 95 / 100, 1L, 0.4),
-        createUniform(2000),
+        createZipf(laneCount * 95 / 100, 0.4),
+        createRange(2000, 1, 2000, false),
         customer,
         day,
         time,
@@ -136,6 +137,20 @@ public final class StatisticsCatalog implements Catalog {
         List.of(),
         List.of(new ColumnStatistics.FrequentValue(value, fraction)),
         false);
+  }
+
+  /** The value 1 holds {@code topFraction} of the rows, and the others follow Zipf's law. */
+  private static ColumnStatistics createZipf(long distinctCount, double topFraction) {
+    double scale = (1 - topFraction) / Math.log((double) distinctCount);
+    List<ColumnStatistics.FrequentValue> values =
+        LongStream.rangeClosed(1, 32)
+            .mapToObj(
+                rank ->
+                    new ColumnStatistics.FrequentValue(
+                        rank, rank == 1 ? topFraction : scale / (double) (rank + 1)))
+            .toList();
+    return new ColumnStatistics(
+        (double) distinctCount, 0, 8, List.of(1L, distinctCount), values, false);
   }
 
   private static ColumnStatistics createRange(

@@ -33,6 +33,8 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +69,13 @@ public final class CardinalityEstimator {
               inputs.getFirst(), Expressions.getConjuncts(filter.predicate()));
       case Project project -> estimateProject(inputs.getFirst(), project.assignments());
       case Join join -> JoinEstimator.estimateJoin(join, inputs.get(0), inputs.get(1));
-      case Choice choice -> renameColumns(inputs.getLast(), choice.columns(), choice.columns());
+      // Below an enclosing domain, a form that ignores that domain has extra rows.
+      case Choice choice ->
+          renameColumns(
+              Collections.min(
+                  inputs.reversed(), Comparator.comparingDouble(RelationEstimate::rowCount)),
+              choice.columns(),
+              choice.columns());
       case Aggregate aggregate ->
           estimateAggregate(aggregate, inputs.getFirst(), aggregate.isPartial() ? workerCount : 1);
       case Window window ->
@@ -232,6 +240,7 @@ public final class CardinalityEstimator {
       boolean hasOneSource = first.statistics() != null;
       double minimum = first.minimum();
       double maximum = first.maximum();
+      double totalSpan = 0;
       for (int branch = 0; branch < inputs.size(); branch++) {
         ColumnEstimate source =
             inputs.get(branch).getColumn(union.inputColumns().get(branch).get(index));
@@ -239,11 +248,14 @@ public final class CardinalityEstimator {
             source.distinctCount() <= 1 && branch > 0
                 ? distinctCount + 1
                 : Math.max(distinctCount, source.distinctCount());
+        totalSpan += source.maximum() - source.minimum();
         minimum = Math.min(minimum, source.minimum());
         maximum = Math.max(maximum, source.maximum());
         hasOneSource &= Objects.equals(source.statistics(), first.statistics());
         maxRepeats = Math.max(maxRepeats, source.maxFrequency() * inputs.get(branch).rowCount());
       }
+      // Gaps between the ranges of the branches hold no values.
+      maximum = Double.isFinite(totalSpan) ? Math.min(maximum, minimum + totalSpan) : maximum;
       Column column = union.columns().get(index);
       columns.put(
           column,

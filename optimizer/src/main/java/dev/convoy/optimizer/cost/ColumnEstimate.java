@@ -86,8 +86,8 @@ public record ColumnEstimate(
 
   private static double getDefaultByteCount(SqlType type) {
     return switch (type.getPhysicalType()) {
-      case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 4;
-      case NUMERIC -> 6;
+      case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 3;
+      case NUMERIC -> 4;
       case DOUBLE -> 8;
       case TEXT, OBJECT -> 20;
     };

@@ -15,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  * nanoseconds.
  */
 public final class CostModel {
-  /** How much the mean work per worker counts, relative to the work of the busiest one. */
-  private static final double LOAD_WEIGHT = 2;
+  /**
+   * How much the mean work per worker counts, relative to the work of the busiest one: on one node,
+   * and on many. A large cluster serves many queries at once, so that their latency is mostly time
+   * spent waiting for each other.
+   */
+  private static final double LOCAL_LOAD_WEIGHT = 2;
+
+  private static final double REMOTE_LOAD_WEIGHT = 8;
+
+  private static final double LONG_STAGE_WORK = 120_000_000;
 
   /** Creating one operator on one worker. */
   private static final double OPERATOR_WORK = 5_000;
@@ -42,7 +50,7 @@ public final class CostModel {
   /** One stream or one byte, at each end of an exchange within a node and between nodes. */
   private static final double LOCAL_STREAM_WORK = 3_000;
 
-  private static final double REMOTE_STREAM_WORK = 100_000;
+  private static final double REMOTE_STREAM_WORK = 150_000;
   private static final double LOCAL_BYTE_WORK = 0.7;
   private static final double REMOTE_BYTE_WORK = 3;
 
@@ -56,6 +64,7 @@ public final class CostModel {
   private final int workerCount;
   private final double remoteFraction;
   private final int nodeCount;
+  private final double loadWeight;
   private final @Nullable SplittableRandom noise;
 
   /** A {@code noiseSeed} other than 0 adds random costs that outweigh those of small tables. */
@@ -63,6 +72,9 @@ public final class CostModel {
     this.workerCount = workerCount;
     this.nodeCount = Math.clamp(nodeCount, 1, workerCount);
     remoteFraction = 1 - 1.0 / this.nodeCount;
+    loadWeight =
+        LOCAL_LOAD_WEIGHT
+            + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * remoteFraction * remoteFraction;
     noise = noiseSeed == 0 ? null : new SplittableRandom(noiseSeed);
   }
 
@@ -99,7 +111,11 @@ public final class CostModel {
    * busiestFraction} of one copy on the busiest worker.
    */
   public double getCost(double work, double busiestFraction, double copyCount) {
-    return work * (busiestFraction + LOAD_WEIGHT * copyCount / workerCount);
+    double busiestWork = work * busiestFraction;
+    // A long stage on one worker also delays every other query that needs that worker's node.
+    double delayWeight =
+        1 + (loadWeight - LOCAL_LOAD_WEIGHT) * busiestWork / (busiestWork + LONG_STAGE_WORK);
+    return busiestWork * delayWeight + loadWeight * work * copyCount / workerCount;
   }
 
   /** Returns the fixed cost of one operator. */

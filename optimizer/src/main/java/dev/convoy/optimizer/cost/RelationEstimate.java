@@ -60,7 +60,9 @@ public record RelationEstimate(
     }
     Set<Column> inputs = Expressions.getColumns(expression);
     ColumnEstimate result =
-        ColumnEstimate.createUniform(expression.type(), getDistinctCount(inputs));
+        ColumnEstimate.createUniform(
+            expression.type(),
+            Math.min(getDistinctCount(inputs), ValueCounts.estimateMaxCount(expression, this)));
     return result.withMaxFrequency(Math.max(result.maxFrequency(), getMaxFrequency(inputs)));
   }
 

@@ -49,10 +49,8 @@ final class Group {
         isDomain
             || (!(node instanceof Choice || node instanceof SpoolScan)
                 && inputs.stream().anyMatch(input -> input.containsDomain));
-    // The forms of a Choice may differ in this, and only one of them has been inserted.
     isDeterministic =
-        !(node instanceof Choice)
-            && Determinism.isDeterministic(node)
+        Determinism.isDeterministic(node)
             && inputs.stream().allMatch(input -> input.isDeterministic);
   }
 }

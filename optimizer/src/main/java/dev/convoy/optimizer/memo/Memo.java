@@ -8,7 +8,6 @@ import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
-import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
@@ -59,7 +58,7 @@ final class Memo {
     List<PlanNode> sources =
         switch (node) {
           case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
-          case Choice choice -> List.of(choice.forms().getLast());
+
           case With with -> {
             spools.putIfAbsent(with.spoolId(), with);
             context.properties().registerSpool(with.spoolId(), with.producer());

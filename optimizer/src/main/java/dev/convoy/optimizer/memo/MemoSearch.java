@@ -64,7 +64,7 @@ public final class MemoSearch {
   private final Memo memo;
   private final PlanningContext context;
   private final SubqueryStrategy forcedStrategy;
-  private final Map<Integer, Integer> readerCounts = new HashMap<>();
+  private final Map<Integer, SpoolPlanner> spoolPlanners = new HashMap<>();
 
   public MemoSearch(PlanningContext context, Catalog catalog, OptimizerSettings settings) {
     this.context = context;
@@ -245,19 +245,21 @@ public final class MemoSearch {
   }
 
   private void implementReader(SpoolScan scan, RelationEstimate estimate, PlanSet output) {
-    With spool = memo.getSpool(scan.spoolId());
-    PlanSet producer = optimizeGroup(spool.producer(), SubqueryStrategy.AUTO);
-    int readerCount =
-        readerCounts.computeIfAbsent(
-            scan.spoolId(),
-            spoolId -> Math.max(1, countReaders(spool.body(), spoolId, new IdentityHashMap<>())));
-    if (memo.getGroup(spool.producer()).isDeterministic
-        && SpoolPlanner.isRescanCheaper(producer, readerCount)) {
-      RowwisePlanner.planOperator(
-          SpoolPlanner.createInlinedReader(scan, spool.producer()), producer, estimate, output);
-    } else {
-      SpoolPlanner.planReader(scan, producer, readerCount, estimate, output);
+    SpoolPlanner planner = spoolPlanners.get(scan.spoolId());
+    if (planner == null) {
+      With spool = memo.getSpool(scan.spoolId());
+      int readerCount =
+          Math.max(1, countReaders(spool.body(), spool.spoolId(), new IdentityHashMap<>()));
+      planner =
+          new SpoolPlanner(
+              spool,
+              optimizeGroup(spool.producer(), SubqueryStrategy.AUTO),
+              readerCount,
+              memo.getGroup(spool.producer()).isDeterministic,
+              context.ids());
+      spoolPlanners.put(scan.spoolId(), planner);
     }
+    planner.planReader(scan, estimate, output);
   }
 
   /** Returns the most readers of a spool that one plan for {@code node} can have. */

@@ -90,10 +90,15 @@ public final class Candidate {
    * are.
    */
   double getCostOfWork(double work, CostModel model) {
+    boolean hasCopies =
+        distribution.isReplicated()
+            || (node instanceof Exchange exchange
+                && exchange.routing() instanceof Routing.SkewedHash skewed
+                && skewed.replicatesFrequent());
     return model.getCost(
         work,
         busiestFraction,
-        distribution.isReplicated() ? model.getWidth(distribution.placement()) : 1);
+        hasCopies ? busiestFraction * model.getWidth(distribution.placement()) : 1);
   }
 
   /**
@@ -138,9 +143,12 @@ public final class Candidate {
       receivedFraction = frequency + (1 - frequency) / width;
       sendWork += CostModel.getPartitionWork(estimate);
     } else if (routing instanceof Routing.SkewedHash skewed) {
+      // The values are in descending frequency, which is assumed to follow Zipf's law.
       double frequency =
           Math.min(
-              1, estimate.getColumn(skewed.key()).maxFrequency() * skewed.frequentValues().size());
+              1,
+              estimate.getColumn(skewed.key()).maxFrequency()
+                  * (1 + Math.log(Math.max(1, skewed.frequentValues().size()))));
       double replicatedFraction = skewed.replicatesFrequent() ? frequency : 0;
       receivedFraction = replicatedFraction + (1 - replicatedFraction) / width;
       copyCount = receivedFraction * width;

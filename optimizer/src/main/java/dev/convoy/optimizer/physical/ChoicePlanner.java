@@ -30,6 +30,8 @@ public final class ChoicePlanner {
                           form.equals(chosen)))
               .toList();
       var alternatives = new OptimizedPlan.SubqueryAlternatives(choice.description(), costs);
+      RelationEstimate formEstimate =
+          estimate.withRowCount(chosen.getValue().getCheapest().estimate.rowCount());
       for (Candidate candidate : chosen.getValue().getCandidates()) {
         Distribution distribution =
             candidate.distribution.renameColumns(choice.columns(), choice.columns());
@@ -38,7 +40,7 @@ public final class ChoicePlanner {
                 choice,
                 List.of(candidate),
                 distribution,
-                estimate,
+                formEstimate,
                 candidate.busiestFraction,
                 0,
                 RuntimeFilterEffect.NONE,

@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
  */
 public final class KeyedPlanner {
   private static final double MIN_UNREDUCED_ROW_COUNT = 100_000;
-  private static final double MIN_UNREDUCED_GROUP_FRACTION = 0.05;
+  private static final double MIN_UNREDUCED_GROUP_FRACTION = 0.25;
 
   private KeyedPlanner() {}
 

@@ -210,7 +210,7 @@ public final class PlanExtractor {
     if (readerCounts.getOrDefault(spoolId, 0) == 1) {
       return extractNode(
           new Candidate(
-              SpoolPlanner.createInlinedReader(scan, scan),
+              SpoolPlanner.createInlinedReader(scan),
               candidate.inputs,
               candidate.distribution,
               candidate.estimate,

@@ -19,8 +19,8 @@ public final class PlanSet {
   /** Bounds the work of each consumer. */
   private static final int MAX_CANDIDATE_COUNT = 8;
 
-  /** The widths of exchanges form a geometric series: 64, 21 and 7 workers, then one. */
-  private static final int WIDTH_RATIO = 3;
+  /** The widths of exchanges form a geometric series: 64, 25, 10 and 4 workers, then one. */
+  private static final double WIDTH_RATIO = 2.5;
 
   private static final int MIN_NARROW_WIDTH = 3;
 
@@ -136,9 +136,11 @@ public final class PlanSet {
   static List<Placement> getTargetPlacements(CostModel model) {
     List<Placement> placements = new ArrayList<>();
     placements.add(Distribution.ALL_WORKERS);
-    for (int width = model.getWorkerCount() / WIDTH_RATIO;
-        width >= MIN_NARROW_WIDTH;
-        width /= WIDTH_RATIO) {
+    // Within one node a stream costs too little for a narrow exchange to pay off.
+    boolean narrows = model.getNodeCount(Distribution.ALL_WORKERS) > 1 || model.isRandomized();
+    for (int width = (int) (model.getWorkerCount() / WIDTH_RATIO);
+        narrows && width >= MIN_NARROW_WIDTH;
+        width = (int) (width / WIDTH_RATIO)) {
       placements.add(new Placement.SomeWorkers(width));
     }
     placements.add(Distribution.ONE_WORKER);

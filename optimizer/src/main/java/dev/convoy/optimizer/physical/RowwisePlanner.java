@@ -11,7 +11,12 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.UnionAll;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +65,7 @@ public final class RowwisePlanner {
   /** Plans a union on each placement. A branch that is elsewhere is moved there. */
   public static void planUnion(
       UnionAll union, List<PlanSet> inputs, RelationEstimate estimate, PlanSet output) {
+    planHashedUnions(union, inputs, estimate, output);
     boolean isReplicable = inputs.stream().allMatch(PlanSet::hasReplicatedCandidate);
     for (Placement placement : PlanSet.getTargetPlacements(output.model)) {
       List<Candidate> branches = new ArrayList<>();
@@ -82,6 +88,36 @@ public final class RowwisePlanner {
             estimate,
             output);
       }
+    }
+  }
+
+  /** Brings all branches to each hash distribution that one of them already has. */
+  private static void planHashedUnions(
+      UnionAll union, List<PlanSet> inputs, RelationEstimate estimate, PlanSet output) {
+    Set<Map.Entry<Placement, List<Integer>>> targets = new LinkedHashSet<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      for (Candidate candidate : inputs.get(index).getCandidates()) {
+        List<Integer> keyIndexes =
+            candidate.distribution.findKeyIndexes(union.inputColumns().get(index));
+        if (keyIndexes != null) {
+          targets.add(Map.entry(candidate.distribution.placement(), keyIndexes));
+        }
+      }
+    }
+    for (Map.Entry<Placement, List<Integer>> target : targets) {
+      Function<List<Column>, Distribution> hashOn =
+          columns ->
+              Distribution.createHashed(
+                  target.getKey(), target.getValue().stream().map(columns::get).toList());
+      List<Candidate> branches =
+          IntStream.range(0, inputs.size())
+              .mapToObj(
+                  index ->
+                      inputs
+                          .get(index)
+                          .enforceDistribution(hashOn.apply(union.inputColumns().get(index))))
+              .toList();
+      addUnion(union, branches, hashOn.apply(union.columns()), estimate, output);
     }
   }
 
