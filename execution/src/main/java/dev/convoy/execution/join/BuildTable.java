@@ -2,7 +2,6 @@ package dev.convoy.execution.join;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
-import dev.convoy.execution.hash.SpillPartitions;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -62,7 +61,7 @@ final class BuildTable {
   }
 
   /** Writes the rows added so far, in the layout of the build side. */
-  void spillRows(SpillPartitions partitions) {
+  void spillRows(BuildSpiller spiller) {
     Batch groupKeys = valueIndex.getTable().getGroupKeys();
     BatchBuilder keys = new BatchBuilder(groupKeys.getTypes());
     BatchBuilder values = new BatchBuilder(payload.toBatch().getTypes());
@@ -76,7 +75,7 @@ final class BuildTable {
       keys.appendSelected(groupKeys, groupIds, 0, count);
       values.clear();
       values.appendRange(payload.toBatch(), start, count);
-      partitions.writeBatch(keys.toBatch().appendColumns(values.toBatch()));
+      spiller.writeBatch(keys.toBatch().appendColumns(values.toBatch()));
     }
   }
 
@@ -111,10 +110,10 @@ final class BuildTable {
   /** Creates the node's runtime filters. The table must hold the whole build side. */
   void createRuntimeFilters() {
     for (RuntimeFilter filter : layout.node().runtimeFilters()) {
-      int keyPosition = ColumnLayout.getIndex(layout.build().keys(), filter.column());
-      FlatVector keys = keyIndex.getTable().getGroupKeys().getVector(keyPosition).flatten();
-      boolean matchesNull =
-          layout.node().keys().get(keyPosition).isNullSafe() && keys.mayHaveNulls();
+
+      FlatVector keys =
+          keyIndex.getTable().getGroupKeys().getVector(layout.getKeyIndex(filter)).flatten();
+      boolean matchesNull = layout.isNullSafe(filter) && keys.mayHaveNulls();
       KeyFilter keyFilter = matchesNull ? null : BuildKeyFilter.create(keys);
       if (keyFilter != null) {
         runtimeFilters.put(filter.filterId(), keyFilter);

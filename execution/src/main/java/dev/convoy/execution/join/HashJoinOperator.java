@@ -8,9 +8,12 @@ import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.KeyFilter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +41,8 @@ public final class HashJoinOperator implements BatchSource {
 
   private record MemoryBuild(BuildTable table) implements Build {}
 
-  private record SpilledBuild(List<SpillFile> files) implements Build {}
+  private record SpilledBuild(List<SpillFile> files, Map<Integer, KeyFilter> runtimeFilters)
+      implements Build {}
 
   /** Other workers may be reading {@code build} if {@code isBuildShared}. */
   private record Partition(
@@ -117,11 +121,16 @@ public final class HashJoinOperator implements BatchSource {
       }
       return new MemoryBuild(table);
     }
-    SpillPartitions partitions = createPartitions(layout.build(), depth);
-    table.spillRows(partitions);
+    BuildSpiller spiller =
+        new BuildSpiller(
+            layout,
+            createPartitions(layout.build(), depth),
+            depth == 0 ? layout.node().runtimeFilters() : List.of());
+    table.spillRows(spiller);
     table = null; // An interpreted frame would keep the table alive while the rest is read.
     memory.resize(0);
-    return new SpilledBuild(spillSource(source, partitions));
+    drainSource(source, spiller::writeBatch);
+    return new SpilledBuild(spiller.finishFiles(), spiller.getRuntimeFilters());
   }
 
   /** Adds rows until memory runs out. Returns whether {@code source} has ended. */
@@ -144,13 +153,12 @@ public final class HashJoinOperator implements BatchSource {
     return new SpillPartitions(side.getTypes(), side.getKeyIndexes(), depth, context);
   }
 
-  private List<SpillFile> spillSource(BatchSource source, SpillPartitions partitions) {
+  private void drainSource(BatchSource source, Consumer<Batch> consumer) {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
       context.checkpoint();
-      partitions.writeBatch(batch);
+      consumer.accept(batch);
     }
     source.close();
-    return partitions.finishFiles();
   }
 
   private void startProbe(Build build, BatchSource source, int depth, boolean isShared) {
@@ -159,8 +167,11 @@ public final class HashJoinOperator implements BatchSource {
         table.getRuntimeFilters().forEach(context::publishRuntimeFilter);
         probe = new JoinProbe(layout, table, source, null, context);
       }
-      case SpilledBuild(List<SpillFile> buildFiles) -> {
-        List<SpillFile> probeFiles = spillSource(source, createPartitions(layout.probe(), depth));
+      case SpilledBuild(List<SpillFile> buildFiles, Map<Integer, KeyFilter> filters) -> {
+        filters.forEach(context::publishRuntimeFilter);
+        SpillPartitions probePartitions = createPartitions(layout.probe(), depth);
+        drainSource(source, probePartitions::writeBatch);
+        List<SpillFile> probeFiles = probePartitions.finishFiles();
         long buildRowCount = buildFiles.stream().mapToLong(SpillFile::getRowCount).sum();
         for (int i = 0; i < buildFiles.size(); i++) {
           boolean canSplit = buildFiles.get(i).getRowCount() <= buildRowCount * 0.9;

@@ -1,5 +1,6 @@
 package dev.convoy.execution.join;
 
+import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -10,6 +11,7 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.RuntimeFilter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -79,6 +81,18 @@ record JoinLayout(HashJoin node, JoinSide build, JoinSide probe, Expression pair
 
   JoinKind getKind() {
     return node.kind();
+  }
+
+  int getKeyIndex(RuntimeFilter filter) {
+    return ColumnLayout.getIndex(build.keys(), filter.column());
+  }
+
+  /**
+   * Returns whether a NULL may match the filter's key. A filter rejects NULL, so it needs a build
+   * without one.
+   */
+  boolean isNullSafe(RuntimeFilter filter) {
+    return node.keys().get(getKeyIndex(filter)).isNullSafe();
   }
 
   boolean hasResidual() {

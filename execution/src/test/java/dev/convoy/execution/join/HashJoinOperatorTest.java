@@ -19,6 +19,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,6 +141,39 @@ class HashJoinOperatorTest {
         .isNull();
     assertThat(left.readBatch()).isNotNull();
     assertThat(context.findRuntimeFilter(7).mayOverlap(Long.MIN_VALUE, Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  void publishesTheKeyRangeOfASpilledBuild() {
+    HashJoin node =
+        new HashJoin(
+            JoinKind.INNER,
+            TestRows.createInput(LEFT),
+            TestRows.createInput(RIGHT),
+            List.of(new JoinKey(LEFT.get(0), RIGHT.get(0), false)),
+            Constant.TRUE,
+            null,
+            false,
+            false,
+            List.of(new RuntimeFilter(7, RIGHT.get(0))),
+            LEFT);
+    List<List<Object>> rows =
+        IntStream.range(10, 5000).mapToObj(key -> List.<Object>of((long) key, 0L, 0L, "")).toList();
+    OperatorContext context = OperatorContext.createStandalone(1, spillDirectory);
+    TestRows.readRows(
+        HashJoinOperator.create(
+            node,
+            BatchSource.of(List.of()),
+            TestRows.createSource(RIGHT, rows, new Random(1)),
+            context));
+    int[] selected = new int[4];
+    assertThat(
+            context
+                .findRuntimeFilter(7)
+                .selectRows(
+                    FlatVector.of(SqlType.BIGINT, List.of(9L, 10L, 4999L, 5000L)), selected))
+        .isEqualTo(2);
+    assertThat(selected).startsWith(1, 2);
   }
 
   private void checkJoin(
