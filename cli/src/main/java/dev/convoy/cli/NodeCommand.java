@@ -36,7 +36,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--directory", required = true, description = "The data directory.")
   private Path directory = Path.of("");
 
-  @Option(names = "--node-id", description = "This node's id, from 1 to 32767.")
+  @Option(names = "--node-id", description = "This node's id, from 1 to 32765.")
   private int nodeId = 1;
 
   @Option(

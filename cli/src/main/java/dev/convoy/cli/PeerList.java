@@ -3,7 +3,7 @@ package dev.convoy.cli;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.server.NodePorts;
-import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.warmup.WarmUp;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -56,9 +56,9 @@ final class PeerList {
   }
 
   static NodeDescriptor createNode(int nodeId, String host, NodePorts ports, Role role) {
-    if (nodeId < 1 || nodeId > SessionRegistry.MAX_NODE_ID) {
+    if (nodeId < 1 || nodeId > WarmUp.MAX_REAL_NODE_ID) {
       throw new IllegalArgumentException(
-          "node id " + nodeId + " is not between 1 and " + SessionRegistry.MAX_NODE_ID);
+          "node id " + nodeId + " is not between 1 and " + WarmUp.MAX_REAL_NODE_ID);
     }
     return new NodeDescriptor(nodeId, host, ports.getClusterPort(), role.toNodeRoles());
   }

@@ -52,6 +52,10 @@ class TransferTest {
     String clean =
         "item_id,city,price,day\n1,\"Köln, Süd\",1234.5,2026-02-01\n2,,0.75,2026-12-31\n";
     assertImported(clean.getBytes(UTF_8));
+    assertImported(
+        "item_id, extra, city, price, day\n1, x, \"Köln, Süd\", 1234.5, 2026-02-01\n2, y, , 0.75, 2026-12-31"
+            .getBytes(UTF_8),
+        "--ignore-extra-columns");
     assertImported(clean.getBytes(StandardCharsets.UTF_16));
     assertImported(clean.getBytes(StandardCharsets.ISO_8859_1), "--encoding=latin1");
     assertImported(

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows in the CSV format of COPY. */
@@ -12,9 +14,15 @@ final class CopyRowWriter {
 
   private final OutputStream output;
   private final StringBuilder buffer = new StringBuilder();
+  private final int[] loadedIndexes;
   private long nextLine = 1;
 
-  CopyRowWriter(OutputStream output) {
+  /** {@code fileColumns} has the column of each value of a row. */
+  CopyRowWriter(OutputStream output, List<TableColumn> fileColumns) {
+    loadedIndexes =
+        IntStream.range(0, fileColumns.size())
+            .filter(index -> !fileColumns.get(index).equals(TableColumn.IGNORED))
+            .toArray();
     this.output = output;
   }
 
@@ -23,15 +31,15 @@ final class CopyRowWriter {
    * single column a blank line would be a value, so none is written.
    */
   void writeRow(@Nullable String[] values, long line) throws IOException {
-    for (; nextLine < line && values.length > 1; nextLine++) {
+    for (; nextLine < line && loadedIndexes.length > 1; nextLine++) {
       buffer.append('\n');
     }
-    for (int index = 0; index < values.length; index++) {
-      String value = values[index];
+    for (int index = 0; index < loadedIndexes.length; index++) {
+      String value = values[loadedIndexes[index]];
       if (value != null) {
         writeValue(value);
       }
-      buffer.append(index + 1 < values.length ? ',' : '\n');
+      buffer.append(index + 1 < loadedIndexes.length ? ',' : '\n');
     }
     nextLine++;
     if (buffer.length() > FLUSH_THRESHOLD) {

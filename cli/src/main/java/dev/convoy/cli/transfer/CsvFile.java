@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * rows.
  */
 final class CsvFile implements TableFile {
-  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final List<String> DELIMITERS = List.of(", ", "; ", ",", ";", "\t", "|");
   private static final int SAMPLE_ROW_COUNT = 30;
 
   /** A row that may be the header, and how well it fits. */
@@ -81,12 +81,13 @@ final class CsvFile implements TableFile {
             .mapToObj(index -> new TableColumn(names.get(index), inferences.get(index).getType()))
             .toList();
     // A dry run, so that an ambiguous value is refused before the table exists.
-    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream()), input -> input);
+    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
     return columns;
   }
 
   @Override
-  public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
+  public List<TableColumn> matchColumns(List<TableColumn> tableColumns, boolean ignoresExtraColumns)
+      throws IOException {
     Header found =
         findHeader(
                 names ->
@@ -113,7 +114,7 @@ final class CsvFile implements TableFile {
               + found.row().line()
               + "; the lines above it are ignored");
     }
-    return TableColumn.resolveNames(tableColumns, found.row().getNames());
+    return TableColumn.resolveNames(tableColumns, found.row().getNames(), ignoresExtraColumns);
   }
 
   @Override
@@ -162,7 +163,7 @@ final class CsvFile implements TableFile {
   }
 
   private boolean isPointAmbiguous() {
-    return requireNonNull(header).delimiter().equals(";");
+    return requireNonNull(header).delimiter().startsWith(";");
   }
 
   private CsvRecords.@Nullable Row readDataRow(CsvRecords records, int fieldCount) {

@@ -49,6 +49,11 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--jobs", description = "The number of files or tables that are loaded at once.")
   private int jobCount = 4;
 
+  @Option(
+      names = "--ignore-extra-columns",
+      description = "Leave out the columns of a file that its table does not have.")
+  private boolean ignoresExtraColumns;
+
   @Mixin private KeyOptions keys = new KeyOptions();
   @Mixin private CsvOptions csvOptions = new CsvOptions();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -104,9 +109,11 @@ public final class ImportCommand implements Callable<Integer> {
     return loads;
   }
 
-  private static ParallelLoader.Load createLoad(
+  private ParallelLoader.Load createLoad(
       Path path, TableFile file, String table, List<TableColumn> tableColumns) throws IOException {
-    List<TableColumn> columns = file.matchColumns(tableColumns);
+    List<TableColumn> fileColumns = file.matchColumns(tableColumns, ignoresExtraColumns);
+    List<TableColumn> columns =
+        fileColumns.stream().filter(column -> !column.equals(TableColumn.IGNORED)).toList();
     if (columns.size() < tableColumns.size()) {
       System.out.println(
           path
@@ -128,8 +135,8 @@ public final class ImportCommand implements Callable<Integer> {
         sql,
         Files.size(path),
         (output, progress) -> {
-          CopyRowWriter writer = new CopyRowWriter(output);
-          file.writeRows(columns, writer, progress);
+          CopyRowWriter writer = new CopyRowWriter(output, fileColumns);
+          file.writeRows(fileColumns, writer, progress);
           writer.flush();
         });
   }

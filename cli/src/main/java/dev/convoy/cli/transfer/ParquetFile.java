@@ -30,9 +30,10 @@ record ParquetFile(Path path) implements TableFile {
   }
 
   @Override
-  public List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException {
+  public List<TableColumn> matchColumns(List<TableColumn> tableColumns, boolean ignoresExtraColumns)
+      throws IOException {
     return TableColumn.resolveNames(
-        tableColumns, readSchema().stream().map(ColumnSchema::name).toList());
+        tableColumns, readSchema().stream().map(ColumnSchema::name).toList(), ignoresExtraColumns);
   }
 
   @Override

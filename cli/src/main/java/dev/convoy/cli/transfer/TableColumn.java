@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** A column of a table to be loaded. {@code constraints} is the rest of its definition, as SQL. */
 record TableColumn(String name, String type, String constraints) {
+  /** Stands for a column of a file that is not loaded. */
+  static final TableColumn IGNORED = new TableColumn("", "text");
+
   TableColumn(String name, String type) {
     this(name, type, "");
   }
@@ -32,20 +35,26 @@ record TableColumn(String name, String type, String constraints) {
                     .findFirst());
   }
 
-  /** Returns the column for each of {@code names}. */
-  static List<TableColumn> resolveNames(List<TableColumn> columns, List<String> names) {
+  /**
+   * Returns the column for each of {@code names}: {@link #IGNORED} for an unknown one, if that is
+   * allowed.
+   */
+  static List<TableColumn> resolveNames(
+      List<TableColumn> columns, List<String> names, boolean ignoresUnknownNames) {
     List<TableColumn> resolved = new ArrayList<>();
     for (String name : names) {
       TableColumn column =
           findByName(columns, name)
+              .or(() -> Optional.of(IGNORED).filter(_ -> ignoresUnknownNames))
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(
                           "the table has no column \""
                               + name
                               + "\"; its columns are "
-                              + columns.stream().map(TableColumn::name).toList()));
-      if (resolved.contains(column)) {
+                              + columns.stream().map(TableColumn::name).toList()
+                              + "; to load the others, use --ignore-extra-columns"));
+      if (!column.equals(IGNORED) && resolved.contains(column)) {
         throw new IllegalArgumentException("the column \"" + name + "\" occurs twice");
       }
       resolved.add(column);

@@ -9,7 +9,8 @@ interface TableFile {
   List<TableColumn> inferColumns() throws IOException;
 
   /** Returns the table's column for each column of the file. Call it before {@link #writeRows}. */
-  List<TableColumn> matchColumns(List<TableColumn> tableColumns) throws IOException;
+  List<TableColumn> matchColumns(List<TableColumn> tableColumns, boolean ignoresExtraColumns)
+      throws IOException;
 
   void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
       throws IOException;

@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * port or counter with the real node, and pauses while that one runs queries.
  */
 public final class WarmUp implements AutoCloseable {
+  /** The two ids above this one are those of the scratch nodes. */
+  public static final int MAX_REAL_NODE_ID = SessionRegistry.MAX_NODE_ID - 2;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final int SHARD_COUNT = 4;
   private static final long MAX_LOG_BYTES = 32 << 20;
@@ -103,8 +106,8 @@ public final class WarmUp implements AutoCloseable {
 
   private void runScratchCluster() throws IOException, InterruptedException {
     String clusterName = UUID.randomUUID().toString();
-    try (Transport first = startTransport(SessionRegistry.MAX_NODE_ID - 1, clusterName);
-        Transport second = startTransport(SessionRegistry.MAX_NODE_ID, clusterName)) {
+    try (Transport first = startTransport(MAX_REAL_NODE_ID + 1, clusterName);
+        Transport second = startTransport(MAX_REAL_NODE_ID + 2, clusterName)) {
       List<NodeDescriptor> nodes =
           List.of(
               describeNode(first, NodeRole.DATA),

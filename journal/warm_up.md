@@ -1,0 +1,30 @@
+# Warm-up and JVM options
+
+On one-core machines the JIT compiler took 15 to 45% of the core for minutes, and cold code dominated the tail. In a cluster of
+200 nodes, each plans one query in 6 s, so its optimizer would stay interpreted.
+
+Method: one node pinned to one core, 1.8 million shipments, restarted; then passes over the 14 benchmark templates, cache off.
+The machine was shared and heavily loaded. Times are sums over one pass, in ms.
+
+| Variant | Pass 1 | Pass 2 | Pass 4 | Pass 12 | Pass 31 | Planning in pass 1 |
+|---|---|---|---|---|---|---|
+| No warm-up | 4,143 | 1,214 | 835 | 753 | | 1,507 |
+| 150 rounds (55 to 60 core-seconds), three runs | 613-794 | 637-734 | 391-598 | 393-500 | 337 | 151-159 |
+| and the compiler at nice 10 | 598 | 538 | 538 | 446 | | 129 |
+| and `CompileThresholdScaling=0.3` | 830 | 822 | 675 | 540 | | 149 |
+| and lower tier-3 thresholds | 896 | 677 | 541 | 486 | 366 | 158 |
+| and less inlining (`FreqInlineSize=150`, `InlineSmallCode=1000`, `MaxInlineLevel=9`) | 954 | 507 | 512 | 380 | 265 | 138 |
+| and both of the last two, two runs | 736-891 | 537-600 | 484-532 | 330-411 | 311 | 132 |
+
+The warm-up is the gain: the first pass is 5 to 7 times faster. Lower thresholds only lengthen the compiler's queue. Less
+inlining looks about 20% better in late passes, but that is close to the noise, and its effect on the fully compiled kernels is
+unmeasured, so it is not a default. `CONVOY_JAVA_OPTIONS` turns it on.
+
+The workload runs on a scratch cluster of two nodes inside the process, not on the real one: it needs no privileges or data,
+leaves no trace in catalogs and counters, and still passes through Raft, encoded segments, the transport and TLS. Its schema and
+queries are generic. Every fifth round uses random plans, because small tables alone never get repartitioned by cost.
+
+JDK 25's AOT cache was not tried. It is tied to the exact jars and JVM, so each machine would need a training run anyway.
+
+The Raft library installs a handler for SIGUSR2, which the JVM also uses to sample threads. Profiling a node wrote megabytes of
+state dumps into its working directory. The launcher now gives the JVM another signal.
