@@ -2,6 +2,7 @@ package dev.convoy.execution.join;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -9,6 +10,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -110,7 +112,14 @@ final class BuildTable {
   /** Creates the node's runtime filters. The table must hold the whole build side. */
   void createRuntimeFilters() {
     for (RuntimeFilter filter : layout.node().runtimeFilters()) {
-
+      if (filter.operator() != ComparisonOperator.EQUAL) {
+        Vector bounds =
+            getPayload()
+                .getVector(ColumnLayout.getIndex(layout.build().payload(), filter.column()));
+        runtimeFilters.put(
+            filter.filterId(), RangeKeyFilter.create(filter.operator(), bounds, rowCount));
+        continue;
+      }
       FlatVector keys =
           keyIndex.getTable().getGroupKeys().getVector(layout.getKeyIndex(filter)).flatten();
       boolean matchesNull = layout.isNullSafe(filter) && keys.mayHaveNulls();

@@ -3,6 +3,7 @@ package dev.convoy.execution.join;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.HashTables;
 import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
@@ -125,7 +126,11 @@ public final class HashJoinOperator implements BatchSource {
         new BuildSpiller(
             layout,
             createPartitions(layout.build(), depth),
-            depth == 0 ? layout.node().runtimeFilters() : List.of());
+            depth == 0
+                ? layout.node().runtimeFilters().stream()
+                    .filter(filter -> filter.operator() == ComparisonOperator.EQUAL)
+                    .toList()
+                : List.of());
     table.spillRows(spiller);
     table = null; // An interpreted frame would keep the table alive while the rest is read.
     memory.resize(0);

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Assignment;
@@ -13,6 +16,7 @@ import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PhysicalPlan;
@@ -23,6 +27,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -259,6 +264,10 @@ public final class PlanExtractor {
             .add(new RuntimeFilter(filterCount++, join.buildsLeft() ? key.right() : key.left()));
       }
     }
+    for (Comparison bound : findProbeBounds(candidate, join)) {
+      published.add(new RuntimeFilter(filterCount, (Column) bound.right(), bound.operator()));
+      leftFilters.add(new RuntimeFilter(filterCount++, (Column) bound.left()));
+    }
     Set<Column> used = NodeExpressions.getReadColumns(join);
     used.addAll(required);
     PlanNode left = extractInput(candidate, 0, used, leftFilters, join.buildsLeft());
@@ -274,6 +283,29 @@ public final class PlanExtractor {
         join.isBuildShared(),
         published,
         List.copyOf(required));
+  }
+
+  /**
+   * Returns the inequalities "probe column operator build column" of a nested-loop join by which a
+   * scan can prune blocks.
+   */
+  private static List<Comparison> findProbeBounds(Candidate candidate, HashJoin join) {
+    if (!join.keys().isEmpty()
+        || join.buildsLeft()
+        || (join.kind() != JoinKind.SEMI && join.kind() != JoinKind.INNER)) {
+      return List.of();
+    }
+    List<Comparison> bounds = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(join.residual())) {
+      if (conjunct instanceof Comparison(ComparisonOperator operator, Column probe, Column build)
+          && (operator.isLowerBound() || operator.isUpperBound())
+          && probe.type().getPhysicalType() == PhysicalType.LONG
+          && candidate.inputs.getFirst().estimate.containsColumn(probe)
+          && candidate.inputs.getLast().estimate.containsColumn(build)) {
+        bounds.add((Comparison) conjunct);
+      }
+    }
+    return bounds;
   }
 
   private PlanNode extractUnion(Candidate candidate, UnionAll union, Set<Column> required) {

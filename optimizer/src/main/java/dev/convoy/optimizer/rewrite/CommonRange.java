@@ -91,6 +91,15 @@ final class CommonRange {
         .toList();
   }
 
+  /**
+   * Returns the rows of {@code right} between the loosest bounds. Constant bounds have already been
+   * propagated to it.
+   */
+  PlanNode selectReachableRows(PlanNode right) {
+    List<AggregateCall> limits = new ArrayList<>();
+    return isConstant() ? right : joinLimits(right, compareWithLimits(false, limits), limits);
+  }
+
   /** Returns the common rows of {@code right}, under its own column ids. */
   PlanNode selectCommonRows(PlanNode right) {
     if (constantRange != null) {

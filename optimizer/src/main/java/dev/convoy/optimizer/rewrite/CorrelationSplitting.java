@@ -317,8 +317,8 @@ final class CorrelationSplitting {
   private static List<Term> splitInterval(Term term, List<Comparison> bounds) {
     for (Comparison start : bounds) {
       for (Comparison end : bounds) {
-        if (Predicates.isUpperBound(start.operator())
-            && Predicates.isLowerBound(end.operator())
+        if (start.operator().isUpperBound()
+            && end.operator().isLowerBound()
             && start.right().equals(end.right())
             && !start.left().equals(end.left())) {
           boolean isClosed =

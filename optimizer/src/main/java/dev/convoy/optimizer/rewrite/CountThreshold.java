@@ -65,7 +65,7 @@ final class CountThreshold {
                   apply.left(),
                   range.get(),
                   threshold,
-                  Predicates.isLowerBound(operator) || operator == ComparisonOperator.NOT_EQUAL);
+                  operator.isLowerBound() || operator == ComparisonOperator.NOT_EQUAL);
           // Pruning removes the original Apply unless the count is read elsewhere.
           return Plans.createFilter(Plans.replaceFirstInput(apply, left), conjuncts);
         }
@@ -90,7 +90,7 @@ final class CountThreshold {
   private PlanNode filterByThreshold(
       PlanNode left, RangeCorrelation range, long threshold, boolean keepsReached) {
     Comparison bound = range.dimensions().getFirst().getFirst();
-    boolean isDescending = Predicates.isLowerBound(bound.operator());
+    boolean isDescending = bound.operator().isLowerBound();
     Projection input =
         context.createProjection(
             Plans.createFilter(

@@ -19,10 +19,10 @@ record ExtremeSummary(List<AggregateCall> calls, Expression hasMatch) {
   static ExtremeSummary create(
       ComparisonOperator operator, Column value, Expression outer, RewriteContext context) {
     List<AggregateCall> calls = new ArrayList<>();
-    if (!Predicates.isLowerBound(operator)) {
+    if (!operator.isLowerBound()) {
       calls.add(context.createAggregate("min", value));
     }
-    if (!Predicates.isUpperBound(operator)) {
+    if (!operator.isUpperBound()) {
       calls.add(context.createAggregate("max", value));
     }
     List<Expression> tests =

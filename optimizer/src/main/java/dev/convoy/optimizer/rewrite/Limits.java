@@ -133,7 +133,7 @@ final class Limits {
               instanceof
               Comparison(ComparisonOperator operator, Column column, Constant(_, Long count))
           && column.equals(call.output())
-          && (operator == ComparisonOperator.EQUAL || Predicates.isUpperBound(operator))
+          && (operator == ComparisonOperator.EQUAL || operator.isUpperBound())
           && count > 0
           && count <= MAX_TOP_COUNT) {
         return new Window(

@@ -112,8 +112,7 @@ final class PerKeyEvaluation {
           Correlation.findOrientedComparison(
               conjunct, context.properties.getOutputColumns(join.right()));
       if (comparison != null
-          && (Predicates.isLowerBound(comparison.operator())
-              || Predicates.isUpperBound(comparison.operator()))
+          && (comparison.operator().isLowerBound() || comparison.operator().isUpperBound())
           && comparison.left() instanceof Column value
           && comparison.right() instanceof Cast cast
           && cast.type().equals(SqlType.NUMERIC)

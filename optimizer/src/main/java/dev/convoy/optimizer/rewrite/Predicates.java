@@ -92,17 +92,6 @@ final class Predicates {
     return operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_DISTINCT;
   }
 
-  /** Returns whether {@code a operator b} bounds a from below. */
-  static boolean isLowerBound(ComparisonOperator operator) {
-    return operator == ComparisonOperator.GREATER
-        || operator == ComparisonOperator.GREATER_OR_EQUAL;
-  }
-
-  /** Returns whether {@code a operator b} bounds a from above. */
-  static boolean isUpperBound(ComparisonOperator operator) {
-    return isLowerBound(operator.commute());
-  }
-
   static boolean isInclusive(ComparisonOperator operator) {
     return operator == ComparisonOperator.GREATER_OR_EQUAL
         || operator == ComparisonOperator.LESS_OR_EQUAL;

@@ -80,8 +80,7 @@ record RangeCorrelation(
           unpaired.stream()
               .filter(
                   bound ->
-                      Predicates.isLowerBound(bound.operator())
-                              != Predicates.isLowerBound(first.operator())
+                      bound.operator().isLowerBound() != first.operator().isLowerBound()
                           && (widen(first, bound.left()).isPresent()
                               || widen(bound, first.left()).isPresent()))
               .findFirst();

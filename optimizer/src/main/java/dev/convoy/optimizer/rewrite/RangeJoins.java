@@ -120,14 +120,17 @@ final class RangeJoins {
     Inputs inputs = createInputs(left, correlation);
     if (calls.stream().allMatch(PartialAggregates::isMergeable)) {
       return correlation.hasCoarsePosition()
-          ? joinGroupedPositions(inputs, calls)
+          ? joinGroupedPositions(
+              new Inputs(
+                  inputs.left(), selectReachableRows(inputs), inputs.keys(), inputs.ranges()),
+              calls)
           : findCommonRange(inputs)
               .map(common -> aggregateCommonRows(inputs, common, calls))
               .orElseGet(() -> inputs.createGroupJoin(inputs.right(), calls));
     }
     if (!calls.stream()
         .allMatch(call -> call.isDistinct() || PartialAggregates.isIdempotent(call))) {
-      return inputs.createGroupJoin(inputs.right(), calls);
+      return inputs.createGroupJoin(selectReachableRows(inputs), calls);
     }
     // These aggregates ignore duplicates, so one common row per key and argument value is enough.
     List<Column> keys =
@@ -170,8 +173,10 @@ final class RangeJoins {
                 bounds ->
                     new RangeCondition(
                         inner.addColumn("position", bounds.getFirst().left()),
-                        createBound(bounds, Predicates::isLowerBound, correlation.guard(), outer),
-                        createBound(bounds, Predicates::isUpperBound, correlation.guard(), outer)))
+                        createBound(
+                            bounds, ComparisonOperator::isLowerBound, correlation.guard(), outer),
+                        createBound(
+                            bounds, ComparisonOperator::isUpperBound, correlation.guard(), outer)))
             .toList();
     return new Inputs(outer.build(), inner.build(), keys, ranges);
   }
@@ -319,6 +324,12 @@ final class RangeJoins {
                           context));
                 })
             .toList());
+  }
+
+  private PlanNode selectReachableRows(Inputs inputs) {
+    return findCommonRange(inputs)
+        .map(common -> common.selectReachableRows(inputs.right()))
+        .orElse(inputs.right());
   }
 
   private static @Nullable RangeBound guardBound(

@@ -31,10 +31,10 @@ record ValueRange(@Nullable End lower, @Nullable End upper) {
       return this;
     }
     boolean isInclusive = Predicates.isInclusive(operator);
-    if (Predicates.isLowerBound(operator) && lower != null) {
+    if (operator.isLowerBound() && lower != null) {
       return new ValueRange(new End(lower.value(), isInclusive && lower.isInclusive()), null);
     }
-    if (Predicates.isUpperBound(operator) && upper != null) {
+    if (operator.isUpperBound() && upper != null) {
       return new ValueRange(null, new End(upper.value(), isInclusive && upper.isInclusive()));
     }
     return null;

@@ -24,6 +24,16 @@ public enum ComparisonOperator {
     };
   }
 
+  /** Returns whether {@code a operator b} bounds a from below. */
+  public boolean isLowerBound() {
+    return this == GREATER || this == GREATER_OR_EQUAL;
+  }
+
+  /** Returns whether {@code a operator b} bounds a from above. */
+  public boolean isUpperBound() {
+    return this == LESS || this == LESS_OR_EQUAL;
+  }
+
   public boolean isNullSafe() {
     return this == NOT_DISTINCT || this == IDENTICAL;
   }

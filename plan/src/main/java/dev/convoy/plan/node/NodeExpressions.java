@@ -321,7 +321,9 @@ public final class NodeExpressions {
   private static List<RuntimeFilter> mapRuntimeFilters(
       List<RuntimeFilter> filters, UnaryOperator<Column> mapper) {
     return mapAll(
-        filters, filter -> new RuntimeFilter(filter.filterId(), mapper.apply(filter.column())));
+        filters,
+        filter ->
+            new RuntimeFilter(filter.filterId(), mapper.apply(filter.column()), filter.operator()));
   }
 
   private static @Nullable RangeCondition mapRange(

@@ -1,9 +1,17 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.ComparisonOperator;
 
 /**
- * Links a hash join's build key to a probe-side scan column in the same fragment: both list the
+ * Links a hash join's build column to a probe-side scan column in the same fragment: both list the
  * same {@code filterId}. A filter that has not been published when the scan starts is ignored.
+ *
+ * @param operator on the join, how the scan column is compared with {@code column}: EQUAL for a
+ *     key, or an inequality of the residual, which is applied inclusively
  */
-public record RuntimeFilter(int filterId, Column column) {}
+public record RuntimeFilter(int filterId, Column column, ComparisonOperator operator) {
+  public RuntimeFilter(int filterId, Column column) {
+    this(filterId, column, ComparisonOperator.EQUAL);
+  }
+}
