@@ -2,7 +2,6 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ClusterView;
@@ -11,6 +10,7 @@ import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.ShardClient;
@@ -23,7 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /** The snapshots and transactions of one node. */
 public final class Gateway {
@@ -39,7 +39,7 @@ public final class Gateway {
   private final Committer committer;
   private final WriteMemory writeMemory;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
-  private final List<IntConsumer> suspectListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
   private final LongAdder abortCount = new LongAdder();
   private volatile long lastContactNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
@@ -85,8 +85,8 @@ public final class Gateway {
     return lease.hasRegistered();
   }
 
-  public void addSuspectListener(IntConsumer listener) {
-    suspectListeners.add(listener);
+  public void addHeartbeatListener(Consumer<Heartbeat.Reply> listener) {
+    heartbeatListeners.add(listener);
   }
 
   public boolean isInContact() {
@@ -94,14 +94,13 @@ public final class Gateway {
   }
 
   /** Registers if necessary, and renews the lease. */
-  public CompletableFuture<Void> sendHeartbeat(NodeState state, List<Integer> ledGroupIds) {
+  public CompletableFuture<Void> sendHeartbeat(NodeHealth health) {
     return lease
         .getEpoch()
         .thenCompose(
             epoch ->
                 metadata
-                    .sendHeartbeat(
-                        lease.createHeartbeat(epoch, state, ledGroupIds, views.getOldestVersion()))
+                    .sendHeartbeat(lease.createHeartbeat(epoch, health, views.getOldestVersion()))
                     .thenAccept(reply -> handleHeartbeatReply(epoch, reply)));
   }
 
@@ -116,7 +115,7 @@ public final class Gateway {
   private void handleHeartbeatReply(long epoch, Heartbeat.Reply reply) {
     topology.offer(reply.topology());
     views.observeVersion(reply.version());
-    suspectListeners.forEach(listener -> reply.suspectNodeIds().forEach(listener::accept));
+    heartbeatListeners.forEach(listener -> listener.accept(reply));
     if (reply.hasEpochEnded()) {
       lease.replaceEpoch(epoch);
     } else {

@@ -1,16 +1,15 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.storage.TransactionId;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -94,12 +93,10 @@ final class GatewayLease {
     return nextId.getAndAdd(count);
   }
 
-  synchronized Heartbeat createHeartbeat(
-      long currentEpoch, NodeState state, List<Integer> ledGroupIds, long oldestVersion) {
+  synchronized Heartbeat createHeartbeat(long currentEpoch, NodeHealth health, long oldestVersion) {
     return new Heartbeat(
         currentEpoch,
-        state,
-        ledGroupIds,
+        health,
         oldestVersion,
         nextSequence,
         Set.copyOf(activeSequences),

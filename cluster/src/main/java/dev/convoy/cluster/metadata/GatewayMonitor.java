@@ -37,6 +37,7 @@ final class GatewayMonitor {
   private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
   private volatile long startNanos;
   private volatile List<Integer> suspectNodeIds = List.of();
+  private volatile List<Integer> fullNodeIds = List.of();
 
   private record Report(Heartbeat heartbeat, long nanos) {}
 
@@ -58,10 +59,17 @@ final class GatewayMonitor {
         state.hasEnded(heartbeat.epoch()),
         state.getVersion(),
         state.findNewerTopology(heartbeat.knownTopologyVersion()),
-        suspectNodeIds);
+        suspectNodeIds,
+        fullNodeIds);
   }
 
-  void updateSuspects() {
+  /** Recomputes the node lists of the heartbeat replies. */
+  void updateNodeLists() {
+    fullNodeIds =
+        reports.entrySet().stream()
+            .filter(entry -> entry.getValue().heartbeat().health().spareBytes() < 0)
+            .map(Map.Entry::getKey)
+            .toList();
     Topology topology = state.getTopology();
     Duration timeout = Heartbeat.getInterval(topology).plus(SUSPICION_DELAY);
     suspectNodeIds =
@@ -77,8 +85,7 @@ final class GatewayMonitor {
     reports.put(
         nodeId,
         new Report(
-            new Heartbeat(0, NodeState.RECOVERING, List.of(), 0, 0, Set.of(), 0),
-            nanoClock.getAsLong()));
+            new Heartbeat(0, NodeHealth.STARTING, 0, 0, Set.of(), 0), nanoClock.getAsLong()));
   }
 
   boolean hasFinished(TransactionId transaction) {
@@ -117,9 +124,28 @@ final class GatewayMonitor {
     return horizon;
   }
 
+  /** Returns, for each node that is up, how many more replicas fit on its disk. */
+  Map<Integer, Long> countSpareReplicas() {
+    long largestBytes =
+        reports.values().stream()
+            .mapToLong(report -> report.heartbeat().health().largestReplicaBytes())
+            .max()
+            .orElse(0);
+    // A quarter more, for the log and for compaction.
+    long replicaBytes = 1 + largestBytes + largestBytes / 4;
+    Map<Integer, Long> counts = new HashMap<>();
+    reports.forEach(
+        (nodeId, report) -> {
+          if (getNodeState(nodeId) == NodeState.UP) {
+            counts.put(nodeId, report.heartbeat().health().spareBytes() / replicaBytes);
+          }
+        });
+    return counts;
+  }
+
   NodeState getNodeState(int nodeId) {
     Report report = reports.get(nodeId);
-    return report == null || isDown(nodeId) ? NodeState.DOWN : report.heartbeat().state();
+    return report == null || isDown(nodeId) ? NodeState.DOWN : report.heartbeat().health().state();
   }
 
   boolean isSilent(int nodeId, Duration duration) {
@@ -135,7 +161,11 @@ final class GatewayMonitor {
     reports.forEach(
         (nodeId, report) -> {
           if (!isDown(nodeId)) {
-            report.heartbeat().ledGroupIds().forEach(groupId -> leaderIds.put(groupId, nodeId));
+            report
+                .heartbeat()
+                .health()
+                .ledGroupIds()
+                .forEach(groupId -> leaderIds.put(groupId, nodeId));
           }
         });
     return new ClusterStatus(

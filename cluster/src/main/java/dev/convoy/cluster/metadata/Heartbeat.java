@@ -1,6 +1,5 @@
 package dev.convoy.cluster.metadata;
 
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import java.time.Duration;
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Heartbeat(
     long epoch,
-    NodeState state,
-    List<Integer> ledGroupIds,
+    NodeHealth health,
     long oldestVersion,
     long nextSequence,
     Set<Long> activeSequences,
@@ -27,12 +25,14 @@ public record Heartbeat(
    * Every field is true of some past moment, so a deposed leader may send it.
    *
    * @param suspectNodeIds the nodes that are recovering or have missed a heartbeat
+   * @param fullNodeIds the nodes whose disks have no room for inserts
    */
   public record Reply(
       boolean hasEpochEnded,
       long version,
       @Nullable Topology topology,
-      List<Integer> suspectNodeIds) {}
+      List<Integer> suspectNodeIds,
+      List<Integer> fullNodeIds) {}
 
   /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */
   public static Duration getInterval(Topology topology) {

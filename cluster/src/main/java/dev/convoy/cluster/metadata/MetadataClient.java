@@ -21,6 +21,12 @@ public final class MetadataClient {
 
   public MetadataClient(LeaderClient leaders) {
     this.leaders = leaders;
+    leaders.relayEndpoints(
+        MetadataProtocol.EXECUTE,
+        MetadataProtocol.READ,
+        MetadataProtocol.HEARTBEAT,
+        MetadataProtocol.FIND_FINISHED,
+        MetadataProtocol.STATUS);
   }
 
   /** Logs {@code command}. The future fails if the state machine rejects it. */

@@ -1,7 +1,6 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -10,7 +9,6 @@ import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -19,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +90,7 @@ final class MetadataLeader {
       monitor.extendLeases();
     }
     lastTickNanos = now;
-    monitor.updateSuspects();
+    monitor.updateNodeLists();
     long round = ++tickCount;
     boolean isSlowRound = round % TICKS_PER_SLOW_ROUND == 0;
     long overdueVersion = previousVersion;
@@ -160,16 +159,13 @@ final class MetadataLeader {
 
   private void planRepairs() {
     Topology topology = state.getTopology();
-    Set<Integer> liveNodeIds = new HashSet<>();
-    Set<Integer> lostNodeIds = new HashSet<>();
-    for (NodeDescriptor node : topology.nodes()) {
-      if (monitor.getNodeState(node.nodeId()) == NodeState.UP) {
-        liveNodeIds.add(node.nodeId());
-      } else if (monitor.isSilent(node.nodeId(), replacementDelay)) {
-        lostNodeIds.add(node.nodeId());
-      }
-    }
-    Topology planned = RepairPlanner.planRepairs(topology, liveNodeIds, lostNodeIds);
+    Set<Integer> lostNodeIds =
+        topology.nodes().stream()
+            .map(NodeDescriptor::nodeId)
+            .filter(nodeId -> monitor.isSilent(nodeId, replacementDelay))
+            .collect(Collectors.toSet());
+    Topology planned =
+        RepairPlanner.planRepairs(topology, monitor.countSpareReplicas(), lostNodeIds);
     if (planned.version() != topology.version()) {
       var _ = execute(new MetadataCommand.ReplaceTopology(topology.version(), planned));
     }

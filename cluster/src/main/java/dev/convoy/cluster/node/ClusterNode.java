@@ -13,6 +13,7 @@ import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataService;
+import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
@@ -97,7 +98,8 @@ public final class ClusterNode implements Cluster {
             topology,
             encodingExecutor,
             Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
-    gateway.addSuspectListener(transport::probe);
+    addSuspectListener(transport::probe);
+    gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     peers = new PeerDirectory(transport, topology);
     statistics = new StatisticsCollector(gateway, topology, metadata, shards);
   }
@@ -140,7 +142,7 @@ public final class ClusterNode implements Cluster {
         TICK,
         () -> {
           leaders.tick();
-          heartbeats.tick(this::getState, () -> List.copyOf(replicas.getLeaders().keySet()));
+          heartbeats.tick(this::describeHealth);
         });
     threads.repeat(
         "replica",
@@ -194,7 +196,7 @@ public final class ClusterNode implements Cluster {
 
   /** Calls {@code listener} at least once a second with each node that is recovering or silent. */
   public void addSuspectListener(IntConsumer listener) {
-    gateway.addSuspectListener(listener);
+    gateway.addHeartbeatListener(reply -> reply.suspectNodeIds().forEach(listener::accept));
   }
 
   @Override
@@ -202,6 +204,22 @@ public final class ClusterNode implements Cluster {
     return gateway.isInContact() && replicas.isCurrent(topology.getTopology())
         ? NodeState.UP
         : NodeState.RECOVERING;
+  }
+
+  private NodeHealth describeHealth() {
+    long largestReplicaBytes =
+        listStores().stream().mapToLong(ReplicaStore::getStoredBytes).max().orElse(0);
+    return new NodeHealth(
+        getState(),
+        List.copyOf(replicas.getLeaders().keySet()),
+        shardService.getSpareBytes(),
+        largestReplicaBytes);
+  }
+
+  private List<ReplicaStore> listStores() {
+    return shardService.getRunningReplicas().values().stream()
+        .map(replica -> replica.getState().getStore())
+        .toList();
   }
 
   @Override
@@ -244,10 +262,7 @@ public final class ClusterNode implements Cluster {
   public Map<String, Long> getMetrics() {
     Map<String, Long> metrics = new TreeMap<>();
     gateway.addMetrics(metrics);
-    List<ReplicaStore> stores =
-        shardService.getRunningReplicas().values().stream()
-            .map(replica -> replica.getState().getStore())
-            .toList();
+    List<ReplicaStore> stores = listStores();
     metrics.put("convoy_replicas", (long) replicas.getReplicaCount());
     metrics.put("convoy_led_groups", (long) replicas.getLeaders().size());
     metrics.put("convoy_leader_retries_total", leaders.getRetryCount());
@@ -256,7 +271,7 @@ public final class ClusterNode implements Cluster {
     metrics.put(
         "convoy_pending_transactions",
         stores.stream().mapToLong(store -> store.getPendingTransactions().size()).sum());
-    metrics.put("convoy_disk_full", shardService.isDiskFull() ? 1L : 0L);
+    metrics.put("convoy_disk_full", shardService.getSpareBytes() < 0 ? 1L : 0L);
     metrics.put(
         "convoy_unresolved_outcomes",
         metadataService

@@ -1,10 +1,9 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.Heartbeat;
-import java.util.List;
+import dev.convoy.cluster.metadata.NodeHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -31,7 +30,7 @@ final class HeartbeatSender {
   }
 
   /** Call from one thread, more often than heartbeats are due. Does not block. */
-  void tick(Supplier<NodeState> state, Supplier<List<Integer>> ledGroupIds) {
+  void tick(Supplier<NodeHealth> health) {
     long now = System.nanoTime();
     if (!gateway.isInContact() && now - discoveryNanos >= DISCOVERY_INTERVAL_NANOS) {
       discoveryNanos = now;
@@ -46,7 +45,7 @@ final class HeartbeatSender {
       }
       isFailing = heartbeat.isCompletedExceptionally();
       heartbeatNanos = now;
-      heartbeat = gateway.sendHeartbeat(state.get(), ledGroupIds.get());
+      heartbeat = gateway.sendHeartbeat(health.get());
     }
   }
 }

@@ -23,25 +23,28 @@ import java.util.stream.Stream;
 public final class RepairPlanner {
   private static final int MAX_INCOMING_COUNT = 2;
 
+  private final Map<Integer, Long> spareReplicaCounts;
   private final Set<Integer> liveNodeIds;
   private final Set<Integer> lostNodeIds;
   private Topology topology;
 
-  private RepairPlanner(Topology topology, Set<Integer> liveNodeIds, Set<Integer> lostNodeIds) {
+  private RepairPlanner(
+      Topology topology, Map<Integer, Long> spareReplicaCounts, Set<Integer> lostNodeIds) {
     this.topology = topology;
-    this.liveNodeIds = liveNodeIds;
+    this.spareReplicaCounts = spareReplicaCounts;
+    this.liveNodeIds = spareReplicaCounts.keySet();
     this.lostNodeIds = lostNodeIds;
   }
 
   /**
    * Returns {@code topology} with new moves started and drained nodes removed.
    *
-   * @param liveNodeIds the nodes that may receive replicas
+   * @param spareReplicaCounts the nodes that are up, and how many more shards each has room for
    * @param lostNodeIds the nodes that have been unreachable for the replacement delay
    */
   public static Topology planRepairs(
-      Topology topology, Set<Integer> liveNodeIds, Set<Integer> lostNodeIds) {
-    RepairPlanner planner = new RepairPlanner(topology, liveNodeIds, lostNodeIds);
+      Topology topology, Map<Integer, Long> spareReplicaCounts, Set<Integer> lostNodeIds) {
+    RepairPlanner planner = new RepairPlanner(topology, spareReplicaCounts, lostNodeIds);
     topology.listGroupIds().forEach(planner::repairGroup);
     planner.removeDrainedNodes();
     planner.balanceShards();
@@ -148,6 +151,10 @@ public final class RepairPlanner {
     List<Integer> memberIds = topology.getGroup(groupId).nodeIds();
     return listReceivers(getRequiredRole(groupId))
         .filter(id -> !memberIds.contains(id))
+        .filter(
+            id ->
+                groupId == Topology.METADATA_GROUP_ID
+                    || countIncoming(id) < spareReplicaCounts.getOrDefault(id, 0L))
         .min(Comparator.comparing(id -> replicaCounts.getOrDefault(id, 0)))
         .filter(id -> countIncoming(id) < MAX_INCOMING_COUNT);
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ public final class LeaderClient {
   private static final long MAX_OVERLOAD_BACKOFF_MILLIS = 1000;
 
   private final Transport transport;
+  private final Relay relay;
   private final IntFunction<List<Integer>> candidateIds;
   private final Map<Integer, Integer> leaderIds = new ConcurrentHashMap<>();
   private final Map<Integer, AtomicInteger> pendingCounts = new ConcurrentHashMap<>();
@@ -37,6 +39,12 @@ public final class LeaderClient {
   public LeaderClient(Transport transport, IntFunction<List<Integer>> candidateIds) {
     this.transport = transport;
     this.candidateIds = candidateIds;
+    relay = new Relay(transport);
+  }
+
+  /** Lets this node forward requests of {@code endpoints} for peers that cannot reach a leader. */
+  public void relayEndpoints(Endpoint<?, ?>... endpoints) {
+    Stream.of(endpoints).forEach(relay::allowEndpoint);
   }
 
   /** Fails with 57P03, naming the group, if no leader has answered within {@code timeout}. */
@@ -121,18 +129,7 @@ public final class LeaderClient {
     }
 
     private CompletableFuture<R> attempt(int nodeId) {
-      if (!transport.isReachable(nodeId)) {
-        return CompletableFuture.failedFuture(
-            Futures.createUnavailable("node " + nodeId + " is unreachable"));
-      }
-      // One lost reply must not use up the whole timeout.
-      long attemptNanos =
-          Math.clamp(
-              deadlineNanos - System.nanoTime(),
-              1,
-              Math.min(MAX_ATTEMPT_NANOS, timeout.toNanos() / 3));
-      CompletableFuture<R> reply =
-          transport.call(nodeId, endpoint, request, Duration.ofNanos(attemptNanos));
+      CompletableFuture<R> reply = send(nodeId);
       if (claimOfReply == null || reply.isCompletedExceptionally()) {
         return reply;
       }
@@ -140,6 +137,33 @@ public final class LeaderClient {
           new ClaimCheck(transport, groupId, nodeId, candidateIds.apply(groupId), attemptCount > 0);
       return reply.thenCompose(
           value -> check.confirm(claimOfReply.apply(value)).thenApply(_ -> value));
+    }
+
+    private CompletableFuture<R> send(int nodeId) {
+      // One lost reply must not use up the whole timeout.
+      Duration attemptTimeout =
+          Duration.ofNanos(
+              Math.clamp(
+                  deadlineNanos - System.nanoTime(),
+                  1,
+                  Math.min(MAX_ATTEMPT_NANOS, timeout.toNanos() / 3)));
+      if (transport.isReachable(nodeId)) {
+        return transport.call(nodeId, endpoint, request, attemptTimeout);
+      }
+      List<Integer> relayIds =
+          candidateIds.apply(groupId).stream()
+              .filter(id -> id != transport.getLocalNodeId() && transport.isReachable(id))
+              .toList();
+      if (relayIds.isEmpty()) {
+        return CompletableFuture.failedFuture(
+            Futures.createUnavailable("node " + nodeId + " is unreachable"));
+      }
+      return relay.call(
+          relayIds.get(ThreadLocalRandom.current().nextInt(relayIds.size())),
+          nodeId,
+          endpoint,
+          request,
+          attemptTimeout);
     }
 
     private void retryAfter(int failedNodeId, SqlException failure) {

@@ -20,6 +20,8 @@ public final class ShardClient {
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
+    leaders.relayEndpoints(
+        ShardProtocol.APPEND, ShardProtocol.BULK_APPEND, ShardProtocol.SUMMARIZE);
   }
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */

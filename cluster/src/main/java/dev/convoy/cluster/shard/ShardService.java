@@ -25,7 +25,8 @@ public final class ShardService {
   private final int localNodeId;
   private final Path directory;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
-  private volatile boolean isDiskFull;
+  private volatile long spareBytes;
+  private volatile List<Integer> fullPeerIds = List.of();
 
   public ShardService(Transport transport, Path directory, Executor summaryExecutor) {
     this.localNodeId = transport.getLocalNodeId();
@@ -85,29 +86,50 @@ public final class ShardService {
     }
   }
 
-  public boolean isDiskFull() {
-    return isDiskFull;
+  /** Returns the free disk space beyond the reserve. Inserts are refused while it is negative. */
+  public long getSpareBytes() {
+    return spareBytes;
   }
 
   /** Measures the free space. Call several times a second. */
   public void checkDiskSpace() {
-    isDiskFull =
+    spareBytes =
         directory.toFile().getUsableSpace()
-            < Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
+            - Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
+  }
+
+  public void setFullPeers(List<Integer> nodeIds) {
+    fullPeerIds = nodeIds;
   }
 
   private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
     RunningReplica<ShardState> leader = getLeader(request.shardId());
-    if (isDiskFull && request.hasInserts()) {
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "cannot write to shard "
-              + request.shardId()
-              + ": the disk of node "
-              + localNodeId
-              + " is full");
+    if (request.hasInserts()) {
+      requireDiskSpace(request.shardId(), leader);
     }
     return leader.propose(request.entry(), ShardReply.class);
+  }
+
+  /** A full minority of followers may fall behind; a full majority would stop the shard. */
+  private void requireDiskSpace(int shardId, RunningReplica<ShardState> leader) {
+    if (spareBytes < 0) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "cannot write to shard " + shardId + ": the disk of node " + localNodeId + " is full");
+    }
+    if (!fullPeerIds.isEmpty()) {
+      List<Integer> memberIds = leader.listMemberIds();
+      List<Integer> fullIds = memberIds.stream().filter(fullPeerIds::contains).toList();
+      if (2 * fullIds.size() >= memberIds.size()) {
+        throw new SqlException(
+            SqlState.DISK_FULL,
+            "cannot write to shard "
+                + shardId
+                + ": the disks of the nodes "
+                + fullIds
+                + " are full");
+      }
+    }
   }
 
   private RunningReplica<ShardState> getLeader(int shardId) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
-import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
@@ -134,7 +133,7 @@ final class MetadataStateTest {
     commit(2, 2);
     assertThat(monitor.computeHorizon()).isZero();
     clockNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
-    monitor.recordHeartbeat(new Heartbeat(epoch, NodeState.UP, List.of(), 1, 10, Set.of(4L), 0));
+    monitor.recordHeartbeat(new Heartbeat(epoch, NodeHealth.STARTING, 1, 10, Set.of(4L), 0));
     assertThat(monitor.computeHorizon()).isOne();
     assertThat(
             LongStream.of(3, 4, 10)

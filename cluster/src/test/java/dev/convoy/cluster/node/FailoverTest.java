@@ -76,6 +76,20 @@ final class FailoverTest {
   }
 
   @Test
+  void reachesLeadersThroughOtherMemberWhenOneLinkIsCut() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 6, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();
+      int gatewayId = leaderId % 3 + 1;
+      cluster.cutLink(leaderId, gatewayId);
+      for (long id = 0; id < 2000; id += 100) {
+        assertThat(accounts.commitInsert(gatewayId, id, id + 100))
+            .isEqualTo(cluster.getNode(gatewayId).acquireSnapshot().getVersion());
+      }
+    }
+  }
+
+  @Test
   void reportsUnknownOutcomeAndThenSettlesItAtomically() {
     try (TestCluster cluster = new TestCluster(directory, 3, 4, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");

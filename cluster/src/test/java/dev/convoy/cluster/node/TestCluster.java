@@ -112,11 +112,12 @@ final class TestCluster implements AutoCloseable {
 
   /** Cuts all connections between {@code nodeId} and the other running nodes. */
   void isolate(int nodeId) {
-    members.forEach(
-        (otherId, other) -> {
-          other.transport().removePeer(nodeId);
-          members.get(nodeId).transport().removePeer(otherId);
-        });
+    members.keySet().forEach(otherId -> cutLink(nodeId, otherId));
+  }
+
+  void cutLink(int firstId, int secondId) {
+    members.get(firstId).transport().removePeer(secondId);
+    members.get(secondId).transport().removePeer(firstId);
   }
 
   void reconnectAll() {

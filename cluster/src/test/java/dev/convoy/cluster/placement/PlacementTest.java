@@ -2,10 +2,12 @@ package dev.convoy.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,7 +37,7 @@ final class PlacementTest {
             .map(NodeDescriptor::nodeId)
             .filter(id -> !lostIds.contains(id))
             .collect(Collectors.toSet());
-    Topology topology = RepairPlanner.planRepairs(start, liveIds, lostIds);
+    Topology topology = RepairPlanner.planRepairs(start, Maps.asMap(liveIds, _ -> 100L), lostIds);
     if (topology.equals(start)) {
       return topology;
     }
@@ -89,7 +91,21 @@ final class PlacementTest {
     Topology topology =
         InitialPlacement.createTopology(describeNodes(1, 4, NodeRole.values()), 1, 3)
             .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
-    assertThat(RepairPlanner.planRepairs(topology, Set.of(1, 2, 3), Set.of(4)).getGroup(0))
+    assertThat(
+            RepairPlanner.planRepairs(topology, Map.of(1, 9L, 2, 9L, 3, 9L), Set.of(4)).getGroup(0))
         .isEqualTo(ReplicaSet.createStable(List.of(1, 2, 3)));
+  }
+
+  @Test
+  void movesReplicaOnlyToNodeWithRoom() {
+    Topology topology =
+        InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
+    assertThat(RepairPlanner.planRepairs(topology, Map.of(1, 0L, 2, 0L, 3, 0L), Set.of(6)))
+        .isEqualTo(topology);
+    assertThat(
+            RepairPlanner.planRepairs(topology, Map.of(1, 0L, 2, 1L, 3, 0L), Set.of(6))
+                .getGroup(1)
+                .targetNodeIds())
+        .containsExactly(4, 5, 2);
   }
 }
