@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -74,7 +75,7 @@ final class ClusterCommand {
     @Parameters(
         paramLabel = "NODE_OPTION",
         description = "After --: further options of 'convoy node'.",
-        showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER)
+        showDefaultValue = Visibility.NEVER)
     private List<String> nodeOptions = new ArrayList<>();
 
     @Override

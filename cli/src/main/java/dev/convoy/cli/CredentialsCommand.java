@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Help.Visibility;
 
 @Command(
     name = "credentials",
@@ -23,7 +24,7 @@ final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--hosts",
       split = ",",
-      paramLabel = "HOST",
+      showDefaultValue = Visibility.NEVER, paramLabel = "HOST",
       description = "Names and addresses by which clients reach the nodes.")
   private List<String> hosts = new ArrayList<>();
 

@@ -37,7 +37,7 @@ class ClusterCommandTest {
 
       cluster.startNodes("--nodes=4", "--cores=2");
       assertThat(cluster.getProcess(1).pid()).isEqualTo(pid);
-      TestCluster.runConvoy("admin", "remove-node", "3", hosts).getCheckedOutput();
+      TestCluster.runConvoy("admin", "remove-node", hosts, "3").getCheckedOutput();
       assertThat(
               TestCluster.runConvoy("admin", "nodes", hosts)
                   .getCheckedOutput()

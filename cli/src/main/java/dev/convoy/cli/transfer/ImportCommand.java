@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Parameters;
 
 /** {@code convoy import}. */
@@ -35,7 +36,7 @@ public final class ImportCommand implements Callable<Integer> {
     SQL
   }
 
-  @Parameters(arity = "1..*", paramLabel = "FILE")
+  @Parameters(arity = "1..*", paramLabel = "FILE", showDefaultValue = Visibility.NEVER)
   private List<Path> files = new ArrayList<>();
 
   @Option(

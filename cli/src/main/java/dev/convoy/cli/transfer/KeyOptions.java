@@ -10,25 +10,26 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Help.Visibility;
 
 /** Chooses the shard key and the sort key of the tables that an import creates. */
 final class KeyOptions {
   @Option(
       names = "--shard-key",
-      paramLabel = "TABLE=COLUMN",
+      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE=COLUMN",
       description = "Default: the first column of the primary key, else the first column.")
   private Map<String, String> shardKeys = new LinkedHashMap<>();
 
   @Option(
       names = "--sort-key",
-      paramLabel = "TABLE=COLUMN,...",
+      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE=COLUMN,...",
       description =
           "Empty for none. Default: the first date or timestamp column, NOT NULL ones first.")
   private Map<String, String> sortKeys = new LinkedHashMap<>();
 
   @Option(
       names = "--replicate",
-      paramLabel = "TABLE",
+      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE",
       split = ",",
       description = "Small tables to copy to every shard.")
   private List<String> replicatedTables = new ArrayList<>();
