@@ -2,6 +2,8 @@ package dev.convoy.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.cli.transfer.Client;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,6 +46,7 @@ record LocalCluster(
   private static final String FILE_NAME = "cluster.properties";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration MEMBERSHIP_CHECK_PERIOD = Duration.ofSeconds(3);
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 
   static String getLauncher() {
@@ -158,8 +162,21 @@ record LocalCluster(
   private void waitUntilUp(Map<LocalNode, Process> processes)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
+    long nextMembershipCheck = System.nanoTime();
     for (LocalNode node : getNodes()) {
       while (node.getState() != NodeState.UP) {
+        if (System.nanoTime() > nextMembershipCheck) {
+          nextMembershipCheck = System.nanoTime() + MEMBERSHIP_CHECK_PERIOD.toNanos();
+          if (isRemoved(node)) {
+            System.out.println(
+                "Node " + node.nodeId() + " was removed from the cluster, and stays stopped.");
+            processes.remove(node);
+            node.getPidFile()
+                .findRunningPid()
+                .ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+            break;
+          }
+        }
         for (Map.Entry<LocalNode, Process> started : processes.entrySet()) {
           if (!started.getValue().isAlive()) {
             processes.values().forEach(Process::destroy);
@@ -179,7 +196,32 @@ record LocalCluster(
         }
         Thread.sleep(POLL_PERIOD);
       }
+      Files.writeString(node.getJoinMarker(), "");
     }
+  }
+
+  /** Asks a node that is up whether {@code node}, which has been a member, still is. */
+  private boolean isRemoved(LocalNode node) throws IOException {
+    if (!Files.exists(node.getJoinMarker())) {
+      return false;
+    }
+    for (LocalNode other : getNodes()) {
+      if (other.getState() == NodeState.UP) {
+        try (Client client =
+            Client.connect(
+                picocli.CommandLine.populateCommand(
+                    new ConnectionOptions(),
+                    "--hosts=" + LocalNode.HOST + ":" + other.ports().sqlPort()),
+                0)) {
+          return client
+              .queryRows("SELECT 1 FROM convoy.nodes WHERE node_id = " + node.nodeId())
+              .isEmpty();
+        } catch (SQLException _) {
+          return false;
+        }
+      }
+    }
+    return false;
   }
 
   private static void checkPortsAreFree(NodePorts ports) throws IOException {

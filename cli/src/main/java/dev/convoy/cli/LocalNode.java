@@ -26,6 +26,11 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
     return clusterDirectory.resolve("node-" + nodeId + ".log");
   }
 
+  /** Returns a file that exists once the node has been up, and so has been a member. */
+  Path getJoinMarker() {
+    return clusterDirectory.resolve("node-" + nodeId + ".joined");
+  }
+
   PidFile getPidFile() {
     return new PidFile(clusterDirectory.resolve("node-" + nodeId + ".pid"));
   }

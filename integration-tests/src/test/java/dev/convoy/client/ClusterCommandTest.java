@@ -45,6 +45,10 @@ class ClusterCommandTest {
                   .skip(1)
                   .map(line -> line.substring(0, 1)))
           .containsExactly("1", "2", "4");
+      TestCluster.runConvoy("cluster", "stop", directory).getCheckedOutput();
+      cluster.startNodes("--cores=2");
+      assertThat(TestCluster.runConvoy("cluster", "status", directory, "--json").getCheckedOutput())
+          .contains("{\"node_id\": 3, \"pid\": null");
       try (SqlClient client = new SqlClient(cluster.connect(4))) {
         assertThat(client.queryValue("SELECT sum(id) FROM items")).isEqualTo("500500");
       }
