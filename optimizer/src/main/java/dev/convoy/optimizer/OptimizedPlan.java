@@ -6,15 +6,18 @@ import java.util.List;
 /**
  * A physical plan, and what the search that chose it found.
  *
- * @param estimatedRowCounts the estimate for each node of {@code plan}, in pre-order
+ * @param estimates the estimate for each node of {@code plan}, in pre-order
  * @param cost the estimated cost, in milliseconds
  */
 public record OptimizedPlan(
     PhysicalPlan plan,
-    List<Double> estimatedRowCounts,
+    List<NodeEstimate> estimates,
     double cost,
     List<SubqueryAlternatives> subqueries,
     SearchCounters counters) {
+  /** {@code pairCount} is the number of pairs on which a join tests a condition, or 0. */
+  public record NodeEstimate(double rowCount, double pairCount) {}
+
   /** The forms that were costed for one subquery of the plan. */
   public record SubqueryAlternatives(String description, List<CostedForm> forms) {}
 

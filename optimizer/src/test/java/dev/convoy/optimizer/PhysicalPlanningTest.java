@@ -146,10 +146,41 @@ class PhysicalPlanningTest {
         .isBetween(4e6, 6e6);
   }
 
+  @Test
+  void showsPairCountOfFrequentKeyUnderResidualCondition() {
+    String plan =
+        planner.explainQuery(
+            "SELECT max(a.cost - b.cost) FROM shipments a JOIN shipments b ON a.lane_id = b.lane_id AND a.status ~ b.status");
+    assertThat(plan).containsPattern("residual .* pairs=\\d{16,17}\\)");
+  }
+
+  @Test
+  void estimatesGroupsOfTruncatedTimestamp() {
+    assertThat(
+            planner
+                .planQuery(
+                    "SELECT date_trunc('day', shipped_at), count(*) FROM shipments GROUP BY 1")
+                .estimates()
+                .getFirst()
+                .rowCount())
+        .isBetween(40.0, 50.0);
+  }
+
+  @Test
+  void avoidsAllToAllExchangeOfSummaries() {
+    String plan =
+        planner.explainQuery(
+            "SELECT count(*) FROM shipments s WHERE ship_date = "
+                + DAY
+                + " AND cost > (SELECT avg(cost) FROM shipments p WHERE p.lane_id = s.lane_id)");
+    assertThat(plan).doesNotContain("from all workers to all workers");
+  }
+
   private double estimateRowCount(String predicate) {
     return planner
         .planQuery("SELECT cost FROM shipments WHERE " + predicate)
-        .estimatedRowCounts()
-        .getFirst();
+        .estimates()
+        .getFirst()
+        .rowCount();
   }
 }

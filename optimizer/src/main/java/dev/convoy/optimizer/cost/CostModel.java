@@ -22,7 +22,10 @@ public final class CostModel {
    */
   private static final double LOCAL_LOAD_WEIGHT = 2;
 
-  private static final double REMOTE_LOAD_WEIGHT = 8;
+  private static final double REMOTE_LOAD_WEIGHT = 9.5;
+
+  /** The cluster size at which the weight is halfway between the two. */
+  private static final double MIDSIZE_NODE_COUNT = 16;
 
   private static final double LONG_STAGE_WORK = 120_000_000;
 
@@ -72,9 +75,8 @@ public final class CostModel {
     this.workerCount = workerCount;
     this.nodeCount = Math.clamp(nodeCount, 1, workerCount);
     remoteFraction = 1 - 1.0 / this.nodeCount;
-    loadWeight =
-        LOCAL_LOAD_WEIGHT
-            + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * remoteFraction * remoteFraction;
+    double scale = (this.nodeCount - 1) / (this.nodeCount - 1 + MIDSIZE_NODE_COUNT);
+    loadWeight = LOCAL_LOAD_WEIGHT + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * scale;
     noise = noiseSeed == 0 ? null : new SplittableRandom(noiseSeed);
   }
 

@@ -50,14 +50,16 @@ public final class PlanExplainer {
 
   private void addNode(PlanNode node, Placement placement, int depth) {
     int index = nodeIndex++;
+    OptimizedPlan.NodeEstimate estimate = plan.estimates().get(index);
     String profile = index < profiles.size() ? formatProfile(profiles.get(index), node) : "";
     lines.add(
         String.format(
             Locale.ROOT,
-            "%s%s  (rows=%.0f)%s",
+            "%s%s  (rows=%.0f%s)%s",
             "  ".repeat(depth),
             describeNode(node, placement),
-            plan.estimatedRowCounts().get(index),
+            estimate.rowCount(),
+            estimate.pairCount() > 0 ? " pairs=" + Math.round(estimate.pairCount()) : "",
             profile));
     for (PlanNode input : node.getInputs()) {
       addNode(input, node instanceof Exchange exchange ? exchange.source() : placement, depth + 1);

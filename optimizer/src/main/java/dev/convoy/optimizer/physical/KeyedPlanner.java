@@ -23,7 +23,7 @@ import java.util.function.UnaryOperator;
  */
 public final class KeyedPlanner {
   private static final double MIN_UNREDUCED_ROW_COUNT = 100_000;
-  private static final double MIN_UNREDUCED_GROUP_FRACTION = 0.25;
+  private static final double MIN_UNREDUCED_FRACTION = 0.7;
 
   private KeyedPlanner() {}
 
@@ -56,7 +56,10 @@ public final class KeyedPlanner {
         candidate -> addAggregate(aggregate, candidate, estimate, model),
         output);
     AggregateSplit split = AggregateSplit.splitCalls(aggregate.aggregates(), ids);
-    if (split == null || isReductionUseless(input, estimate)) {
+    if (split == null
+        || isReductionUseless(
+            input,
+            input.getCheapest().estimate.getGroupCount(aggregate.keys(), model.getWorkerCount()))) {
       planAfterExchange(
           aggregate.keys(),
           input,
@@ -89,7 +92,14 @@ public final class KeyedPlanner {
     CostModel model = output.model;
     UnaryOperator<Candidate> global = candidate -> addTopN(top, candidate, estimate, model);
     planColocated(top, top.keys(), input, global, output);
-    if (isReductionUseless(input, estimate)) {
+    if (isReductionUseless(
+        input,
+        CardinalityEstimator.estimateTop(
+                input.getCheapest().estimate,
+                top.keys(),
+                (double) top.count(),
+                model.getWorkerCount())
+            .rowCount())) {
       planAfterExchange(top.keys(), input, global, output);
     }
     planTwoPhases(
@@ -125,11 +135,11 @@ public final class KeyedPlanner {
    * Reducing before an exchange guards against a low estimate, so only a large input with few
    * duplicates may skip it.
    */
-  private static boolean isReductionUseless(PlanSet input, RelationEstimate output) {
+  private static boolean isReductionUseless(PlanSet input, double reducedRowCount) {
     double rowCount = input.getCheapest().estimate.rowCount();
     return input.model.isRandomized()
         || (rowCount > MIN_UNREDUCED_ROW_COUNT
-            && output.rowCount() > MIN_UNREDUCED_GROUP_FRACTION * rowCount);
+            && reducedRowCount > MIN_UNREDUCED_FRACTION * rowCount);
   }
 
   private static void planColocated(

@@ -3,6 +3,7 @@ package dev.convoy.optimizer.physical;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlanExtractor {
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Double> pairCounts = new IdentityHashMap<>();
   private final Set<OptimizedPlan.SubqueryAlternatives> subqueries = new LinkedHashSet<>();
   private final Map<Integer, Integer> readerCounts = new HashMap<>();
   private final Map<Integer, Set<Column>> spooledColumns = new HashMap<>();
@@ -74,11 +76,11 @@ public final class PlanExtractor {
     if (!plan.getOutputColumns().equals(columns)) {
       plan = extractor.selectColumns(plan, columns, root);
     }
-    List<Double> rowCounts = new ArrayList<>();
-    extractor.collectRowCounts(plan, rowCounts);
+    List<OptimizedPlan.NodeEstimate> estimates = new ArrayList<>();
+    extractor.collectEstimates(plan, estimates);
     return new OptimizedPlan(
         new PhysicalPlan(plan, shardIds),
-        rowCounts,
+        estimates,
         root.getCost() / 1e6,
         List.copyOf(extractor.subqueries),
         counters);
@@ -96,9 +98,11 @@ public final class PlanExtractor {
     candidate.inputs.forEach(this::countReaders);
   }
 
-  private void collectRowCounts(PlanNode node, List<Double> result) {
-    result.add(requireNonNull(rowCounts.get(node)));
-    node.getInputs().forEach(input -> collectRowCounts(input, result));
+  private void collectEstimates(PlanNode node, List<OptimizedPlan.NodeEstimate> result) {
+    result.add(
+        new OptimizedPlan.NodeEstimate(
+            requireNonNull(rowCounts.get(node)), pairCounts.getOrDefault(node, 0.0)));
+    node.getInputs().forEach(input -> collectEstimates(input, result));
   }
 
   /**
@@ -272,17 +276,28 @@ public final class PlanExtractor {
     used.addAll(required);
     PlanNode left = extractInput(candidate, 0, used, leftFilters, join.buildsLeft());
     PlanNode right = extractInput(candidate, 1, used, rightFilters, !join.buildsLeft());
-    return new HashJoin(
-        join.kind(),
-        left,
-        right,
-        join.keys(),
-        join.residual(),
-        join.mark(),
-        join.buildsLeft(),
-        join.isBuildShared(),
-        published,
-        List.copyOf(required));
+    HashJoin result =
+        new HashJoin(
+            join.kind(),
+            left,
+            right,
+            join.keys(),
+            join.residual(),
+            join.mark(),
+            join.buildsLeft(),
+            join.isBuildShared(),
+            published,
+            List.copyOf(required));
+    if (!join.residual().equals(Constant.TRUE)) {
+      pairCounts.put(
+          result,
+          JoinEstimator.estimatePairCount(
+              candidate.inputs.get(0).estimate,
+              join.keys().stream().map(JoinKey::left).toList(),
+              candidate.inputs.get(1).estimate,
+              join.keys().stream().map(JoinKey::right).toList()));
+    }
+    return result;
   }
 
   /**
