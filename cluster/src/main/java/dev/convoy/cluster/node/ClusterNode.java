@@ -150,6 +150,7 @@ public final class ClusterNode implements Cluster {
         () -> {
           host.tick(config.maxLogBytes());
           shardService.checkDiskSpace();
+          shardService.checkReservations();
         });
     threads.repeat(
         "placement",

@@ -28,6 +28,8 @@ final class GroupOptions extends NodeOptions {
     this.groupId = groupId;
     int electionTimeoutMillis = Math.toIntExact(host.getElectionTimeout().toMillis());
     setElectionTimeoutMs(electionTimeoutMillis);
+    // A timeout makes JRaft send all entries in flight again, which a slow follower cannot afford.
+    setRpcDefaultTimeout(Math.toIntExact(TimeUnit.SECONDS.toMillis(30)));
     setCatchupMargin(32);
     setFilterBeforeCopyRemote(true);
     setSnapshotIntervalSecs(0);

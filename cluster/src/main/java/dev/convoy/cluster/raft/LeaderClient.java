@@ -16,16 +16,19 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a group. It tries the members in turn while they answer 57P03 or
- * are unreachable, and waits while the leader answers 53000, so every request must be idempotent.
+ * are unreachable, so every request must be idempotent. A call fails with 57P03, naming the group,
+ * if it has found no leader within its timeout.
  */
 public final class LeaderClient {
-  private static final long MAX_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A node that takes this long to fail an attempt was working on it: a dead one fails sooner. */
+  private static final long BUSY_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final long MAX_BACKOFF_MILLIS = 50;
-  private static final long MAX_OVERLOAD_BACKOFF_MILLIS = 1000;
 
   private final Transport transport;
   private final Relay relay;
@@ -34,6 +37,40 @@ public final class LeaderClient {
   private final Map<Integer, AtomicInteger> pendingCounts = new ConcurrentHashMap<>();
   private final LongAdder retryCount = new LongAdder();
   private volatile boolean isClosed;
+
+  /** One try at one member, which may consist of several requests. */
+  public final class Attempt {
+    private final int groupId;
+    private final int nodeId;
+    private final boolean isRetry;
+
+    private Attempt(int groupId, int nodeId, boolean isRetry) {
+      this.groupId = groupId;
+      this.nodeId = nodeId;
+      this.isRetry = isRetry;
+    }
+
+    /** Sends directly, or through another member if the node is unreachable from here. */
+    public <Q, R> CompletableFuture<R> send(Endpoint<Q, R> endpoint, Q request, Duration timeout) {
+      if (transport.isReachable(nodeId)) {
+        return transport.call(nodeId, endpoint, request, timeout);
+      }
+      List<Integer> relayIds =
+          candidateIds.apply(groupId).stream()
+              .filter(id -> id != transport.getLocalNodeId() && transport.isReachable(id))
+              .toList();
+      if (relayIds.isEmpty()) {
+        return CompletableFuture.failedFuture(
+            Futures.createUnavailable("node " + nodeId + " is unreachable"));
+      }
+      return relay.call(
+          relayIds.get(ThreadLocalRandom.current().nextInt(relayIds.size())),
+          nodeId,
+          endpoint,
+          request,
+          timeout);
+    }
+  }
 
   /** {@code candidateIds} maps a group id to the nodes that may lead it, the likeliest first. */
   public LeaderClient(Transport transport, IntFunction<List<Integer>> candidateIds) {
@@ -47,10 +84,15 @@ public final class LeaderClient {
     Stream.of(endpoints).forEach(relay::allowEndpoint);
   }
 
-  /** Fails with 57P03, naming the group, if no leader has answered within {@code timeout}. */
+  /** Sends a request that a leader answers quickly. */
   public <Q, R> CompletableFuture<R> call(
       int groupId, Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-    return new Call<>(groupId, endpoint, request, timeout, null).start();
+    return new Call<>(
+            groupId,
+            timeout,
+            false,
+            attempt -> attempt.send(endpoint, request, getAttemptTimeout(timeout)))
+        .start();
   }
 
   /** As {@link #call}, but accepts a reply only if a quorum confirms the claim in it. */
@@ -60,7 +102,28 @@ public final class LeaderClient {
       Q request,
       Duration timeout,
       Function<R, LeaderClaim> claimOfReply) {
-    return new Call<>(groupId, endpoint, request, timeout, claimOfReply).start();
+    Function<Attempt, CompletableFuture<R>> confirmedRead =
+        attempt -> {
+          CompletableFuture<R> reply = attempt.send(endpoint, request, getAttemptTimeout(timeout));
+          if (reply.isCompletedExceptionally()) {
+            return reply;
+          }
+          ClaimCheck check =
+              new ClaimCheck(
+                  transport, groupId, attempt.nodeId, candidateIds.apply(groupId), attempt.isRetry);
+          return reply.thenCompose(
+              value -> check.confirm(claimOfReply.apply(value)).thenApply(_ -> value));
+        };
+    return new Call<>(groupId, timeout, false, confirmedRead).start();
+  }
+
+  /**
+   * Runs requests that a busy leader may keep waiting. That time does not count against {@code
+   * timeout}: giving up or sending again would only add to the leader's load.
+   */
+  public <R> CompletableFuture<R> callQueued(
+      int groupId, Duration timeout, Function<Attempt, CompletableFuture<R>> requests) {
+    return new Call<>(groupId, timeout, true, requests).start();
   }
 
   /** Probes the nodes that owe a reply, so that a paused one fails within a second. Call often. */
@@ -82,27 +145,32 @@ public final class LeaderClient {
     isClosed = true;
   }
 
-  private final class Call<Q, R> {
+  /** Leaves time for more attempts after a lost reply. */
+  private static Duration getAttemptTimeout(Duration timeout) {
+    return Duration.ofNanos(Math.min(MAX_ATTEMPT_TIMEOUT.toNanos(), timeout.toNanos() / 3));
+  }
+
+  private final class Call<R> {
+    private static final int MAX_BUSY_ATTEMPT_COUNT = 20;
+
     private final int groupId;
-    private final Endpoint<Q, R> endpoint;
-    private final Q request;
     private final Duration timeout;
-    private final @Nullable Function<R, LeaderClaim> claimOfReply;
-    private final long deadlineNanos;
+    private final boolean isQueued;
+    private final Function<Attempt, CompletableFuture<R>> requests;
     private final CompletableFuture<R> result = new CompletableFuture<>();
+    private long deadlineNanos;
     private int attemptCount;
+    private int busyAttemptCount;
 
     Call(
         int groupId,
-        Endpoint<Q, R> endpoint,
-        Q request,
         Duration timeout,
-        @Nullable Function<R, LeaderClaim> claimOfReply) {
-      this.claimOfReply = claimOfReply;
+        boolean isQueued,
+        Function<Attempt, CompletableFuture<R>> requests) {
       this.groupId = groupId;
-      this.endpoint = endpoint;
-      this.request = request;
       this.timeout = timeout;
+      this.isQueued = isQueued;
+      this.requests = requests;
       deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
@@ -112,10 +180,12 @@ public final class LeaderClient {
     }
 
     private void sendTo(int nodeId) {
+      long startNanos = System.nanoTime();
       AtomicInteger pendingCount = pendingCounts.computeIfAbsent(nodeId, _ -> new AtomicInteger());
       pendingCount.incrementAndGet();
       var _ =
-          attempt(nodeId)
+          requests
+              .apply(new Attempt(groupId, nodeId, attemptCount > 0))
               .whenComplete(
                   (reply, failure) -> {
                     pendingCount.decrementAndGet();
@@ -123,53 +193,19 @@ public final class LeaderClient {
                       leaderIds.put(groupId, nodeId);
                       result.complete(reply);
                     } else {
-                      retryAfter(nodeId, SqlException.from(failure));
+                      retryAfter(
+                          nodeId, System.nanoTime() - startNanos, SqlException.from(failure));
                     }
                   });
     }
 
-    private CompletableFuture<R> attempt(int nodeId) {
-      CompletableFuture<R> reply = send(nodeId);
-      if (claimOfReply == null || reply.isCompletedExceptionally()) {
-        return reply;
+    private void retryAfter(int failedNodeId, long attemptNanos, SqlException failure) {
+      if (isQueued
+          && attemptNanos > BUSY_ATTEMPT_NANOS
+          && busyAttemptCount++ < MAX_BUSY_ATTEMPT_COUNT) {
+        deadlineNanos += attemptNanos;
       }
-      ClaimCheck check =
-          new ClaimCheck(transport, groupId, nodeId, candidateIds.apply(groupId), attemptCount > 0);
-      return reply.thenCompose(
-          value -> check.confirm(claimOfReply.apply(value)).thenApply(_ -> value));
-    }
-
-    private CompletableFuture<R> send(int nodeId) {
-      // One lost reply must not use up the whole timeout.
-      Duration attemptTimeout =
-          Duration.ofNanos(
-              Math.clamp(
-                  deadlineNanos - System.nanoTime(),
-                  1,
-                  Math.min(MAX_ATTEMPT_NANOS, timeout.toNanos() / 3)));
-      if (transport.isReachable(nodeId)) {
-        return transport.call(nodeId, endpoint, request, attemptTimeout);
-      }
-      List<Integer> relayIds =
-          candidateIds.apply(groupId).stream()
-              .filter(id -> id != transport.getLocalNodeId() && transport.isReachable(id))
-              .toList();
-      if (relayIds.isEmpty()) {
-        return CompletableFuture.failedFuture(
-            Futures.createUnavailable("node " + nodeId + " is unreachable"));
-      }
-      return relay.call(
-          relayIds.get(ThreadLocalRandom.current().nextInt(relayIds.size())),
-          nodeId,
-          endpoint,
-          request,
-          attemptTimeout);
-    }
-
-    private void retryAfter(int failedNodeId, SqlException failure) {
-      boolean isOverloaded = failure.getState() == SqlState.INSUFFICIENT_RESOURCES;
-      if (!isOverloaded
-          && failure.getState() != SqlState.CANNOT_CONNECT_NOW
+      if (failure.getState() != SqlState.CANNOT_CONNECT_NOW
           && failure.getState() != SqlState.CONNECTION_FAILURE) {
         result.completeExceptionally(failure);
       } else if (isClosed) {
@@ -184,12 +220,6 @@ public final class LeaderClient {
                     + timeout.toSeconds()
                     + " s: "
                     + failure.getMessage()));
-      } else if (isOverloaded) {
-        var _ =
-            Futures.delay(
-                    ThreadLocalRandom.current()
-                        .nextLong(MAX_BACKOFF_MILLIS, MAX_OVERLOAD_BACKOFF_MILLIS))
-                .thenRun(() -> sendTo(failedNodeId));
       } else {
         retryCount.increment();
         List<Integer> nodeIds = candidateIds.apply(groupId);

@@ -5,7 +5,6 @@ import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
 public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final long APPLY_TIMEOUT_MILLIS = 700;
-  private static final long MAX_PROPOSED_BYTES = 32 << 20;
 
   private final RaftHost host;
   private final GroupOptions options;
@@ -35,7 +32,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final StateApplier applier;
   private final OrderedExecutor appendExecutor;
   private final SnapshotScheduler snapshotScheduler;
-  private final AtomicLong proposedBytes = new AtomicLong();
+
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
@@ -115,27 +112,13 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (!node.isLeader(false)) {
       return fail("does not lead");
     }
-    if (proposedBytes.get() > MAX_PROPOSED_BYTES
-        && command.length > RaftProtocol.MAX_CONTROL_BYTES) {
-      return CompletableFuture.failedFuture(
-          new SqlException(
-              SqlState.INSUFFICIENT_RESOURCES,
-              "node "
-                  + host.getLocalNodeId()
-                  + " is overloaded with writes to "
-                  + node.getGroupId()));
-    }
-    int byteCount = command.length;
     CompletableFuture<Object> reply = new CompletableFuture<>();
-    proposedBytes.addAndGet(byteCount);
     try {
       node.apply(new Task(ByteBuffer.wrap(command), new StateApplier.Proposal(reply)));
     } catch (IllegalStateException e) {
       reply.completeExceptionally(createUnavailable("is stopping its replica of"));
     }
-    return reply
-        .whenComplete((_, _) -> proposedBytes.addAndGet(-byteCount))
-        .thenApply(replyType::cast);
+    return reply.thenApply(replyType::cast);
   }
 
   /**

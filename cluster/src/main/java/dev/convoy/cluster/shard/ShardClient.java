@@ -7,6 +7,8 @@ import dev.convoy.storage.TableSummary;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /** Sends requests to the leaders of shards. */
 public final class ShardClient {
@@ -16,42 +18,78 @@ public final class ShardClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(60);
 
+  /** How long a reachable leader may take before a request is sent again. */
+  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration QUEUE_TIMEOUT = Duration.ofMinutes(5);
+  private static final long WINDOW_BYTES = 16 << 20;
+
+  private final ByteWindow window = new ByteWindow(WINDOW_BYTES);
   private final LeaderClient leaders;
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
     leaders.relayEndpoints(
-        ShardProtocol.APPEND, ShardProtocol.BULK_APPEND, ShardProtocol.SUMMARIZE);
+        ShardProtocol.APPEND,
+        ShardProtocol.RESERVE,
+        ShardProtocol.BULK_APPEND,
+        ShardProtocol.SUMMARIZE);
   }
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int shardId, ShardEntry entry) {
     boolean hasInserts =
         entry.commands().stream().anyMatch(command -> countPayloadBytes(command) > 0);
-    ShardProtocol.Append request =
-        new ShardProtocol.Append(shardId, hasInserts, RecordCodec.encodeSharing(entry));
-    boolean isBulk = request.entry().length > MAX_CONTROL_BYTES;
-    return leaders
-        .call(
-            shardId,
-            isBulk ? ShardProtocol.BULK_APPEND : ShardProtocol.APPEND,
-            request,
-            isBulk ? BULK_TIMEOUT : TIMEOUT)
-        .thenApply(
-            reply ->
-                switch (reply) {
-                  case ShardReply.Applied applied -> applied;
-                  case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(shardId);
-                });
+    byte[] bytes = RecordCodec.encodeSharing(entry);
+    CompletableFuture<ShardReply> appended =
+        bytes.length > MAX_CONTROL_BYTES
+            ? appendLarge(
+                new ShardProtocol.Append(
+                    shardId,
+                    ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
+                    hasInserts,
+                    bytes))
+            : leaders.callQueued(
+                shardId,
+                TIMEOUT,
+                attempt ->
+                    attempt.send(
+                        ShardProtocol.APPEND,
+                        new ShardProtocol.Append(shardId, 0, hasInserts, bytes),
+                        REPLY_TIMEOUT));
+    return appended.thenApply(
+        reply ->
+            switch (reply) {
+              case ShardReply.Applied applied -> applied;
+              case ShardReply.Incomplete _ -> throw ShardState.createLossFailure(shardId);
+            });
+  }
+
+  /** Waits for room on this node and then on the leader, so that overload cannot cause resends. */
+  private CompletableFuture<ShardReply> appendLarge(ShardProtocol.Append request) {
+    ShardProtocol.Reserve reservation =
+        new ShardProtocol.Reserve(request.shardId(), request.ticketId(), request.entry().length);
+    Function<LeaderClient.Attempt, CompletableFuture<ShardReply>> requests =
+        attempt ->
+            attempt
+                .send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT)
+                .thenCompose(_ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
+    return window
+        .request(request.ticketId(), request.entry().length)
+        .thenCompose(_ -> leaders.callQueued(request.shardId(), BULK_TIMEOUT, requests))
+        .whenComplete((_, _) -> window.release(request.ticketId()));
   }
 
   /** Returns the statistics of the resolved rows of {@code table} on one shard. */
   public CompletableFuture<TableSummary> summarizeTable(int shardId, TableDescriptor table) {
-    return leaders.call(
+    return leaders.callQueued(
         shardId,
-        ShardProtocol.SUMMARIZE,
-        new ShardProtocol.Summarize(shardId, table),
-        BULK_TIMEOUT);
+        TIMEOUT,
+        attempt ->
+            attempt.send(
+                ShardProtocol.SUMMARIZE,
+                new ShardProtocol.Summarize(shardId, table),
+                QUEUE_TIMEOUT));
   }
 
   /** Returns the size of the encoded rows that {@code command} inserts. */

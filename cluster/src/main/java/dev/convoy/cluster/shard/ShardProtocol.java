@@ -14,10 +14,20 @@ final class ShardProtocol {
   static final Endpoint<Summarize, TableSummary> SUMMARIZE =
       new Endpoint<>("shard.summarize", TrafficClass.BULK, Summarize.class, TableSummary.class);
 
+  static final Endpoint<Reserve, Reserved> RESERVE =
+      new Endpoint<>("shard.reserve", TrafficClass.BULK, Reserve.class, Reserved.class);
+
   private ShardProtocol() {}
 
-  /** {@code entry} is an encoded {@link ShardEntry}. */
-  record Append(int shardId, boolean hasInserts, byte[] entry) {}
+  /**
+   * {@code entry} is an encoded {@link ShardEntry}; {@code ticketId} is 0 without a reservation.
+   */
+  record Append(int shardId, long ticketId, boolean hasInserts, byte[] entry) {}
+
+  /** Asks for room for a large entry. The reply comes when the leader has it. */
+  record Reserve(int shardId, long ticketId, int byteCount) {}
+
+  record Reserved() {}
 
   record Summarize(int shardId, TableDescriptor table) {}
 }

@@ -10,9 +10,11 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -22,6 +24,12 @@ public final class ShardService {
   /** Inserts stop this far before the disk is full, so that deletes and compaction still work. */
   private static final long MAX_RESERVE_BYTES = 256 << 20;
 
+  /** The large entries that may be on their way to one leader, or not yet applied by it. */
+  private static final long WINDOW_BYTES = 8 << 20;
+
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
   private final int localNodeId;
   private final Path directory;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
@@ -32,7 +40,8 @@ public final class ShardService {
     this.localNodeId = transport.getLocalNodeId();
     this.directory = directory;
     transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
-    transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> append(request));
+    transport.registerHandler(ShardProtocol.RESERVE, (_, request) -> reserve(request));
+    transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
     transport.registerHandler(
         ShardProtocol.SUMMARIZE,
         (_, request) -> {
@@ -102,6 +111,44 @@ public final class ShardService {
     fullPeerIds = nodeIds;
   }
 
+  /** Frees the room that senders did not use, and turns senders away from lost leaderships. */
+  public void checkReservations() {
+    windows.forEach(
+        (shardId, window) -> {
+          if (Optional.ofNullable(replicas.get(shardId))
+              .flatMap(Replica::findRunning)
+              .filter(RunningReplica::isLeader)
+              .isEmpty()) {
+            window.rejectWaiting(() -> createNotLeader(shardId));
+          }
+          window.expireUnused(RESERVATION_TIMEOUT);
+        });
+  }
+
+  private CompletableFuture<ShardProtocol.Reserved> reserve(ShardProtocol.Reserve request) {
+    var _ = getLeader(request.shardId());
+    return getWindow(request.shardId())
+        .request(request.ticketId(), request.byteCount())
+        .thenApply(_ -> new ShardProtocol.Reserved());
+  }
+
+  private CompletableFuture<ShardReply> appendReserved(ShardProtocol.Append request) {
+    ByteWindow window = getWindow(request.shardId());
+    long ticketId = request.ticketId();
+    window.markInUse(ticketId);
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(this::append)
+        .whenComplete((_, _) -> window.release(ticketId));
+  }
+
+  private ByteWindow getWindow(int shardId) {
+    return windows.computeIfAbsent(shardId, _ -> new ByteWindow(WINDOW_BYTES));
+  }
+
+  private SqlException createNotLeader(int shardId) {
+    return Futures.createUnavailable("node " + localNodeId + " does not lead shard " + shardId);
+  }
+
   private CompletableFuture<ShardReply> append(ShardProtocol.Append request) {
     RunningReplica<ShardState> leader = getLeader(request.shardId());
     if (request.hasInserts()) {
@@ -135,7 +182,7 @@ public final class ShardService {
   private RunningReplica<ShardState> getLeader(int shardId) {
     RunningReplica<ShardState> replica = getRunning(shardId);
     if (!replica.isLeader()) {
-      throw Futures.createUnavailable("node " + localNodeId + " does not lead shard " + shardId);
+      throw createNotLeader(shardId);
     }
     return replica;
   }

@@ -1,0 +1,107 @@
+package dev.convoy.cluster.shard;
+
+import dev.convoy.types.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Admits requests in order of arrival while the admitted bytes are below a limit. Thread-safe. */
+final class ByteWindow {
+  private final long maxBytes;
+  private final Map<Long, Ticket> waiting = new LinkedHashMap<>();
+  private final Map<Long, Ticket> admitted = new HashMap<>();
+  private long admittedBytes;
+
+  private static final class Ticket {
+    final int byteCount;
+    final CompletableFuture<Void> admission = new CompletableFuture<>();
+    long admissionNanos;
+    boolean isInUse;
+
+    Ticket(int byteCount) {
+      this.byteCount = byteCount;
+    }
+  }
+
+  ByteWindow(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Completes once the ticket is admitted. A repeated request keeps its position in the queue. */
+  CompletableFuture<Void> request(long ticketId, int byteCount) {
+    Ticket ticket;
+    synchronized (this) {
+      ticket =
+          admitted.containsKey(ticketId)
+              ? admitted.get(ticketId)
+              : waiting.computeIfAbsent(ticketId, _ -> new Ticket(byteCount));
+    }
+    admitWaiting();
+    return ticket.admission;
+  }
+
+  /** Exempts an admitted ticket from {@link #expireUnused}. */
+  synchronized void markInUse(long ticketId) {
+    Ticket ticket = admitted.get(ticketId);
+    if (ticket != null) {
+      ticket.isInUse = true;
+    }
+  }
+
+  void release(long ticketId) {
+    synchronized (this) {
+      Ticket ticket = admitted.remove(ticketId);
+      admittedBytes -= ticket == null ? 0 : ticket.byteCount;
+    }
+    admitWaiting();
+  }
+
+  /** Releases the tickets that were admitted over {@code timeout} ago and are still not in use. */
+  void expireUnused(Duration timeout) {
+    List<Long> expiredIds;
+    synchronized (this) {
+      long now = System.nanoTime();
+      expiredIds =
+          admitted.entrySet().stream()
+              .filter(
+                  entry ->
+                      !entry.getValue().isInUse
+                          && now - entry.getValue().admissionNanos >= timeout.toNanos())
+              .map(Map.Entry::getKey)
+              .toList();
+    }
+    expiredIds.forEach(this::release);
+  }
+
+  /** Fails the waiting requests with {@code failure}. */
+  void rejectWaiting(Supplier<SqlException> failure) {
+    List<Ticket> rejected;
+    synchronized (this) {
+      rejected = List.copyOf(waiting.values());
+      waiting.clear();
+    }
+    rejected.forEach(ticket -> ticket.admission.completeExceptionally(failure.get()));
+  }
+
+  private void admitWaiting() {
+    List<Ticket> tickets = new ArrayList<>();
+    synchronized (this) {
+      for (Iterator<Map.Entry<Long, Ticket>> entries = waiting.entrySet().iterator();
+          entries.hasNext() && admittedBytes < maxBytes;
+          entries.remove()) {
+        Map.Entry<Long, Ticket> entry = entries.next();
+        entry.getValue().admissionNanos = System.nanoTime();
+        admittedBytes += entry.getValue().byteCount;
+        admitted.put(entry.getKey(), entry.getValue());
+        tickets.add(entry.getValue());
+      }
+    }
+    tickets.forEach(ticket -> ticket.admission.complete(null));
+  }
+}
