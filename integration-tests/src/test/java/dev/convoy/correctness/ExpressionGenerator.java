@@ -202,7 +202,7 @@ final class ExpressionGenerator {
     return options[random.nextInt(options.length)];
   }
 
-  private String pickComparison() {
+  String pickComparison() {
     return pick("=", "<>", "<", "<=", ">", ">=");
   }
 

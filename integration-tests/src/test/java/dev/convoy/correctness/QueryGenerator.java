@@ -40,6 +40,12 @@ final class QueryGenerator {
   }
 
   Fragment createStatement() {
+    if (random.nextInt(4) == 0) {
+      return new ReportGenerator(random, expressions).createStatement();
+    }
+    if (random.nextInt(25) == 0) {
+      return createWrite();
+    }
     if (!prefersDepth && random.nextInt(3) == 0) {
       return createQuery(null, 2);
     }
@@ -148,6 +154,28 @@ final class QueryGenerator {
           keyed.fragment());
     }
     return createAggregation(createSource(outer), columnCount, List.of(), "");
+  }
+
+  private Fragment createWrite() {
+    Source target = createTable(RandomTables.drawName(random), null);
+    Fragment filter = expressions.createPredicate(target.scope());
+    if (random.nextBoolean()) {
+      return Fragment.of(
+          Kind.SYNTAX,
+          "UPDATE $ SET y = coalesce($, 0) WHERE $ RETURNING id, y",
+          target.fragment(),
+          expressions.createValue(target.scope()),
+          filter);
+    }
+    Source other = createTable(RandomTables.drawName(random), null);
+    return Fragment.of(
+        Kind.SYNTAX,
+        "DELETE FROM $ USING $ WHERE $ AND $ RETURNING "
+            + target.scope().drawColumn(random, "id", ""),
+        target.fragment(),
+        other.fragment(),
+        expressions.createCorrelation(target.scope(), other.scope()),
+        filter);
   }
 
   private Fragment createSelect(@Nullable Scope outer, int columnCount, String modifier) {

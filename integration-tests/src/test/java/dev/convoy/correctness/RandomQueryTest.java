@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares generated queries with PostgreSQL, each under a plan variant drawn from its seed. The
- * system properties {@code random.firstSeed}, {@code random.queryCount} , {@code random.rowFactor}
- * and {@code random.threadCount} set the size of the run.
+ * system properties {@code random.firstSeed}, {@code random.queryCount} , {@code random.rowFactor},
+ * {@code random.timeoutSeconds} and {@code random.threadCount} set the size of the run.
  */
 final class RandomQueryTest {
   private static final int QUERIES_PER_DATA_SET = 500;
@@ -41,6 +41,8 @@ final class RandomQueryTest {
    * out.
    */
   private static final Set<String> COMPARED_STATES = Set.of("00000", "21000", "22012");
+
+  private static final String TIMEOUT_STATE = "57014";
 
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<String> mismatches = new CopyOnWriteArrayList<>();
@@ -58,14 +60,16 @@ final class RandomQueryTest {
     assertThat(String.join("\n", mismatches)).isEmpty();
     assertThat(counts.getOrDefault("rows", 0L))
         .as("queries that return rows")
-        .isGreaterThan((queryCount - counts.getOrDefault("57014", 0L)) / 3);
+        .isGreaterThan((queryCount - counts.getOrDefault(TIMEOUT_STATE, 0L)) / 3);
   }
 
   private void runDataSet(long start, long end) throws Exception {
     long dataSeed = start / QUERIES_PER_DATA_SET;
     try (SqlClient reference = new SqlClient(ReferenceServer.getShared().connect());
         SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1))) {
-      reference.execute(RandomTables.createScript(dataSeed, false) + "ANALYZE");
+      reference.execute(
+          RandomTables.createScript(dataSeed, false)
+              + "CREATE INDEX ON skewed (k); CREATE INDEX ON mixed (k); CREATE INDEX ON sparse (k); ANALYZE");
       convoy.execute(RandomTables.createScript(dataSeed, true));
     }
     AtomicLong nextSeed = new AtomicLong(start);
@@ -85,7 +89,9 @@ final class RandomQueryTest {
     try (Connection reference = ReferenceServer.getShared().connect();
         Connection convoy = TestCluster.getShared().connect(nodeId)) {
       new SqlClient(reference).execute("SET statement_timeout = '1s'");
-      new SqlClient(convoy).execute("SET statement_timeout = '1min'");
+      new SqlClient(convoy)
+          .execute(
+              "SET statement_timeout = '" + Integer.getInteger("random.timeoutSeconds", 60) + "s'");
       for (long seed = nextSeed.getAndIncrement();
           seed < end && mismatches.size() < MAX_MISMATCH_COUNT;
           seed = nextSeed.getAndIncrement()) {
@@ -117,6 +123,19 @@ final class RandomQueryTest {
     new SqlClient(convoy).execute(variant.toSql());
     QueryOutcome actual = execute(convoy, query);
     if (actual.isEquivalent(expected)) {
+      return;
+    }
+    if (actual.getSqlState().equals(TIMEOUT_STATE) || actual.getSqlState().startsWith("08")) {
+      mismatches.add(
+          "seed "
+              + seed
+              + ": "
+              + variant.toSql()
+              + "\n"
+              + query.toSql()
+              + ";\n"
+              + actual.describeDifference(expected));
+      System.out.println(mismatches.getLast());
       return;
     }
     Fragment minimal =
@@ -160,6 +179,13 @@ final class RandomQueryTest {
   }
 
   private static QueryOutcome execute(Connection connection, Fragment query) {
-    return QueryOutcome.execute(connection, query.toSql()).sortRows();
+    String sql = query.toSql();
+    if (!sql.contains(" RETURNING ")) {
+      return QueryOutcome.execute(connection, sql).sortRows();
+    }
+    QueryOutcome.execute(connection, "BEGIN");
+    QueryOutcome outcome = QueryOutcome.execute(connection, sql).sortRows();
+    QueryOutcome.execute(connection, "ROLLBACK");
+    return outcome;
   }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.correctness;
 
 import java.math.BigDecimal;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -24,7 +25,7 @@ final class RandomTables {
       List.of(
           new Table("mixed", 12, 0.2, 0, "", "shard_key = 'id'"),
           new Table("sparse", 9, 0.55, 0, "", "shard_key = 'k'"),
-          new Table("skewed", 24, 0.08, 0.7, "", "shard_key = 'k', sort_key = 'x'"),
+          new Table("skewed", 24, 0.08, 0.7, "", "shard_key = 'k', sort_key = 't'"),
           new Table("keyed", 7, 0, 0, " NOT NULL", "shard_key = 'id'"),
           new Table("copied", 5, 0.2, 0, "", "distribution = 'replicated'"),
           new Table("vacant", 0, 0, 0, "", "shard_key = 'x'"));
@@ -47,7 +48,14 @@ final class RandomTables {
     StringBuilder script = new StringBuilder();
     for (Table table : TABLES) {
       String columns =
-          Stream.of("k integer", "x integer", "y bigint", "n numeric(6,2)", "s text", "d date")
+          Stream.of(
+                  "k integer",
+                  "x integer",
+                  "y bigint",
+                  "n numeric(9,2)",
+                  "s text",
+                  "d date",
+                  "t timestamp")
               .map(column -> column + table.constraint())
               .collect(Collectors.joining(", "));
       script.append(
@@ -78,9 +86,13 @@ final class RandomTables {
             random.nextDouble() < table.hotKeyFraction() ? 1 : drawInteger(random, 5),
             drawInteger(random, 7) - 1,
             drawInteger(random, 9),
-            BigDecimal.valueOf(random.nextInt(16) * 50L, 2),
+            BigDecimal.valueOf(drawInteger(random, 16) * 50L, 2),
             "'" + (char) ('a' + random.nextInt(4)) + "'",
-            "'2026-01-0" + (1 + random.nextInt(8)) + "'")
+            "'2026-01-0" + (1 + random.nextInt(8)) + "'",
+            "'"
+                + LocalDateTime.of(2026, 1, 1, 0, 0)
+                    .plusMinutes(random.nextInt(32 * ROW_FACTOR) * 360L / ROW_FACTOR)
+                + "'")
         .map(value -> random.nextDouble() < table.nullFraction() ? "NULL" : value.toString())
         .collect(Collectors.joining(", ", "(" + id + ", ", ")"));
   }

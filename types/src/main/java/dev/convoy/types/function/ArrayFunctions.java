@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,39 @@ final class ArrayFunctions {
   }
 
   private static void registerInspection(FunctionTable table) {
+    define(
+        table,
+        "array_positions",
+        "ae",
+        (array, element) ->
+            new Overload(
+                    SqlType.createArray(INTEGER),
+                    List.of(array, element),
+                    call ->
+                        call.hasValue(0)
+                            ? LongStream.rangeClosed(1, call.getElements(0).size())
+                                .filter(
+                                    position ->
+                                        BoxedValues.compare(
+                                                call.getElements(0).get((int) position - 1),
+                                                call.getValue(1))
+                                            == 0)
+                                .boxed()
+                                .toList()
+                            : null)
+                .acceptNulls());
+    define(
+        table,
+        "array_dims",
+        "a",
+        (array, element) ->
+            new Overload(
+                TEXT,
+                List.of(array),
+                call ->
+                    call.getElements(0).isEmpty()
+                        ? null
+                        : "[1:" + call.getElements(0).size() + "]"));
     define(
         table,
         "cardinality",
@@ -335,7 +369,7 @@ final class ArrayFunctions {
     return Stream.concat(left.stream(), right.stream()).toList();
   }
 
-  private static @Nullable List<?> splitText(Arguments call) {
+  static @Nullable List<?> splitText(Arguments call) {
     if (!call.hasValue(0)) {
       return null;
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,6 +23,52 @@ final class FunctionTable {
   interface Template {
     @Nullable Overload instantiate(List<SqlType> types);
   }
+
+  /** Functions of PostgreSQL that are refused as unsupported, instead of reported as unknown. */
+  private static final Set<String> UNSUPPORTED_NAMES =
+      Set.of(
+          "acosd",
+          "acosh",
+          "array_fill",
+          "asind",
+          "asinh",
+          "atan2d",
+          "atand",
+          "atanh",
+          "convert_from",
+          "convert_to",
+          "cosd",
+          "cotd",
+          "currval",
+          "daterange",
+          "decode",
+          "encode",
+          "int4range",
+          "int8range",
+          "make_time",
+          "nextval",
+          "normalize",
+          "numrange",
+          "parse_ident",
+          "pg_sleep",
+          "regexp_instr",
+          "setseed",
+          "setval",
+          "sha224",
+          "sha256",
+          "sha384",
+          "sha512",
+          "sind",
+          "tand",
+          "timeofday",
+          "to_ascii",
+          "to_number",
+          "to_tsquery",
+          "to_tsvector",
+          "trim_array",
+          "tsrange",
+          "tstzrange",
+          "unistr");
 
   private final Map<String, List<Overload>> overloads = new HashMap<>();
   private final Map<String, List<Template>> templates = new HashMap<>();
@@ -53,6 +100,9 @@ final class FunctionTable {
     }
     List<Overload> candidates =
         filter(overloads.getOrDefault(name, List.of()), overload -> overload.accepts(types));
+    if (!containsFunction(name) && UNSUPPORTED_NAMES.contains(name)) {
+      throw SqlException.createUnsupported("function " + name);
+    }
     if (candidates.isEmpty()) {
       throw createError(SqlState.UNDEFINED_FUNCTION, name, types, "does not exist");
     }

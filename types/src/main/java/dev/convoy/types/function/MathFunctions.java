@@ -23,16 +23,23 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rounding, powers, logarithms, trigonometry and other functions of numbers. */
 final class MathFunctions {
+  /** The next factorial has more digits than a numeric holds. */
+  private static final int MAX_FACTORIAL_ARGUMENT = 32_177;
+
   private MathFunctions() {}
 
   static void register(FunctionTable table) {
     registerRounding(table);
     registerPowers(table);
     registerTrigonometry(table);
+    table
+        .define("factorial", NUMERIC, List.of(BIGINT), call -> computeFactorial(call.getLong(0)))
+        .markFailing();
     table.define(
         "sign",
         DOUBLE,
@@ -259,6 +266,16 @@ final class MathFunctions {
 
   private static BigInteger getInteger(Arguments call, int index) {
     return BigInteger.valueOf(call.getLong(index));
+  }
+
+  private static BigDecimal computeFactorial(long count) {
+    if (count < 0 || count > MAX_FACTORIAL_ARGUMENT) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "factorial of " + count + " is out of range");
+    }
+    return LongStream.rangeClosed(2, count)
+        .mapToObj(BigDecimal::valueOf)
+        .reduce(BigDecimal.ONE, BigDecimal::multiply);
   }
 
   private static BigInteger computeLcm(BigInteger left, BigInteger right) {

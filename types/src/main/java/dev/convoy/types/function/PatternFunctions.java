@@ -226,7 +226,14 @@ final class PatternFunctions {
     return group > match.groupCount() ? "" : Objects.requireNonNullElse(match.group(group), "");
   }
 
-  private static List<String> splitAtMatches(Arguments call) {
+  static List<List<String>> findGroups(Arguments call) {
+    String flags = call.getText(2, "");
+    return findMatches(call, flags, flags.contains("g") ? Integer.MAX_VALUE : 1).stream()
+        .map(PatternFunctions::getGroups)
+        .toList();
+  }
+
+  static List<String> splitAtMatches(Arguments call) {
     String text = call.getText(0);
     List<String> parts = new ArrayList<>();
     int start = 0;

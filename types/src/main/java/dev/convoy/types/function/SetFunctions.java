@@ -4,6 +4,7 @@ import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.INTERVAL;
 import static dev.convoy.types.SqlType.NUMERIC;
+import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMP;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 import static java.util.Objects.requireNonNull;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +73,39 @@ public final class SetFunctions {
           .markFailing();
     }
     CatalogFunctions.registerSetFunctions(TABLE);
+    TABLE.define(
+        "string_to_table",
+        TEXT,
+        List.of(TEXT, TEXT),
+        call -> requireNonNull(ArrayFunctions.splitText(call)).iterator());
+    TABLE
+        .define(
+            "regexp_split_to_table",
+            TEXT,
+            List.of(TEXT, TEXT, TEXT),
+            call -> PatternFunctions.splitAtMatches(call).iterator())
+        .requireOnly(2)
+        .markFailing();
+    TABLE
+        .define(
+            "regexp_matches",
+            SqlType.createArray(TEXT),
+            List.of(TEXT, TEXT, TEXT),
+            call -> PatternFunctions.findGroups(call).iterator())
+        .requireOnly(2)
+        .markFailing();
+    TABLE.defineTemplate(
+        "generate_subscripts",
+        types ->
+            types.isEmpty() || types.getFirst().elementType() == null
+                ? null
+                : new Overload(
+                    INTEGER,
+                    List.of(types.getFirst(), INTEGER),
+                    call ->
+                        LongStream.rangeClosed(
+                                1, call.getLong(1) == 1 ? call.getElements(0).size() : 0)
+                            .iterator()));
     TABLE.defineTemplate(
         "unnest",
         types -> {

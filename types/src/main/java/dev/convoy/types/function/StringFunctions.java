@@ -51,6 +51,9 @@ final class StringFunctions {
     table.define("to_hex", TEXT, List.of(BIGINT), call -> Long.toHexString(call.getLong(0)));
     table.define("quote_ident", TEXT, ONE_TEXT, call -> quoteIdentifier(call.getText(0)));
     table.define("quote_literal", TEXT, ONE_TEXT, call -> quoteLiteral(call.getText(0)));
+    table
+        .define("quote_nullable", TEXT, ONE_TEXT, call -> formatArgument(call, 0, "L"))
+        .acceptNulls();
   }
 
   private static void registerInspection(FunctionTable table) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /** A LIKE pattern with backslash as its escape character, matched on UTF-8 bytes. */
@@ -14,7 +17,14 @@ public final class LikePattern {
   /** A trailing escape character, which is an error only if matching reaches it. */
   private static final int DANGLING_ESCAPE = 258;
 
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final int[] tokens;
+
+  /** The count of literal bytes from each token on. */
+  private final int[] literalLengths;
 
   public LikePattern(String pattern) {
     byte[] bytes = pattern.getBytes(UTF_8);
@@ -29,6 +39,10 @@ public final class LikePattern {
           });
     }
     tokens = builder.build().toArray();
+    literalLengths = new int[tokens.length + 1];
+    for (int i = tokens.length - 1; i >= 0; i--) {
+      literalLengths[i] = tokens[i] < ANY_CHARACTER ? literalLengths[i + 1] + 1 : 0;
+    }
   }
 
   public boolean canFail() {
@@ -61,7 +75,7 @@ public final class LikePattern {
           return true;
         }
         retryTokenIndex = tokenIndex;
-        retryIndex = findToken(tokens[tokenIndex], bytes, index, end);
+        retryIndex = findCandidate(tokenIndex, bytes, index, end);
         index = retryIndex;
       } else if (token == DANGLING_ESCAPE) {
         throw new SqlException(
@@ -71,11 +85,8 @@ public final class LikePattern {
       } else {
         tokenIndex = retryTokenIndex;
         retryIndex =
-            findToken(
-                tokens[tokenIndex],
-                bytes,
-                TextPaths.skipCodePoints(bytes, retryIndex, end, 1),
-                end);
+            findCandidate(
+                tokenIndex, bytes, TextPaths.skipCodePoints(bytes, retryIndex, end, 1), end);
         index = retryIndex;
       }
     }
@@ -85,11 +96,30 @@ public final class LikePattern {
     return tokenIndex == tokens.length;
   }
 
-  private static int findToken(int token, byte[] bytes, int start, int end) {
-    int index = start;
-    while (token < ANY_CHARACTER && index < end && bytes[index] != token) {
-      index++;
+  /**
+   * Skips positions at which the literal that starts at {@code tokenIndex} cannot begin, testing
+   * its first and last byte at eight positions at a time.
+   */
+  private int findCandidate(int tokenIndex, byte[] bytes, int start, int end) {
+    int lastOffset = literalLengths[tokenIndex] - 1;
+    if (lastOffset < 0) {
+      return start;
     }
-    return index;
+    long first = (tokens[tokenIndex] & 0xFF) * LOW_BITS;
+    long last = (tokens[tokenIndex + lastOffset] & 0xFF) * LOW_BITS;
+    int index = start;
+    for (;
+        index + lastOffset < end && index + lastOffset + Long.BYTES <= bytes.length;
+        index += Long.BYTES) {
+      long differences =
+          ((long) LONGS.get(bytes, index) ^ first)
+              | ((long) LONGS.get(bytes, index + lastOffset) ^ last);
+      // The lowest set bit is in the first zero byte.
+      long zeroBytes = (differences - LOW_BITS) & ~differences & (LOW_BITS << 7);
+      if (zeroBytes != 0) {
+        return Math.min(end, index + (Long.numberOfTrailingZeros(zeroBytes) >>> 3));
+      }
+    }
+    return index + lastOffset >= end ? end : index;
   }
 }
