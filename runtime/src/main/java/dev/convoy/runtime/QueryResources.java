@@ -21,6 +21,7 @@ public final class QueryResources implements AutoCloseable {
   // postpones a query by this factor. Short queries overtake long ones, and none starves.
   private static final int POSTPONEMENT_FACTOR = 12;
   private static final long CPU_ALLOWANCE_NANOS = 25_000_000;
+  private static final long MIN_NODE_ALLOWANCE_NANOS = 150_000_000;
   private static final long MAX_GUARANTEED_BYTES = 1 << 20;
 
   private final NodeResources node;
@@ -107,7 +108,11 @@ public final class QueryResources implements AutoCloseable {
   long getDeadline() {
     return startNanos
         + POSTPONEMENT_FACTOR
-            * Math.max(0, cpuNanos.get() / node.getCoreCount() - CPU_ALLOWANCE_NANOS);
+            * Math.max(
+                0,
+                cpuNanos.get() / node.getCoreCount()
+                    - Math.max(
+                        CPU_ALLOWANCE_NANOS, MIN_NODE_ALLOWANCE_NANOS / node.getCoreCount()));
   }
 
   void addCpuNanos(long nanos) {
