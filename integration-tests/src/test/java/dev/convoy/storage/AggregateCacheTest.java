@@ -29,8 +29,10 @@ class AggregateCacheTest {
         client.execute("SET convoy.enable_cache = off");
         List<String> expected = client.queryRows(sql);
         client.execute("SET convoy.enable_cache = on");
-        assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
-        assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
+        // The runs count the groups, record the request, fill the entries and read them.
+        for (int run = 0; run < 4; run++) {
+          assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
+        }
       }
     }
   }

@@ -16,10 +16,18 @@ import java.util.stream.IntStream;
 
 /** One segment of a scan. */
 record SegmentPart(
-    StoredSegment stored, ScanFilter filter, Visibility visibility, Runnable yieldPoint)
+    StoredSegment stored,
+    ScanFilter filter,
+    Visibility visibility,
+    Runnable yieldPoint,
+    SplittableScan.PartKey key)
     implements SplittableScan.Part {
-  @Override
-  public SplittableScan.PartKey getKey() {
+  SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility, Runnable yieldPoint) {
+    this(stored, filter, visibility, yieldPoint, createKey(stored, filter, visibility));
+  }
+
+  private static SplittableScan.PartKey createKey(
+      StoredSegment stored, ScanFilter filter, Visibility visibility) {
     Segment segment = stored.segment();
     int[] storedOrdinals = filter.getStoredOrdinals();
     Map<Integer, ValueSet> valueSets = new HashMap<>();

@@ -16,7 +16,7 @@ public interface SplittableScan extends BatchSource {
      * matters in this segment. In one process, and if the filter does not depend on the evaluation
      * context, parts with equal keys have the same rows.
      */
-    PartKey getKey();
+    PartKey key();
 
     int getStoredRowCount();
 
@@ -28,7 +28,7 @@ public interface SplittableScan extends BatchSource {
   }
 
   /**
-   * See {@link Part#getKey}. Columns are identified by their ordinal.
+   * See {@link Part#key}. Columns are identified by their ordinal.
    *
    * @param version the snapshot's version if the segment has later rows, else the largest long
    */

@@ -24,21 +24,25 @@ import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregation over projections and filters of a scan, computed by merging cached results per
- * segment. The merged result of a shard's segments without deletes is cached too, so a repeated
- * window costs one entry.
+ * An aggregation over projections and filters of a scan, computed by merging cached results.
+ *
+ * <p>An aggregation with few groups has an entry per segment, and one more that merges a shard's
+ * segments without deletes, so a repeated window costs one entry. One with many groups gains little
+ * from merging segments, so it has only two entries per shard: for the segments with deletes, and
+ * for the others.
  */
 public final class CachedAggregation {
   private static final int MIN_SEGMENT_ROW_COUNT = 1 << 13;
-  // Merging a group costs about as much as aggregating this many rows.
-  private static final int MIN_ROWS_PER_GROUP = 3;
-  // Cached results ignore runtime filters, so they have to save more.
-  private static final int MIN_ROWS_PER_GROUP_WITH_RUNTIME_FILTERS = 5;
+  // Merging a group costs about as much as aggregating four rows, so this halves the work.
+  private static final int MIN_ROWS_PER_GROUP = 8;
   private static final int PART_KEY_BYTES = 256;
 
   private final Aggregate aggregate;
@@ -47,8 +51,10 @@ public final class CachedAggregation {
   private final AggregateCache cache;
   private final OperatorContext context;
   private final AggregateFingerprint fingerprint;
+  private final List<Supplier<BatchSource>> entries = new ArrayList<>();
+  private final List<Supplier<BatchSource>> uncachedParts = new ArrayList<>();
   // Set once a segment was read with runtime filters. Merged results are then incomplete.
-  private boolean isBypassed;
+  private boolean hasFilteredPart;
 
   private record EntryKey(AggregateFingerprint fingerprint, List<SplittableScan.PartKey> parts) {
     long estimateBytes() {
@@ -102,7 +108,7 @@ public final class CachedAggregation {
     }
     CachedAggregation aggregation =
         new CachedAggregation(aggregate, scan, operators, cache, context);
-    if (cache.isBypassed(aggregation.fingerprint)) {
+    if (aggregation.isBypassed()) {
       return null;
     }
     List<BatchSource> openScans = new ArrayList<>();
@@ -115,60 +121,100 @@ public final class CachedAggregation {
   }
 
   private BatchSource aggregateScans(List<BatchSource> scans) {
-    List<Supplier<BatchSource>> partials = new ArrayList<>();
+    boolean hasManyGroups = cache.hasManyGroups(fingerprint);
     for (BatchSource shardScan : scans) {
       if (shardScan instanceof SplittableScan splittable) {
-        addPartials(splittable.detachParts(MIN_SEGMENT_ROW_COUNT), partials);
+        addParts(splittable.detachParts(MIN_SEGMENT_ROW_COUNT), hasManyGroups);
       }
     }
-    if (partials.isEmpty()) {
-      return aggregateRows(Concatenation.of(scans));
-    }
-    // Last, because closing a scan invalidates its parts.
-    partials.add(() -> aggregateRows(Concatenation.of(scans)));
-    return mergePartials(partials);
+    // The scans come last, because closing one invalidates its parts.
+    Supplier<BatchSource> remainder =
+        () ->
+            aggregateRows(
+                concatenate(
+                    List.of(() -> concatenate(uncachedParts), () -> Concatenation.of(scans))));
+    List<Supplier<BatchSource>> partials =
+        Stream.concat(entries.stream(), Stream.of(remainder)).toList();
+    // Returning the few groups of the recent rows twice is cheaper than merging all groups.
+    boolean mayRepeatGroups =
+        aggregate.isPartial()
+            && !aggregate.keys().isEmpty()
+            && entries.size() == 1
+            && uncachedParts.isEmpty();
+    return entries.isEmpty() || mayRepeatGroups ? concatenate(partials) : mergePartials(partials);
   }
 
-  private void addPartials(List<SplittableScan.Part> parts, List<Supplier<BatchSource>> partials) {
-    List<SplittableScan.PartKey> stableKeys = new ArrayList<>();
-    List<Supplier<BatchSource>> stablePartials = new ArrayList<>();
-    for (SplittableScan.Part part : parts) {
-      SplittableScan.PartKey key = part.getKey();
-      boolean isStable = key.deletedPositions().capacity() == 0;
-      (isStable ? stablePartials : partials).add(() -> readPart(part, key));
-      if (isStable) {
-        stableKeys.add(key);
+  private void addParts(List<SplittableScan.Part> parts, boolean hasManyGroups) {
+    Map<Boolean, List<SplittableScan.Part>> byDeletes =
+        parts.stream()
+            .collect(
+                Collectors.partitioningBy(part -> part.key().deletedPositions().capacity() > 0));
+    List<SplittableScan.Part> stable = requireNonNull(byDeletes.get(false));
+    List<SplittableScan.Part> changing = requireNonNull(byDeletes.get(true));
+    if (hasManyGroups) {
+      for (List<SplittableScan.Part> group : List.of(stable, changing)) {
+        addIfRepeated(
+            group,
+            () ->
+                readEntry(
+                    group,
+                    () -> aggregateRows(concatenate(openParts(group, false))),
+                    Long.MAX_VALUE));
       }
+      return;
     }
-    if (stablePartials.size() == 1) {
-      partials.addAll(stablePartials);
-    } else if (!stablePartials.isEmpty()) {
-      partials.add(
-          () ->
-              readEntry(
-                  new EntryKey(fingerprint, stableKeys),
-                  () -> mergePartials(stablePartials),
-                  Long.MAX_VALUE));
+    changing.forEach(part -> addIfRepeated(List.of(part), () -> readPart(part)));
+    List<Supplier<BatchSource>> stablePartials =
+        stable.stream().<Supplier<BatchSource>>map(part -> () -> readPart(part)).toList();
+    if (stable.size() > 1) {
+      entries.add(() -> readEntry(stable, () -> mergePartials(stablePartials), Long.MAX_VALUE));
+    } else {
+      entries.addAll(stablePartials);
     }
   }
 
-  private BatchSource readPart(SplittableScan.Part part, SplittableScan.PartKey key) {
-    if (isBypassed) {
+  /**
+   * Uses {@code entry} only from the second request for {@code parts} on, since a miss costs more
+   * than no cache.
+   */
+  private void addIfRepeated(List<SplittableScan.Part> parts, Supplier<BatchSource> entry) {
+    if (!parts.isEmpty() && cache.recordRequest(createKey(parts))) {
+      entries.add(entry);
+    } else {
+      uncachedParts.addAll(openParts(parts, true));
+    }
+  }
+
+  private static List<Supplier<BatchSource>> openParts(
+      List<SplittableScan.Part> parts, boolean appliesKeyFilters) {
+    return parts.stream()
+        .<Supplier<BatchSource>>map(part -> () -> part.open(appliesKeyFilters))
+        .toList();
+  }
+
+  private EntryKey createKey(List<SplittableScan.Part> parts) {
+    return new EntryKey(fingerprint, parts.stream().map(SplittableScan.Part::key).toList());
+  }
+
+  private BatchSource readPart(SplittableScan.Part part) {
+    if (isBypassed()) {
+      hasFilteredPart = true;
       return aggregateRows(part.open(true));
     }
-    int maxGroupCount =
-        part.getStoredRowCount()
-            / (fingerprint.hasRuntimeFilters()
-                ? MIN_ROWS_PER_GROUP_WITH_RUNTIME_FILTERS
-                : MIN_ROWS_PER_GROUP);
     return readEntry(
-        new EntryKey(fingerprint, List.of(key)),
+        List.of(part),
         () -> aggregateRows(part.open(false)),
-        maxGroupCount);
+        part.getStoredRowCount() / MIN_ROWS_PER_GROUP);
+  }
+
+  /** Entries ignore runtime filters, which does not pay if there are many groups. */
+  private boolean isBypassed() {
+    return fingerprint.hasRuntimeFilters() && cache.hasManyGroups(fingerprint);
   }
 
   private BatchSource readEntry(
-      EntryKey key, Supplier<BatchSource> computation, long maxGroupCount) {
+      List<SplittableScan.Part> parts, Supplier<BatchSource> computation, long maxGroupCount) {
+    EntryKey key = createKey(parts);
     List<Batch> cached = cache.findBatches(key);
     if (cached != null) {
       return Concatenation.of(cached.stream().<BatchSource>map(BatchSlicer::new).toList());
@@ -179,13 +225,16 @@ public final class CachedAggregation {
         cache.getMaxEntryBytes(),
         (batches, groupCount, byteCount) -> {
           if (groupCount > maxGroupCount) {
-            isBypassed = true;
-            cache.bypass(fingerprint);
-          }
-          if (batches != null && !isBypassed) {
+            cache.markManyGroups(fingerprint);
+          } else if (batches != null && !hasFilteredPart) {
             cache.putBatches(key, batches, byteCount + key.estimateBytes());
           }
         });
+  }
+
+  private static BatchSource concatenate(List<Supplier<BatchSource>> sources) {
+    Iterator<Supplier<BatchSource>> remaining = sources.iterator();
+    return new Concatenation(() -> remaining.hasNext() ? remaining.next().get() : null, () -> {});
   }
 
   private BatchSource aggregateRows(BatchSource rows) {
@@ -213,12 +262,10 @@ public final class CachedAggregation {
                         requireNonNull(call.findMergingName()),
                         List.of(call.output())))
             .toList();
-    Iterator<Supplier<BatchSource>> remaining = partials.iterator();
+
     // Never partial: that would pass groups through unmerged, because the first segment's groups
     // are all new.
     return AggregateOperator.create(
-        new Aggregate(aggregate, aggregate.keys(), calls, false),
-        new Concatenation(() -> remaining.hasNext() ? remaining.next().get() : null, () -> {}),
-        context);
+        new Aggregate(aggregate, aggregate.keys(), calls, false), concatenate(partials), context);
   }
 }
