@@ -63,6 +63,12 @@ public interface Transaction extends AutoCloseable {
   /** Flushes the earlier writes and returns a savepoint id. Savepoints need no release. */
   int createSavepoint();
 
+  /**
+   * Returns whether the last 40001 broke a deadlock over locks of earlier statements. Repeating
+   * only the failed statement would then deadlock again.
+   */
+  boolean isDeadlockVictim();
+
   /** Discards everything after the savepoint, which stays valid. */
   void rollbackToSavepoint(int savepointId);
 

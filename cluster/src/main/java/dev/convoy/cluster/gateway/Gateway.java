@@ -15,6 +15,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.transport.Transport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,7 @@ public final class Gateway {
   private final GatewayLease lease;
   private final Committer committer;
   private final WriteMemory writeMemory;
+  private final DeadlockBreaker deadlockBreaker;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -47,6 +49,7 @@ public final class Gateway {
   /** {@code writeMemoryBytes} bounds the rows that all transactions have not yet prepared. */
   public Gateway(
       NodeDescriptor localNode,
+      Transport transport,
       MetadataClient metadata,
       ShardClient shards,
       TopologyCache topology,
@@ -60,6 +63,7 @@ public final class Gateway {
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(writeMemoryBytes);
+    deadlockBreaker = new DeadlockBreaker(transport);
   }
 
   public Snapshot acquireSnapshot() {
@@ -149,6 +153,10 @@ public final class Gateway {
 
   Topology getTopology() {
     return topology.getTopology();
+  }
+
+  DeadlockBreaker getDeadlockBreaker() {
+    return deadlockBreaker;
   }
 
   ViewReader getViews() {

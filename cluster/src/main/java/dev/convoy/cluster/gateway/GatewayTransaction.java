@@ -245,6 +245,12 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public boolean isDeadlockVictim() {
+    Participants current = participants;
+    return current != null && current.isDeadlockVictim();
+  }
+
+  @Override
   public void rollbackToSavepoint(int savepointId) {
     requireOpen();
     Savepoint savepoint = savepoints.get(savepointId);

@@ -10,7 +10,6 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,24 +23,19 @@ import org.jspecify.annotations.Nullable;
  * The shards that one transaction writes to. The writes to a shard are prepared in order, and
  * shards proceed in parallel. The first failure stops all of them.
  *
- * <p>A write that meets a lock is sent again until the holder has finished. Wait-die prevents
- * deadlock: a transaction that holds locks gives up after a short time if the holder is older.
+ * <p>A write that meets a lock is sent again until the holder has finished.
  */
 final class Participants {
   private static final long LOCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** The parallel prepares of one statement deadlock easily, and a statement is cheap to repeat. */
-  private static final long STATEMENT_DEADLOCK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  private static final long DEADLOCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_BACKOFF_MILLIS = 50;
-  private static final Comparator<TransactionId> OLDEST_FIRST =
-      Comparator.comparingLong(TransactionId::sequence).thenComparingLong(TransactionId::epoch);
 
   private final Gateway gateway;
   private final TransactionId transaction;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+
+  private volatile boolean isDeadlockVictim;
 
   private static final class Shard {
     CompletableFuture<?> lastWrite = CompletableFuture.allOf();
@@ -138,6 +132,7 @@ final class Participants {
               }
             });
     Futures.await(Futures.collectAll(replies));
+    isDeadlockVictim = false;
     failure.set(null);
   }
 
@@ -191,21 +186,20 @@ final class Participants {
     shard.advanceTo(entry);
   }
 
-  private synchronized long getLockTimeoutNanos(TransactionId holder, int statementNumber) {
-    if (OLDEST_FIRST.compare(transaction, holder) < 0) {
-      return LOCK_TIMEOUT_NANOS;
-    }
-    int firstStatement =
-        shards.values().stream()
-            .mapToInt(shard -> shard.firstPreparedStatement)
-            .min()
-            .orElseThrow();
-    if (firstStatement == Integer.MAX_VALUE) {
-      return LOCK_TIMEOUT_NANOS;
-    }
-    return firstStatement == statementNumber
-        ? STATEMENT_DEADLOCK_TIMEOUT_NANOS
-        : DEADLOCK_TIMEOUT_NANOS;
+  /**
+   * Returns whether this transaction holds locks from statements before {@code statementNumber}.
+   */
+  private synchronized boolean hasPreparedBefore(int statementNumber) {
+    return shards.values().stream()
+        .anyMatch(shard -> shard.firstPreparedStatement < statementNumber);
+  }
+
+  /**
+   * Returns whether a deadlock has failed this transaction, which only releasing all its locks
+   * ends.
+   */
+  boolean isDeadlockVictim() {
+    return isDeadlockVictim;
   }
 
   /** Sends one prepare until it is no longer blocked. */
@@ -262,10 +256,13 @@ final class Participants {
     private void retryLater(TransactionId holder) {
       if (backoffMillis == 0) {
         firstBlockedNanos = System.nanoTime();
-      } else if (System.nanoTime() - firstBlockedNanos
-          > getLockTimeoutNanos(holder, write.statementNumber())) {
+      } else if (System.nanoTime() - firstBlockedNanos > LOCK_TIMEOUT_NANOS) {
         throw createConflict(
             "a row of \"" + write.table().name() + "\" that another transaction has locked");
+      }
+      if (gateway.getDeadlockBreaker().reportWait(transaction, holder)) {
+        isDeadlockVictim = hasPreparedBefore(write.statementNumber());
+        throw createConflict("a deadlock on \"" + write.table().name() + "\"");
       }
       backoffMillis = Math.clamp(2 * backoffMillis, 1, MAX_BACKOFF_MILLIS);
       var _ =

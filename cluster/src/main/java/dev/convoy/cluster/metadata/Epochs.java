@@ -15,7 +15,7 @@ public final class Epochs {
     return epoch >>> NODE_ID_BITS;
   }
 
-  static int getNodeId(long epoch) {
+  public static int getNodeId(long epoch) {
     return (int) (epoch & MAX_NODE_ID);
   }
 }

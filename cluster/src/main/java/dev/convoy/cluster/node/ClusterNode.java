@@ -93,6 +93,7 @@ public final class ClusterNode implements Cluster {
     gateway =
         new Gateway(
             config.localNode(),
+            transport,
             metadata,
             shards,
             topology,

@@ -78,6 +78,11 @@ final class JRaftNode extends NodeImpl implements LogView {
     }
   }
 
+  /** Returns false while too many entries are unsynced or unapplied. */
+  boolean hasLogCapacity() {
+    return getLogManager().hasAvailableCapacityToAppendEntries(1);
+  }
+
   long getAppliedIndex() {
     return ((FSMCaller) FSM_CALLER.get(this)).getLastAppliedIndex();
   }

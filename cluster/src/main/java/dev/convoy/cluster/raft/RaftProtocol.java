@@ -71,7 +71,7 @@ final class RaftProtocol {
   }
 
   /** {@code term} is that of an append, else 0. */
-  record Call(int groupId, Kind kind, long term, byte[] body) {
+  record Call(int groupId, Kind kind, long term, boolean hasEntries, byte[] body) {
     Message parseRequest() {
       return parse(kind.request, body);
     }

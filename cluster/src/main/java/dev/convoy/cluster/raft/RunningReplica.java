@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
   private static final long APPLY_TIMEOUT_MILLIS = 700;
+  private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final RaftHost host;
   private final GroupOptions options;
@@ -171,14 +174,37 @@ public final class RunningReplica<S extends ReplicatedState> {
         .thenComposeAsync(this::dispatch, selectExecutor(call));
   }
 
-  /** Appends stay in order. One of the current term only queues its entries, so it cannot block. */
+  /**
+   * Entries stay in order, and heartbeats overtake them. An append of the current term only queues
+   * its entries, so a small one can run on the event loop.
+   */
   private Executor selectExecutor(RaftProtocol.Call call) {
-    if (call.kind() != RaftProtocol.Kind.APPEND_ENTRIES) {
-      return host.getExecutor();
+    boolean isCurrentAppend =
+        call.kind() == RaftProtocol.Kind.APPEND_ENTRIES && call.term() == getTerm();
+    if (!call.hasEntries()) {
+      return isCurrentAppend ? Runnable::run : host.getExecutor();
     }
-    boolean isShort =
-        call.term() == getTerm() && call.body().length <= RaftProtocol.MAX_CONTROL_BYTES;
-    return isShort ? appendExecutor::executeInlineIfIdle : appendExecutor;
+    if (isCurrentAppend
+        && call.body().length <= RaftProtocol.MAX_CONTROL_BYTES
+        && node.hasLogCapacity()) {
+      return appendExecutor::executeInlineIfIdle;
+    }
+    return task ->
+        appendExecutor.execute(
+            () -> {
+              awaitLogCapacity();
+              task.run();
+            });
+  }
+
+  /** JRaft would refuse the entries, and the leader would keep sending them to a busy follower. */
+  private void awaitLogCapacity() {
+    long deadlineNanos = System.nanoTime() + CAPACITY_TIMEOUT_NANOS;
+    while (!node.hasLogCapacity()
+        && node.getNodeState().isActive()
+        && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(CAPACITY_POLL_NANOS);
+    }
   }
 
   /** Returns the highest term in which this replica has voted, led or followed. */

@@ -61,7 +61,13 @@ final class TransportRpcClient implements RpcClient {
         message instanceof AppendEntriesRequest entries
             ? entries
             : AppendEntriesRequest.getDefaultInstance();
-    Call call = new Call(options.getGroupId(), kind, append.getTerm(), message.toByteArray());
+    Call call =
+        new Call(
+            options.getGroupId(),
+            kind,
+            append.getTerm(),
+            append.getEntriesCount() > 0,
+            message.toByteArray());
     Link link =
         links.computeIfAbsent(
             endpoint.getPort(),
@@ -69,7 +75,7 @@ final class TransportRpcClient implements RpcClient {
     // Small entries follow large ones on the bulk connection, so that they arrive in order.
     boolean isBulk =
         kind == Kind.GET_FILE
-            || (append.getEntriesCount() > 0
+            || (call.hasEntries()
                 && (call.body().length > RaftProtocol.MAX_CONTROL_BYTES
                     || link.bulkCallCount().get() > 0));
     if (isBulk) {

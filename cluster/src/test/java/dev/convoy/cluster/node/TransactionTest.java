@@ -126,12 +126,12 @@ final class TransactionTest {
     try (Transaction holder = accounts.begin(1)) {
       accounts.insert(holder, 0, 1, _ -> 9);
       holder.flush();
-      waiter = CompletableFuture.supplyAsync(() -> accounts.commitInsert(2, 0, 1));
+      waiter = CompletableFuture.supplyAsync(() -> accounts.commitInsert(2, 0, 20));
       assertThatThrownBy(() -> waiter.get(3, TimeUnit.SECONDS))
           .isInstanceOf(TimeoutException.class);
     }
     waiter.join();
-    assertThat(accounts.read(3)).isEqualTo(Map.of(0L, 0L));
+    assertThat(accounts.read(3)).hasSize(20).containsEntry(0L, 0L);
   }
 
   @Test
@@ -148,6 +148,7 @@ final class TransactionTest {
         olderCommit = CompletableFuture.runAsync(older::commit);
         accounts.insert(younger, 0, 1, _ -> 2);
         assertFailsWith(SqlState.SERIALIZATION_FAILURE, younger::flush);
+        assertThat(younger.isDeadlockVictim()).isTrue();
       }
       olderCommit.join();
     }

@@ -153,6 +153,7 @@ final class DataStatementRunner {
       } catch (SqlException failure) {
         if (!canRetry
             || !isConflict(statement, failure, retryCount)
+            || (!isAutocommit && context.transaction().isDeadlockVictim())
             || trace.getDurationNanos() > getRetryTimeout().toNanos()) {
           throw failure;
         }
