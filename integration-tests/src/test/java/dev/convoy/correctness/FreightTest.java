@@ -2,16 +2,15 @@ package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.FreightQueries;
 import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
-import dev.convoy.testing.Resources;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -22,22 +21,6 @@ import org.junit.jupiter.api.Test;
  * killed.
  */
 final class FreightTest {
-  private static final List<String> TEMPLATES =
-      List.of(
-          "q01_above_route_average",
-          "q02_above_trailing_average",
-          "q03_carriers_never_late",
-          "q04_uninvoiced_shipments",
-          "q05_quiet_lanes",
-          "q06_record_cost",
-          "q07_new_carrier_on_lane",
-          "q08_top_shipments_per_lane",
-          "q09_customer_drill_down",
-          "q10_at_risk_shipments",
-          "q11_duplicate_tracking_codes",
-          "q12_cost_rank_on_lane",
-          "q13_cost_jump",
-          "q14_six_levels");
   private static final int NODE_COUNT = 3;
 
   @Test
@@ -88,7 +71,7 @@ final class FreightTest {
           .execute(
               "CREATE INDEX ON shipments (lane_id, ship_date); CREATE INDEX ON shipments (lane_id, shipped_at); CREATE INDEX ON shipments (customer_id, shipped_at);"
                   + "CREATE INDEX ON shipments (carrier_id); CREATE INDEX ON invoices (customer_id, issued_on); ANALYZE");
-      return TEMPLATES.stream()
+      return FreightQueries.TEMPLATES.stream()
           .collect(
               Collectors.toMap(
                   name -> name, name -> QueryOutcome.execute(connection, readQuery(name))));
@@ -100,7 +83,7 @@ final class FreightTest {
       throws SQLException {
     try (Connection connection = cluster.connect(nodeId)) {
       new SqlClient(connection).execute(variant.toSql());
-      for (String name : TEMPLATES) {
+      for (String name : FreightQueries.TEMPLATES) {
         QueryOutcome actual = QueryOutcome.execute(connection, readQuery(name));
         assertThat(actual.getSqlState())
             .as("%s with %s: %s", name, variant, actual.error())
@@ -111,11 +94,6 @@ final class FreightTest {
   }
 
   private static String readQuery(String name) {
-    return Resources.readText("/dev/convoy/bench/freight/queries/" + name + ".sql")
-        .replace("{day}", "2026-12-29")
-        .replace("{factor}", "1.12345")
-        .replace("{country}", "DE")
-        .replace("{region}", "north")
-        .replace("{customer_id}", "3");
+    return FreightQueries.readQuery(name, "2026-12-29");
   }
 }

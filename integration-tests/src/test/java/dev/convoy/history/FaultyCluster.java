@@ -37,12 +37,15 @@ final class FaultyCluster implements AutoCloseable {
   private final Path directory;
   private final int nodeCount;
   private final int firstPort;
+  private final List<String> nodeOptions;
   private final PartitionProxy proxy = new PartitionProxy();
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final Thread shutdownHook =
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
-  FaultyCluster(Path directory, int nodeCount, int firstPort) throws IOException {
+  FaultyCluster(Path directory, int nodeCount, int firstPort, String... nodeOptions)
+      throws IOException {
+    this.nodeOptions = List.of(nodeOptions);
     this.directory = Files.createDirectories(directory);
     this.nodeCount = nodeCount;
     this.firstPort = firstPort;
@@ -112,6 +115,7 @@ final class FaultyCluster implements AutoCloseable {
             "768m",
             "--cores",
             "2");
+    builder.command().addAll(nodeOptions);
     builder.environment().putAll(TestCluster.getLauncherEnvironment());
     findClockLibrary()
         .ifPresent(

@@ -13,9 +13,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 
 /**
@@ -38,6 +41,7 @@ final class PartitionProxy implements AutoCloseable {
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private volatile Duration delay = Duration.ZERO;
   private volatile BiPredicate<Integer, Integer> isBlocked = (_, _) -> false;
 
   /** Starts forwarding to the cluster port of a node. */
@@ -57,6 +61,11 @@ final class PartitionProxy implements AutoCloseable {
   /** Holds the bytes from the first node id to the second wherever {@code predicate} is true. */
   void blockLinks(BiPredicate<Integer, Integer> predicate) {
     isBlocked = predicate;
+  }
+
+  /** Delays all bytes by {@code oneWayDelay}, without limiting the throughput. */
+  void setDelay(Duration oneWayDelay) {
+    delay = oneWayDelay;
   }
 
   /** Delivers the held bytes, late. */
@@ -94,13 +103,27 @@ final class PartitionProxy implements AutoCloseable {
 
   private boolean copyBytes(Socket source, int sourceId, Socket target, int targetId)
       throws IOException, InterruptedException {
-    try {
+    try (ExecutorService delayedWriter =
+        Executors.newSingleThreadExecutor(Thread.ofVirtual().factory())) {
+      Future<?> lastWrite = CompletableFuture.completedFuture(null);
       byte[] buffer = new byte[64 * 1024];
       for (int count = source.getInputStream().read(buffer);
           count >= 0;
           count = source.getInputStream().read(buffer)) {
         waitForLink(sourceId, targetId);
-        target.getOutputStream().write(buffer, 0, count);
+        if (delay.isZero() && lastWrite.isDone()) {
+          target.getOutputStream().write(buffer, 0, count);
+        } else {
+          byte[] bytes = Arrays.copyOf(buffer, count);
+          long dueNanos = System.nanoTime() + delay.toNanos();
+          lastWrite =
+              delayedWriter.submit(
+                  () -> {
+                    TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+                    target.getOutputStream().write(bytes);
+                    return true;
+                  });
+        }
       }
       return true;
     } finally {
