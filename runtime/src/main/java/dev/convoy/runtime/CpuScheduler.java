@@ -10,6 +10,9 @@ final class CpuScheduler {
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadline));
   private int runningCount;
+  private long changeNanos = System.nanoTime();
+  private long measurementNanos = changeNanos;
+  private long busyNanos;
 
   CpuScheduler(int permitCount) {
     this.permitCount = permitCount;
@@ -19,7 +22,7 @@ final class CpuScheduler {
     Waiter waiter;
     synchronized (this) {
       if (runningCount < permitCount) {
-        runningCount++;
+        addRunning(1);
         return;
       }
       waiter = new Waiter(deadline);
@@ -35,7 +38,7 @@ final class CpuScheduler {
     synchronized (this) {
       next = waiters.poll();
       if (next == null) {
-        runningCount--;
+        addRunning(-1);
         return;
       }
     }
@@ -50,6 +53,23 @@ final class CpuScheduler {
 
   synchronized int getRunnableCount() {
     return runningCount + waiters.size();
+  }
+
+  synchronized int measureLoadPercent() {
+    addRunning(0);
+    long busyPercent =
+        100 * busyNanos / (permitCount * Math.max(1, changeNanos - measurementNanos));
+    measurementNanos = changeNanos;
+    busyNanos = 0;
+    // Time alone cannot tell a node that just keeps up from one that falls behind.
+    return (int) busyPercent + Math.min(100, 2 * waiters.size() / permitCount);
+  }
+
+  private void addRunning(int count) {
+    long now = System.nanoTime();
+    busyNanos += runningCount * (now - changeNanos);
+    changeNanos = now;
+    runningCount += count;
   }
 
   private static final class Waiter {

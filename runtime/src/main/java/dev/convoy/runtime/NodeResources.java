@@ -55,6 +55,14 @@ public final class NodeResources {
     return scheduler.getRunnableCount();
   }
 
+  /**
+   * Returns the share of time for which the CPU permits were held since the last call, plus a
+   * surcharge for waiting tasks.
+   */
+  public int measureLoadPercent() {
+    return scheduler.measureLoadPercent();
+  }
+
   CpuScheduler getScheduler() {
     return scheduler;
   }

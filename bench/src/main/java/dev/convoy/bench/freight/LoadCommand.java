@@ -61,6 +61,12 @@ public final class LoadCommand implements Callable<Integer> {
   private int jobCount = 8;
 
   @Option(
+      names = "--resume",
+      description =
+          "Skips the chunks that an interrupted load has committed. Use with --steps data.")
+  private boolean isResumed;
+
+  @Option(
       names = "--shipments-per-copy",
       description = "Default: whole days, with at least a million shipments.")
   private @Nullable Long shipmentsPerCopy;
@@ -159,7 +165,8 @@ public final class LoadCommand implements Callable<Integer> {
     for (int attempt = 1; ; attempt++) {
       try (Connection connection =
           cluster.openConnection(hostIndex + attempt - 1, SOCKET_TIMEOUT)) {
-        boolean isLoaded = attempt > 1 && Sql.queryLong(connection, chunk.createCountSql()) > 0;
+        boolean isLoaded =
+            (isResumed || attempt > 1) && Sql.queryLong(connection, chunk.createCountSql()) > 0;
         return isLoaded
             ? chunk.writeCsv(data, OutputStream.nullOutputStream())
             : copyChunk(connection, data, chunk);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -39,6 +40,8 @@ final class GatewayMonitor {
   private volatile List<Integer> suspectNodeIds = List.of();
   private volatile List<Integer> fullNodeIds = List.of();
 
+  private volatile Map<Integer, Integer> loadPercents = Map.of();
+
   private record Report(Heartbeat heartbeat, long nanos) {}
 
   GatewayMonitor(MetadataState state, LongSupplier nanoClock, IntPredicate isReachable) {
@@ -60,11 +63,19 @@ final class GatewayMonitor {
         state.getVersion(),
         state.findNewerTopology(heartbeat.knownTopologyVersion()),
         suspectNodeIds,
-        fullNodeIds);
+        fullNodeIds,
+        loadPercents);
   }
 
   /** Recomputes the node lists of the heartbeat replies. */
   void updateNodeLists() {
+    loadPercents =
+        reports.entrySet().stream()
+            .filter(entry -> entry.getValue().heartbeat().health().largestReplicaBytes() > 0)
+            .collect(
+                Collectors.toMap(
+                    Map.Entry::getKey,
+                    entry -> entry.getValue().heartbeat().health().loadPercent()));
     fullNodeIds =
         reports.entrySet().stream()
             .filter(entry -> entry.getValue().heartbeat().health().spareBytes() < 0)

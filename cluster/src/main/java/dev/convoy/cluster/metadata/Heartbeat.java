@@ -4,6 +4,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ public record Heartbeat(
       long version,
       @Nullable Topology topology,
       List<Integer> suspectNodeIds,
-      List<Integer> fullNodeIds) {}
+      List<Integer> fullNodeIds,
+      Map<Integer, Integer> loadPercents) {}
 
   /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */
   public static Duration getInterval(Topology topology) {

@@ -9,6 +9,10 @@ import java.util.List;
  * @param spareBytes the free disk space beyond the reserve; inserts stop when it is negative
  */
 public record NodeHealth(
-    NodeState state, List<Integer> ledGroupIds, long spareBytes, long largestReplicaBytes) {
-  static final NodeHealth STARTING = new NodeHealth(NodeState.RECOVERING, List.of(), 0, 0);
+    NodeState state,
+    List<Integer> ledGroupIds,
+    long spareBytes,
+    long largestReplicaBytes,
+    int loadPercent) {
+  static final NodeHealth STARTING = new NodeHealth(NodeState.RECOVERING, List.of(), 0, 0, 0);
 }

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** One running node: its gateway, its replicas and its background work. */
@@ -59,6 +60,7 @@ public final class ClusterNode implements Cluster {
   private final MetadataService metadataService;
   private final ShardService shardService;
   private final LocalReplicas replicas;
+  private final NodeResources resources;
   private final Gateway gateway;
   private final PeerDirectory peers;
   private final StatisticsCollector statistics;
@@ -75,6 +77,7 @@ public final class ClusterNode implements Cluster {
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
     metadata = new MetadataClient(leaders);
     shards = new ShardClient(leaders);
+    this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
     Executor compactionExecutor =
         threads.createFixedPool("compaction", Math.max(1, resources.getCoreCount() / 4));
@@ -201,6 +204,13 @@ public final class ClusterNode implements Cluster {
     gateway.addHeartbeatListener(reply -> reply.suspectNodeIds().forEach(listener::accept));
   }
 
+  /**
+   * Calls {@code listener} at least once a second with the query load of each node that holds data.
+   */
+  public void addLoadListener(Consumer<Map<Integer, Integer>> listener) {
+    gateway.addHeartbeatListener(reply -> listener.accept(reply.loadPercents()));
+  }
+
   @Override
   public NodeState getState() {
     return gateway.isInContact() && replicas.isCurrent(topology.getTopology())
@@ -215,7 +225,8 @@ public final class ClusterNode implements Cluster {
         getState(),
         List.copyOf(replicas.getLeaders().keySet()),
         shardService.getSpareBytes(),
-        largestReplicaBytes);
+        largestReplicaBytes,
+        resources.measureLoadPercent());
   }
 
   private List<ReplicaStore> listStores() {

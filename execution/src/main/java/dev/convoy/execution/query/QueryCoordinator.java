@@ -85,6 +85,13 @@ public final class QueryCoordinator implements AutoCloseable {
     selector.recordFailure(nodeId);
   }
 
+  /**
+   * Takes the recent load of the data nodes, in percent by node id. Expected about once a second.
+   */
+  public void recordLoads(Map<Integer, Integer> loadPercents) {
+    selector.recordLoads(loadPercents);
+  }
+
   ReplicaSelector getSelector() {
     return selector;
   }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class ReplicaSelector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final ReplicaWeights weights = new ReplicaWeights();
   private final Transport transport;
   private final NodeResources resources;
   private final Map<Integer, Integer> coreCounts = new ConcurrentHashMap<>();
@@ -87,6 +88,10 @@ final class ReplicaSelector {
     coreCounts.put(nodeId, coreCount);
   }
 
+  void recordLoads(Map<Integer, Integer> loadPercents) {
+    weights.recordLoads(loadPercents);
+  }
+
   void recordFailure(int nodeId) {
     failureNanos.put(nodeId, System.nanoTime());
   }
@@ -95,18 +100,23 @@ final class ReplicaSelector {
       QueryRequest request, List<Integer> shardIds, Map<Integer, Integer> suspicions) {
     List<List<Integer>> replicaLists =
         shardIds.stream().map(request.replicaNodeIds()::apply).toList();
-    int position = selectPosition(replicaLists);
+    double draw = selectDraw(replicaLists);
     int fairShare =
         Math.ceilDiv(
             shardIds.size(),
             Math.max(1, (int) replicaLists.stream().flatMap(List::stream).distinct().count()));
+    // The share of an unavailable replica goes to both of its neighbours.
+    int step = ThreadLocalRandom.current().nextBoolean() ? 1 : -1;
     Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
     for (int index = 0; index < shardIds.size(); index++) {
       List<Integer> replicas = replicaLists.get(index);
+      int position = weights.selectPosition(replicas, draw);
       int bestNodeId = 0;
       long bestCost = Long.MAX_VALUE;
       for (int offset = 0; offset < replicas.size(); offset++) {
-        int nodeId = replicas.get((position + offset) % replicas.size());
+        int nodeId =
+            replicas.get(
+                (position + step * offset + replicas.size() * replicas.size()) % replicas.size());
         int excess =
             Math.max(0, shardsByNode.getOrDefault(nodeId, List.of()).size() + 1 - fairShare);
         long cost = ((long) getPenalty(nodeId, suspicions) << Integer.SIZE) + excess;
@@ -130,24 +140,26 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns the position in the replica lists whose nodes have the least work from this
-   * coordinator; ties are broken at random.
+   * Returns a draw for {@link ReplicaWeights} that falls on the position whose nodes have the least
+   * work from this coordinator; ties are broken at random.
    */
-  private int selectPosition(List<List<Integer>> replicaLists) {
+  private double selectDraw(List<List<Integer>> replicaLists) {
     int positionCount = replicaLists.stream().mapToInt(List::size).max().orElse(1);
     int start = ThreadLocalRandom.current().nextInt(positionCount);
-    return IntStream.range(start, start + positionCount)
-        .boxed()
-        .min(
-            Comparator.comparingInt(
-                position ->
-                    replicaLists.stream()
-                        .mapToInt(
-                            replicas ->
-                                activeShardCounts.getOrDefault(
-                                    replicas.get(position % replicas.size()), 0))
-                        .sum()))
-        .orElseThrow();
+    int best =
+        IntStream.range(start, start + positionCount)
+            .boxed()
+            .min(
+                Comparator.comparingInt(
+                    position ->
+                        replicaLists.stream()
+                            .mapToInt(
+                                replicas ->
+                                    activeShardCounts.getOrDefault(
+                                        replicas.get(position % replicas.size()), 0))
+                            .sum()))
+            .orElseThrow();
+    return (best % positionCount + ThreadLocalRandom.current().nextDouble()) / positionCount;
   }
 
   private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {

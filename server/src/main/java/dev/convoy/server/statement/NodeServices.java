@@ -29,6 +29,7 @@ public record NodeServices(
     QueryLog queryLog = new QueryLog(registry);
     QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
     cluster.addSuspectListener(coordinator::avoidNode);
+    cluster.addLoadListener(coordinator::recordLoads);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
