@@ -45,7 +45,8 @@ public final class WarmUp implements AutoCloseable {
   // While the node is in use, each statement is followed by a pause of this many times its
   // duration.
   private static final int BUSY_PAUSE_FACTOR = 40;
-  private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
 
   private final Path directory;
   private final TransportConfiguration.@Nullable TlsFiles tls;
@@ -123,9 +124,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private void runWorkload(ScratchClient client) throws InterruptedException {
-    for (String sql : readStatements("schema.sql")) {
-      client.runStatement(sql);
-    }
+    for (String sql : readStatements("schema.sql")) { runPaced(client, sql); }
     List<String> workload = readStatements("workload.sql");
     for (int round = 1;
         remainingRoundCount.get() > 0;
@@ -135,26 +134,27 @@ public final class WarmUp implements AutoCloseable {
           "SET convoy.cost_noise_seed = %d; SET convoy.enable_cache = %b"
               .formatted(round % RANDOM_PLAN_PERIOD == 0 ? round : 0, round % 2 == 0));
       for (String template : workload) {
-        long startNanos = System.nanoTime();
-        client.runStatement(
-            template
+        runPaced(client, template
                 .replace(
                     ":day", "DATE '" + LocalDate.of(2020, 1, 20).plusDays(random.nextInt(20)) + "'")
                 .replace(":key", Integer.toString(1 + random.nextInt(KEY_COUNT)))
                 .replace(":round", Integer.toString(round)));
-        pauseIfNodeIsBusy(System.nanoTime() - startNanos);
+        
       }
     }
   }
 
-  private void pauseIfNodeIsBusy(long statementNanos) throws InterruptedException {
+  private void runPaced(ScratchClient client, String sql) throws InterruptedException {
+long startNanos = System.nanoTime();
+client.runStatement(sql);
+long pauseNanos = Math.min(MAX_PAUSE.toNanos(), (System.nanoTime() - startNanos) * BUSY_PAUSE_FACTOR);
     long count = attemptCounter.getAsLong();
     if (count != attemptCount) {
       attemptCount = count;
       busyUntilNanos = System.nanoTime() + BUSY_PERIOD.toNanos();
     }
     if (System.nanoTime() < busyUntilNanos) {
-      Thread.sleep(Duration.ofNanos(statementNanos * BUSY_PAUSE_FACTOR));
+      Thread.sleep(Duration.ofNanos(pauseNanos));
     }
   }
 
