@@ -35,7 +35,8 @@ transactions a second: each of its four writes waits for a replicated prepare.
 
 One thread formatted 13-column rows at 1.0 to 1.5 million a second and 4-column rows at 2.0 to 3.4 million. Over half of the
 samples were digit formatting. Encoding up to four batches at once took `COPY TO` of 4.5 million wide rows from 2.9-3.3 s
-to 2.1-2.5 s, although the load on the machine had doubled. Through pgjdbc it showed no gain in that run.
+to 2.1-2.5 s, although the load on the machine had doubled. A client that only reads the socket now gets 2.4 to 2.6 million wide rows a second
+(450 MB/s) and 7.6 to 9.2 million narrow ones. Through pgjdbc the rates did not change, so the driver is the limit there.
 
 ## Catalogs
 

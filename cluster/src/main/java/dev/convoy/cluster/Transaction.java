@@ -2,6 +2,7 @@ package dev.convoy.cluster;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,13 @@ public interface Transaction extends AutoCloseable {
 
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
+
+  /**
+   * Makes the writes that are not yet prepared, such as one that waits for a lock, fail with {@code
+   * reason}. May be called from any thread at any time, and does not affect a commit that has been
+   * sent.
+   */
+  void cancelWrites(SqlException reason);
 
   /** Returns {@code table} with its assigned id. Throws 42P07 if the name is in use. */
   TableDescriptor createTable(TableDescriptor table);

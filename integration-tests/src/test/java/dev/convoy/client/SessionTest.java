@@ -106,6 +106,19 @@ class SessionTest {
   }
 
   @Test
+  void stopsWaitingForALockAtTheStatementTimeout() throws SQLException {
+    first.execute("BEGIN; UPDATE session_accounts SET balance = 0 WHERE id = 1");
+    second.execute("SET statement_timeout = '300ms'");
+    second.assertFails("57014", "UPDATE session_accounts SET balance = 5");
+    second.execute("BEGIN; SAVEPOINT s");
+    second.assertFails("57014", "DELETE FROM session_accounts");
+    second.execute(
+        "ROLLBACK TO s; SET statement_timeout = 0; INSERT INTO session_accounts VALUES (3, 30); COMMIT");
+    first.execute("COMMIT");
+    assertThat(second.queryRows(BALANCES)).containsExactly("1|0", "2|20", "3|30");
+  }
+
+  @Test
   void releasesTheLocksOfAClosedConnection() throws SQLException {
     first.execute("BEGIN; UPDATE session_accounts SET balance = 0");
     first.close();
@@ -142,7 +155,8 @@ class SessionTest {
         "PREPARE find AS SELECT balance FROM session_accounts WHERE id = $1; BEGIN; DECLARE c CURSOR FOR SELECT generate_series(1, 5000) ORDER BY 1");
     assertThat(first.queryRows("FETCH 2 FROM c")).containsExactly("1", "2");
     assertThat(first.queryRows("EXECUTE find(1 + 1)")).containsExactly("20");
-    first.execute("MOVE 4997 IN c");
+    first.execute("SAVEPOINT s; DECLARE later CURSOR FOR SELECT 1; ROLLBACK TO s; MOVE 4997 IN c");
+    assertThat(first.queryRows("SELECT name FROM pg_cursors")).containsExactly("c");
     assertThat(first.queryRows("FETCH ALL FROM c")).containsExactly("5000");
     first.execute("COMMIT; DEALLOCATE find");
     first.assertFails("34000", "FETCH c");

@@ -150,6 +150,14 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public void cancelWrites(SqlException reason) {
+    Participants current = participants;
+    if (current != null) {
+      current.fail(reason);
+    }
+  }
+
+  @Override
   public TableDescriptor createTable(TableDescriptor table) {
     TableDescriptor created =
         new TableDescriptor(

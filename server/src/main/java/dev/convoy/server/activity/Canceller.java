@@ -1,5 +1,6 @@
 package dev.convoy.server.activity;
 
+import dev.convoy.cluster.Transaction;
 import dev.convoy.execution.query.QueryExecution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -19,6 +20,7 @@ public final class Canceller {
   private boolean isRunning;
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable QueryExecution execution;
+  private @Nullable Transaction transaction;
   private volatile @Nullable SqlException reason;
 
   /** Starts a command, which is cancelled after {@code timeoutMillis} unless that is 0. */
@@ -37,16 +39,25 @@ public final class Canceller {
     isRunning = false;
     timeout = null;
     execution = null;
+    transaction = null;
     reason = null;
   }
 
   public synchronized void cancel(SqlException cause) {
     if (isRunning && reason == null) {
       reason = cause;
+      if (transaction != null) {
+        transaction.cancelWrites(cause);
+      }
       if (execution != null) {
         execution.cancel(cause);
       }
     }
+  }
+
+  /** Makes a cancellation of this command stop the writes of {@code writer}. */
+  public synchronized void watchWrites(Transaction writer) {
+    transaction = writer;
   }
 
   /** Raises the reason if the command is cancelled. */

@@ -54,7 +54,7 @@ public final class Session implements AutoCloseable {
     this.node = node;
     this.activity = activity;
     objects = new SessionObjects(activity.getPortalNames());
-    transactions = new TransactionState(node.cluster(), settings, objects::closeAllPortals);
+    transactions = new TransactionState(node.cluster(), settings, objects);
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
     controlRunner = new ControlStatementRunner(transactions, settings, client);
   }

@@ -3,7 +3,6 @@ package dev.convoy.server.session;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -77,8 +76,19 @@ public final class SessionObjects {
     }
   }
 
+  Set<Portal> getOpenPortals() {
+    return Set.copyOf(portals.values());
+  }
+
+  void closePortalsExcept(Set<Portal> keptPortals) {
+    portals.keySet().stream()
+        .filter(name -> !keptPortals.contains(portals.get(name)))
+        .toList()
+        .forEach(this::closePortal);
+  }
+
   void closeAllPortals() {
-    List.copyOf(portals.keySet()).forEach(this::closePortal);
+    closePortalsExcept(Set.of());
   }
 
   boolean hasNamedPortals() {

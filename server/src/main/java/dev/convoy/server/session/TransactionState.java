@@ -11,15 +11,20 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A session's transaction, its savepoints, and the settings, which are transactional too. */
 final class TransactionState {
   private record Savepoint(
-      String name, int savepointId, Settings settings, Settings sessionSettings) {}
+      String name,
+      int savepointId,
+      Settings settings,
+      Settings sessionSettings,
+      Set<Portal> portals) {}
 
   private final Cluster cluster;
-  private final Runnable portalCloser;
+  private final SessionObjects objects;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> commitActions = new ArrayList<>();
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -32,10 +37,10 @@ final class TransactionState {
   private Settings sessionSettings;
   private Settings settings;
 
-  /** {@code portalCloser} runs before a transaction ends. */
-  TransactionState(Cluster cluster, Settings initialSettings, Runnable portalCloser) {
+  /** The portals of {@code objects} are closed with their transaction. */
+  TransactionState(Cluster cluster, Settings initialSettings, SessionObjects objects) {
     this.cluster = cluster;
-    this.portalCloser = portalCloser;
+    this.objects = objects;
     committedSettings = initialSettings;
     sessionSettings = initialSettings;
     settings = initialSettings;
@@ -140,7 +145,7 @@ final class TransactionState {
 
   /** Commits and ends the transaction. If that fails, the caller rolls back. */
   OptionalLong commit() {
-    portalCloser.run();
+    objects.closeAllPortals();
     status = TransactionStatus.IDLE;
     OptionalLong version = commitWrites();
     committedSettings = sessionSettings;
@@ -169,7 +174,7 @@ final class TransactionState {
   }
 
   void rollBack() {
-    portalCloser.run();
+    objects.closeAllPortals();
     endTransaction();
   }
 
@@ -181,7 +186,7 @@ final class TransactionState {
     }
     status = TransactionStatus.FAILED;
     if (savepoints.isEmpty()) {
-      portalCloser.run();
+      objects.closeAllPortals();
       discardWrites();
     }
   }
@@ -204,7 +209,12 @@ final class TransactionState {
   void createSavepoint(String name) {
     checkInBlock("SAVEPOINT");
     savepoints.add(
-        new Savepoint(name, getTransaction().createSavepoint(), settings, sessionSettings));
+        new Savepoint(
+            name,
+            getTransaction().createSavepoint(),
+            settings,
+            sessionSettings,
+            objects.getOpenPortals()));
   }
 
   void releaseSavepoint(String name) {
@@ -216,6 +226,7 @@ final class TransactionState {
     checkInBlock("ROLLBACK TO SAVEPOINT");
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
+    objects.closePortalsExcept(savepoint.portals());
     getTransaction().rollbackToSavepoint(savepoint.savepointId());
     settings = savepoint.settings();
     sessionSettings = savepoint.sessionSettings();

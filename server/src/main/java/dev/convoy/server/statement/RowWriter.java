@@ -4,6 +4,7 @@ import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.types.SqlException;
@@ -97,9 +98,15 @@ public record RowWriter(StatementContext context) {
   }
 
   private void insertRows(TableDescriptor table, Batch rows) {
-    context.session().getCanceller().checkCancellation();
+    prepareToWrite();
     NotNullConstraint.checkRows(table, rows);
     context.transaction().insertRows(table, rows);
+  }
+
+  private void prepareToWrite() {
+    Canceller canceller = context.session().getCanceller();
+    canceller.watchWrites(context.transaction());
+    canceller.checkCancellation();
   }
 
   /** Deletes the rows whose id is not NULL. */
@@ -108,6 +115,7 @@ public record RowWriter(StatementContext context) {
     int[] rows =
         IntStream.range(0, keys.getRowCount()).filter(row -> !rowIds.isNull(row)).toArray();
     if (rows.length > 0) {
+      prepareToWrite();
       context
           .transaction()
           .deleteRows(table, new RowSelector(keys.getTypes()).selectRows(keys, rows, rows.length));
