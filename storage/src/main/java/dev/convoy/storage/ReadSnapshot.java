@@ -1,6 +1,7 @@
 package dev.convoy.storage;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcomes includes every commit on this shard above the replica's resolved version, through
  *     {@code version}
+ * @param writeFingerprint the sum of {@link #hashWriteNumber} over those prepares
  */
 public record ReadSnapshot(
     long version,
     List<Outcome> outcomes,
     @Nullable TransactionId transaction,
-    int statementNumber) {}
+    int statementNumber,
+    long writeFingerprint) {
+  /** Creates the snapshot of a reader without writes of its own. */
+  public ReadSnapshot(long version, List<Outcome> outcomes) {
+    this(version, outcomes, null, 0, 0);
+  }
+
+  public static long hashWriteNumber(int writeNumber) {
+    return new SplittableRandom(writeNumber).nextLong();
+  }
+}

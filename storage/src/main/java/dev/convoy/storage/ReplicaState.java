@@ -254,11 +254,8 @@ final class ReplicaState {
   /** Starts a scan without blocking commands. */
   BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, Runnable yieldPoint) {
     TransactionId own = snapshot.transaction();
-    TransactionState ownState = own == null ? null : transactions.get(own);
-    if (own != null && (ownState == null || !ownState.isPending())) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, own + " is no longer pending on this shard");
-    }
+    WriteStamp firstOwnStamp =
+        own == null ? null : OwnWritesScan.findFirstStamp(snapshot, transactions.get(own));
     ScanFilter filter = new ScanFilter(request);
     while (true) {
       long initialResolvedVersion = resolvedVersion;
@@ -279,7 +276,8 @@ final class ReplicaState {
             "snapshot too old: version " + snapshot.version() + " is below the horizon " + horizon);
       }
       if (resolvedVersion == initialResolvedVersion) {
-        return new TableScan(filter, visibility, contents, yieldPoint);
+        BatchSource scan = new TableScan(filter, visibility, contents, yieldPoint);
+        return firstOwnStamp == null ? scan : new OwnWritesScan(scan, firstOwnStamp);
       }
       contents.pin().close();
     }

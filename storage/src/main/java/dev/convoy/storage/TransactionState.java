@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ final class TransactionState {
 
   private static final int WRITE_OVERHEAD_BYTES = 128;
 
-  final Map<Integer, WriteStamp> stampsByWriteNumber = new TreeMap<>();
+  final Map<Integer, WriteStamp> stampsByWriteNumber = new ConcurrentSkipListMap<>();
   final List<ShardCommand.Rollback> rollbacks = new ArrayList<>();
   final Map<Integer, Map<Integer, ShardCommand.PayloadChunk>> chunksByWriteNumber = new TreeMap<>();
 

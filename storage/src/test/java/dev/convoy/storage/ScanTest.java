@@ -233,7 +233,7 @@ class ScanTest {
             readRows(
                 shard
                     .store
-                    .createReader(new ReadSnapshot(shard.version, List.of(), null, 0))
+                    .createReader(new ReadSnapshot(shard.version, List.of()))
                     .scan(request, blockCount::incrementAndGet)))
         .hasSize(expectedRowCount);
     return blockCount.get();

@@ -167,7 +167,7 @@ final class TestShard implements AutoCloseable {
   }
 
   BatchSource startScan(ScanRequest request, long snapshotVersion) {
-    return store.createReader(new ReadSnapshot(snapshotVersion, List.of(), null, 0)).scan(request);
+    return store.createReader(new ReadSnapshot(snapshotVersion, List.of())).scan(request);
   }
 
   List<List<Object>> scan(ScanRequest request) {

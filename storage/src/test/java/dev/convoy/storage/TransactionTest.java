@@ -133,26 +133,51 @@ class TransactionTest {
   @Test
   void showsOwnEarlierStatementsUntilTheyAreRolledBack() {
     TransactionId own = shard.begin();
-    shard.apply(shard.createPrepare(own, 1, TABLE, createKeys(0, 2)));
-    shard.apply(shard.createPrepare(own, 2, TABLE, createKeys(2, 1000), 1));
-    assertThat(read(new ReadSnapshot(0, List.of(), null, 0))).isEmpty();
-    assertSameRows(read(new ReadSnapshot(0, List.of(), own, 2)), createKeys(0, 2));
-    assertSameRows(read(new ReadSnapshot(0, List.of(), own, 3)), createKeys(1, 1000));
+    long first = applyPrepare(shard.createPrepare(own, 1, TABLE, createKeys(0, 2)));
+    long second = applyPrepare(shard.createPrepare(own, 2, TABLE, createKeys(2, 1000), 1));
+    assertThat(read(new ReadSnapshot(0, List.of()))).isEmpty();
+    assertSameRows(read(new ReadSnapshot(0, List.of(), own, 2, first)), createKeys(0, 2));
+    assertSameRows(
+        read(new ReadSnapshot(0, List.of(), own, 3, first + second)), createKeys(1, 1000));
     shard.apply(new ShardCommand.Rollback(own, 2, 3));
     assertThat(shard.apply(shard.createPrepare(own, 3, TABLE, createKeys(7, 8))))
         .isInstanceOf(CommandResult.Failed.class);
     shard.commit(own);
     assertSameRows(shard.scan(requestAll(TABLE)), createKeys(0, 2));
     assertThat(shard.store.getStoredBytes()).isZero();
-    assertFails(SqlState.SERIALIZATION_FAILURE, () -> read(new ReadSnapshot(1, List.of(), own, 4)));
+    assertFails(
+        SqlState.SERIALIZATION_FAILURE, () -> read(new ReadSnapshot(1, List.of(), own, 4, first)));
+  }
+
+  @Test
+  void refusesToShowPartOfAnAbortedTransaction() {
+    TransactionId own = shard.begin();
+    long first = applyPrepare(shard.createPrepare(own, 1, TABLE, createKeys(0, 2)));
+    try (BatchSource running =
+        shard
+            .store
+            .createReader(new ReadSnapshot(0, List.of(), own, 2, first))
+            .scan(requestAll(TABLE))) {
+      shard.abort(own);
+      assertFails(SqlState.SERIALIZATION_FAILURE, running::readBatch);
+    }
+    long second = applyPrepare(shard.createPrepare(own, 2, TABLE, createKeys(2, 4)));
+    assertFails(
+        SqlState.SERIALIZATION_FAILURE,
+        () -> read(new ReadSnapshot(0, List.of(), own, 3, first + second)));
+  }
+
+  /** Returns the prepare's part of the write fingerprint. */
+  private long applyPrepare(ShardCommand.Prepare prepare) {
+    shard.apply(prepare);
+    return ReadSnapshot.hashWriteNumber(prepare.writeNumber());
   }
 
   @Test
   void readsCarriedOutcomesAndIgnoresALateDuplicate() {
     TableDescriptor table = createTable(List.of(), List.of(), SqlType.BIGINT);
     ShardCommand.Prepare prepare = shard.createPrepare(shard.begin(), 0, table, createKeys(0, 3));
-    ReadSnapshot snapshot =
-        new ReadSnapshot(1, List.of(new Outcome(prepare.transaction(), 1)), null, 0);
+    ReadSnapshot snapshot = new ReadSnapshot(1, List.of(new Outcome(prepare.transaction(), 1)));
     assertFails(SqlState.DATA_CORRUPTED, () -> read(snapshot));
     shard.apply(prepare);
     shard.apply(prepare);

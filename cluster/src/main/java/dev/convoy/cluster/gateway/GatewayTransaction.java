@@ -6,7 +6,6 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction. It gets an id, and becomes known to the cluster, with its first write. */
@@ -85,16 +83,11 @@ final class GatewayTransaction implements Transaction {
     if (current == null) {
       return null;
     }
-    Map<Integer, LogPosition> positions =
-        current.listPrepared().stream()
-            .collect(
-                Collectors.toMap(
-                    CommitRequest.Participant::shardId, CommitRequest.Participant::position));
     return new ViewSnapshot.OwnWrites(
         current.getTransaction(),
         statementNumber,
         -gateway.allocateIds(1),
-        positions,
+        current.describePrepared(),
         Set.copyOf(tableChanges.keySet()),
         List.copyOf(schemaChanges));
   }

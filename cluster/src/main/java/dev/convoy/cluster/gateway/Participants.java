@@ -5,13 +5,16 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.ReadSnapshot;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,9 +43,16 @@ final class Participants {
   private static final class Shard {
     CompletableFuture<?> lastWrite = CompletableFuture.allOf();
     LogPosition position = LogPosition.START;
-    int firstPreparedStatement = Integer.MAX_VALUE;
+
+    /** The fingerprint of the accepted writes through each statement that has some. */
+    final NavigableMap<Integer, Long> fingerprints = new TreeMap<>();
+
     int lastSentStatement;
     long resolvedVersion;
+
+    long getFingerprint() {
+      return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
+    }
 
     void advanceTo(ShardReply.Applied entry) {
       position = position.max(entry.position());
@@ -106,12 +116,27 @@ final class Participants {
   /** Returns the shards that hold writes. Call after {@link #drain}. */
   synchronized List<CommitRequest.Participant> listPrepared() {
     return shards.entrySet().stream()
-        .filter(entry -> entry.getValue().firstPreparedStatement != Integer.MAX_VALUE)
+        .filter(entry -> !entry.getValue().fingerprints.isEmpty())
         .map(
             entry ->
                 new CommitRequest.Participant(
                     entry.getKey(), entry.getValue().position, entry.getValue().resolvedVersion))
         .toList();
+  }
+
+  /** The writes on one shard, as a reader must find them. */
+  record PreparedWrites(LogPosition position, long fingerprint) {}
+
+  /** Returns the writes by shard id. Call after {@link #drain}. */
+  synchronized Map<Integer, PreparedWrites> describePrepared() {
+    Map<Integer, PreparedWrites> writes = new HashMap<>();
+    shards.forEach(
+        (shardId, shard) -> {
+          if (!shard.fingerprints.isEmpty()) {
+            writes.put(shardId, new PreparedWrites(shard.position, shard.getFingerprint()));
+          }
+        });
+    return writes;
   }
 
   /** Discards the writes of the statements in the inclusive range, and clears the failure. */
@@ -172,17 +197,17 @@ final class Participants {
   }
 
   private synchronized void recordPrepare(
-      Shard shard, int statementNumber, ShardReply.Applied entry) {
-    shard.firstPreparedStatement = Math.min(shard.firstPreparedStatement, statementNumber);
+      Shard shard, EncodedWrite write, ShardReply.Applied entry) {
+    shard.fingerprints.put(
+        write.statementNumber(),
+        shard.getFingerprint() + ReadSnapshot.hashWriteNumber(write.writeNumber()));
     shard.advanceTo(entry);
   }
 
   /** The position must cover the rollback, or a replica could show the discarded rows. */
   private synchronized void recordRollback(
       Shard shard, int firstStatement, ShardReply.Applied entry) {
-    if (shard.firstPreparedStatement >= firstStatement) {
-      shard.firstPreparedStatement = Integer.MAX_VALUE;
-    }
+    shard.fingerprints.tailMap(firstStatement).clear();
     shard.advanceTo(entry);
   }
 
@@ -191,7 +216,7 @@ final class Participants {
    */
   private synchronized boolean hasPreparedBefore(int statementNumber) {
     return shards.values().stream()
-        .anyMatch(shard -> shard.firstPreparedStatement < statementNumber);
+        .anyMatch(shard -> shard.fingerprints.lowerKey(statementNumber) != null);
   }
 
   /**
@@ -242,7 +267,7 @@ final class Participants {
     private void handleReply(ShardChannel.Result reply) {
       switch (reply.result()) {
         case CommandResult.Accepted _ -> {
-          recordPrepare(shard, write.statementNumber(), reply.entry());
+          recordPrepare(shard, write, reply.entry());
           result.complete(write);
         }
         case CommandResult.Failed(SqlState state, String message) ->

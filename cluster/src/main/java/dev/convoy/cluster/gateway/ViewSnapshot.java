@@ -34,7 +34,7 @@ final class ViewSnapshot implements Snapshot {
       TransactionId transaction,
       int statementNumber,
       long privateVersion,
-      Map<Integer, LogPosition> positions,
+      Map<Integer, Participants.PreparedWrites> shards,
       Set<Long> tableIds,
       List<SchemaChange> schemaChanges) {}
 
@@ -85,15 +85,17 @@ final class ViewSnapshot implements Snapshot {
   @Override
   public byte[] getReadToken(int shardId) {
     LogPosition position = view.getPosition(shardId);
-    LogPosition ownPosition = ownWrites == null ? null : ownWrites.positions().get(shardId);
+    Participants.PreparedWrites prepared =
+        ownWrites == null ? null : ownWrites.shards().get(shardId);
     return RecordCodec.encode(
-        ownWrites == null || ownPosition == null
-            ? new ReadToken(position, view.getResolution(shardId), null, 0)
+        ownWrites == null || prepared == null
+            ? new ReadToken(position, view.getResolution(shardId), null, 0, 0)
             : new ReadToken(
-                position.max(ownPosition),
+                position.max(prepared.position()),
                 view.getResolution(shardId),
                 ownWrites.transaction(),
-                ownWrites.statementNumber()));
+                ownWrites.statementNumber(),
+                prepared.fingerprint()));
   }
 
   @Override

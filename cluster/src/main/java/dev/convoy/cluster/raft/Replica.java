@@ -152,8 +152,11 @@ public final class Replica<S extends ReplicatedState> {
     ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers());
     try {
       corruptFiles.clear();
-      if (hasFailed) {
-        corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
+      long snapshotBytes =
+          disk.getSnapshots().listFileSizes().values().stream().mapToLong(Long::longValue).sum();
+      // A single replica starts in any case, because its other files are still readable.
+      if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
+        corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory, _ -> true));
       }
       session = new Session<>(disk, null);
       if (passGate(new RecoveryGate(host, groupId, disk, this::isClosed))) {
@@ -198,7 +201,8 @@ public final class Replica<S extends ReplicatedState> {
       running.start();
       session = new Session<>(disk, running);
       if (!isClosed()) {
-        restartRequests.acquire();
+        new SnapshotScrubber(disk.getSnapshots(), factory, this::reportCorruption)
+            .scrubUntil(restartRequests);
       }
     } finally {
       session = null;

@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,7 +23,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's Raft snapshot, which the recovery gate also reads, copies and discards. */
 final class SnapshotDirectory extends LocalSnapshotStorage {
@@ -58,6 +63,28 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
   @Override
   public boolean init(Void unused) {
     return true;
+  }
+
+  /** Works around JRaft's copier, which removes staged files from the set that it iterates over. */
+  @Override
+  public @Nullable SnapshotWriter create(boolean isEmpty) {
+    if (isEmpty) {
+      return super.create(true);
+    }
+    LocalSnapshotWriter writer =
+        new LocalSnapshotWriter(
+            directory.resolve(STAGING_DIRECTORY).toString(), this, options.getRaftOptions()) {
+          @Override
+          public Set<String> listFiles() {
+            return Set.copyOf(super.listFiles());
+          }
+        };
+    try {
+      return writer.init(null) ? writer : super.create(true);
+    } catch (RuntimeException e) {
+      // The staged manifest is corrupt.
+      return super.create(true);
+    }
   }
 
   /** Adds {@code checksumsByName} and the identity file to a snapshot that is being saved. */
@@ -107,18 +134,30 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
         .map(_ -> entry);
   }
 
-  /** Reads every file of the snapshot, and returns the names of those that fail their checksum. */
-  List<String> findCorruptFiles(ReplicatedState.Factory<?> factory) throws IOException {
+  Map<String, Long> listFileSizes() throws IOException {
+    try (SnapshotReader reader = getLastSnapshotIndex() == 0 ? null : open()) {
+      return reader == null
+          ? Map.of()
+          : reader.listFiles().stream()
+              .collect(
+                  Collectors.toMap(
+                      name -> name, name -> Path.of(reader.getPath(), name).toFile().length()));
+    }
+  }
+
+  /** Reads the snapshot's files that {@code isSelected} accepts; returns those that are corrupt. */
+  List<String> findCorruptFiles(ReplicatedState.Factory<?> factory, Predicate<String> isSelected)
+      throws IOException {
     try (SnapshotReader reader = open()) {
       if (reader == null) {
         return List.of();
       }
       return reader.listFiles().stream()
-          .filter(name -> !name.equals(IDENTITY_FILE))
+          .filter(name -> !name.equals(IDENTITY_FILE) && isSelected.test(name))
           .filter(
               name ->
                   !factory.isFileIntact(
-                      getCurrentDirectory(),
+                      Path.of(reader.getPath()),
                       name,
                       ((LocalFileMeta) reader.getFileMeta(name)).getChecksum()))
           .toList();

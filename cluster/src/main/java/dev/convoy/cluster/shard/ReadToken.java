@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position covers every visible prepare, and the entry that resolved the base version
  * @param transaction the reader's transaction, if it has prepared writes on this shard
+ * @param writeFingerprint identifies those writes; see {@link ReadSnapshot}
  */
 public record ReadToken(
     LogPosition position,
     Resolution resolution,
     @Nullable TransactionId transaction,
-    int statementNumber) {}
+    int statementNumber,
+    long writeFingerprint) {}

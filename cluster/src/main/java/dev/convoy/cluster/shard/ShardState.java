@@ -75,7 +75,8 @@ public final class ShardState implements ReplicatedState {
             resolution.version(),
             resolution.outcomes(),
             token.transaction(),
-            token.statementNumber()));
+            token.statementNumber(),
+            token.writeFingerprint()));
   }
 
   static SqlException createLossFailure(int shardId) {

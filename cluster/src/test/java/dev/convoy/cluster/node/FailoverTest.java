@@ -53,6 +53,11 @@ final class FailoverTest {
         cluster.isolate(3);
         accounts.commitInsert(1, 0, 1);
         cluster.reconnectAll();
+        waitUntil(
+            "all its writes are aborted",
+            () -> cluster.sumMetric("convoy_pending_transactions") == 0);
+        accounts.insert(cutOff, 100, 200, _ -> 1);
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, () -> accounts.read(cutOff));
         assertFailsWith(SqlState.SERIALIZATION_FAILURE, cutOff::commit);
       }
       accounts.commitInsert(3, 1, 100);

@@ -191,6 +191,34 @@ final class RecoveryTest {
   }
 
   @Test
+  void replacesCorruptSegmentAtStartAlthoughPeersHaveDroppedOthers() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      List<Accounts> tables =
+          IntStream.range(0, 6).mapToObj(i -> Accounts.create(cluster, "accounts" + i)).toList();
+      tables.forEach(accounts -> accounts.commitInsert(1, 0, 20_000));
+      Accounts kept = tables.getFirst();
+      long rowCount = kept.insertUntilLogsAreTruncated(3, 20_000);
+      String segments = "replicas/shard-0/snapshot/snapshot_.*/.*\\.segment";
+      cluster.stop(3);
+      assertThat(cluster.listFiles(3, segments).subList(0, 1))
+          .allSatisfy(RecoveryTest::corruptFile);
+      try (Transaction transaction = kept.begin(1)) {
+        tables.subList(1, 6).forEach(accounts -> transaction.dropTable(accounts.table()));
+        transaction.commit();
+      }
+      long nextId = rowCount;
+      for (long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(6);
+          System.nanoTime() - endNanos < 0;
+          nextId += 10) {
+        kept.commitInsert(1, nextId, nextId + 10);
+      }
+      cluster.start(3);
+      cluster.waitUntilUp();
+      assertThat(kept.read(3).size()).isEqualTo(nextId);
+    }
+  }
+
+  @Test
   void resumesSnapshotCopyThatLostItsConnection() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
       List<Accounts> tables =

@@ -73,7 +73,7 @@ final class ShardStateTest {
     int rowCount = 0;
     try (BatchSource source =
         state
-            .createReader(new ReadToken(LogPosition.START, resolution, null, 0))
+            .createReader(new ReadToken(LogPosition.START, resolution, null, 0, 0))
             .scan(ScanRequest.createUnfiltered(TABLE, List.of(0)))) {
       for (Batch batch; (batch = source.readBatch()) != null; ) {
         rowCount += batch.getRowCount();
