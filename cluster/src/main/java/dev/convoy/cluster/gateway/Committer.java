@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -59,8 +61,9 @@ final class Committer {
   private MetadataReply awaitReply(
       CompletableFuture<MetadataReply> reply, TransactionId transaction) {
     try {
-      return Uninterruptibles.getUninterruptibly(
-          reply, REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      return requireNonNull(
+          Uninterruptibles.getUninterruptibly(
+              reply, REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
     } catch (TimeoutException e) {
       String cause = "the metadata group did not answer within " + REPLY_TIMEOUT.toSeconds() + " s";
       if (batcher.withdraw(reply)) {

@@ -3,12 +3,16 @@ package dev.convoy.types.vector;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import java.util.Arrays;
+import java.util.List;
 
 /** Intervals, UUIDs and arrays, as boxed values. */
 public final class ObjectVector extends FlatVector {
   private static final int ESTIMATED_VALUE_BYTES = 48;
 
   private Object[] values = new Object[0];
+  // The total length of the arrays in the first measuredRowCount rows.
+  private long elementCount;
+  private int measuredRowCount;
 
   public ObjectVector(SqlType type) {
     super(type);
@@ -53,6 +57,20 @@ public final class ObjectVector extends FlatVector {
 
   @Override
   long getValueBytes() {
-    return (long) ESTIMATED_VALUE_BYTES * values.length;
+    if (type.elementType() != null) {
+      for (; measuredRowCount < rowCount; measuredRowCount++) {
+        elementCount +=
+            !isNull(measuredRowCount) && values[measuredRowCount] instanceof List<?> elements
+                ? elements.size()
+                : 0;
+      }
+    }
+    return ESTIMATED_VALUE_BYTES * (values.length + elementCount);
+  }
+
+  @Override
+  void releaseValues() {
+    elementCount = 0;
+    measuredRowCount = 0;
   }
 }
