@@ -239,6 +239,8 @@ final class FaultyCluster implements AutoCloseable {
           new ArrayList<>(
               paths
                   .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                  // The warm-up files are deleted at every start.
+                  .filter(path -> !path.startsWith(getDataDirectory(nodeId).resolve("warm-up")))
                   .sorted()
                   .toList());
     }
