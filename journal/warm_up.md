@@ -17,8 +17,22 @@ The machine was shared and heavily loaded. Times are sums over one pass, in ms.
 | and both of the last two, two runs | 736-891 | 537-600 | 484-532 | 330-411 | 311 | 132 |
 
 The warm-up is the gain: the first pass is 5 to 7 times faster. Lower thresholds only lengthen the compiler's queue. Less
-inlining looks about 20% better in late passes, but that is close to the noise, and its effect on the fully compiled kernels is
-unmeasured, so it is not a default. `CONVOY_JAVA_OPTIONS` turns it on.
+inlining looks about 20% better in late passes, which is close to the noise.
+
+A second experiment separated the compiler's CPU time from the rest: 8 cores, 45 million shipments, 30 passes over 12 templates
+after a restart, again on a loaded machine. Figures are core-seconds.
+
+| Variant | Compiler, all passes | Other threads, per pass in passes 15 to 30 |
+|---|---|---|
+| Defaults | 40, 30 | 2.08, 1.52 |
+| `FreqInlineSize=120`, `MaxInlineLevel=7`, `InlineSmallCode=1000` | 22, 23, 15 | 2.17, 2.76, 1.43 |
+| `FreqInlineSize=80`, `MaxInlineLevel=5`, `InlineSmallCode=500` | 15 | 1.87 |
+| `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` (no deoptimization on a new branch) | 33 | 2.60 |
+| The second and the fourth together | 20 | 2.75 |
+
+Less inlining halves the compiler's time. Of ten hash kernels in isolation, one got clearly slower (2.9 to 5 ns a row; its helper
+is now inlined by hand) and the others stayed within the noise. The launcher uses the second variant on nodes with one or two
+cores. Compiling all branches in advance saved little and slowed the kernels.
 
 The workload runs on a scratch cluster of two nodes inside the process, not on the real one: it needs no privileges or data,
 leaves no trace in catalogs and counters, and still passes through Raft, encoded segments, the transport and TLS. Its schema and

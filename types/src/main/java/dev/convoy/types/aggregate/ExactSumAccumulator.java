@@ -172,9 +172,19 @@ public final class ExactSumAccumulator implements Accumulator {
   }
 
   private void addLongs(long[] values, boolean @Nullable [] nulls, int[] groupIds, int rowCount) {
+    long[] states = this.states;
     for (int row = 0; row < rowCount; row++) {
-      if (nulls == null || !nulls[row]) {
+      if (nulls != null && nulls[row]) {
+        continue;
+      }
+      // The common case of addScaled, which the compiler does not always inline.
+      int index = 2 * groupIds[row];
+      long sum = states[index] + values[row];
+      if (((states[index] ^ sum) & (values[row] ^ sum)) < 0) {
         addScaled(groupIds[row], values[row], 1);
+      } else {
+        states[index] = sum;
+        states[index + 1]++;
       }
     }
   }
