@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Binary search in a sorted vector. */
 public final class SortedSearch {
-  private static final int NEIGHBOURHOOD_RADIUS = 32;
+  private static final int BLOCK_SIZE = 64;
 
   private SortedSearch() {}
 
@@ -102,9 +102,9 @@ public final class SortedSearch {
   }
 
   /**
-   * As {@link #findBoundary} for all rows of {@code targets}; a NULL target empties its range.
-   * Targets are often nearly sorted, so a large range is first searched around the previous
-   * boundary.
+   * As {@link #findBoundary} for all rows of {@code targets}; a NULL target empties its range. The
+   * searches of a block of rows advance together and without branches, so that their cache misses
+   * overlap.
    */
   private static void searchLongs(
       long[] values,
@@ -114,30 +114,45 @@ public final class SortedSearch {
       int[] starts,
       int[] ends,
       int[] boundaries) {
+    if (values.length == 0) {
+      return;
+    }
     long inversion = isDescending ? -1 : 0;
-    long[] targetValues = targets.getValues();
-    int previous = 0;
-    for (int row = 0; row < targets.getRowCount(); row++) {
-      long target = targetValues[row] ^ inversion;
-      int from = starts[row];
-      int to = ends[row];
-      if (targets.isNull(row)) {
-        ends[row] = from;
-      } else if (!stopsAtEqual && target == Long.MAX_VALUE) {
-        boundaries[row] = to;
-      } else {
-        long limit = stopsAtEqual ? target : target + 1;
-        int low = previous - NEIGHBOURHOOD_RADIUS;
-        int high = previous + NEIGHBOURHOOD_RADIUS;
-        boolean isNear =
-            low > from
-                && high < to
-                && (values[low - 1] ^ inversion) < limit
-                && (values[high] ^ inversion) >= limit;
-        previous =
-            findFirstAtLeast(values, isNear ? low : from, isNear ? high : to, inversion, limit);
-        boundaries[row] = previous;
+    long[] limits = new long[BLOCK_SIZE];
+    int[] bases = new int[BLOCK_SIZE];
+    int[] lengths = new int[BLOCK_SIZE];
+    for (int first = 0; first < targets.getRowCount(); first += BLOCK_SIZE) {
+      int count = Math.min(BLOCK_SIZE, targets.getRowCount() - first);
+      int lengthBits = 0;
+      for (int i = 0; i < count; i++) {
+        int row = first + i;
+        long target = targets.getValues()[row] ^ inversion;
+        if (targets.isNull(row)) {
+          ends[row] = starts[row];
+        }
+        limits[i] = stopsAtEqual ? target : target + 1;
+        bases[i] = !stopsAtEqual && target == Long.MAX_VALUE ? ends[row] : starts[row];
+        lengths[i] = ends[row] - bases[i];
+        lengthBits |= lengths[i];
       }
+      for (; lengthBits != 0; lengthBits >>>= 1) {
+        halveRanges(values, inversion, limits, bases, lengths, count);
+      }
+      System.arraycopy(bases, 0, boundaries, first, count);
+    }
+  }
+
+  private static void halveRanges(
+      long[] values, long inversion, long[] limits, int[] bases, int[] lengths, int count) {
+    int lastIndex = values.length - 1;
+    for (int i = 0; i < count; i++) {
+      int half = lengths[i] >>> 1;
+      long value = values[Math.min(bases[i] + half, lastIndex)] ^ inversion;
+      long difference = value - limits[i];
+      // All ones if value < limit, also when the subtraction overflows.
+      int isBelow = (int) ((difference ^ ((value ^ limits[i]) & (difference ^ value))) >> 63);
+      bases[i] += isBelow & (lengths[i] - half);
+      lengths[i] = half;
     }
   }
 
