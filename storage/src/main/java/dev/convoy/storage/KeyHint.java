@@ -21,9 +21,6 @@ final class KeyHint {
   /** With more keys, 1% false positives per key would rule out too few segments. */
   static final int MAX_BLOOM_KEY_COUNT = 128;
 
-  /** More ranges make testing a row slower than the exact check that follows. */
-  static final int MAX_RANGE_COUNT = 256;
-
   private final int columnIndex;
   private final FlatVector keys;
   private final long @Nullable [] hashes;
@@ -74,7 +71,6 @@ final class KeyHint {
   }
 
   private ValueSet collectCodes(IntToLongFunction codes) {
-    return ValueSet.ofValues(IntStream.range(0, keys.getRowCount()).mapToLong(codes).toArray())
-        .coarsen(MAX_RANGE_COUNT);
+    return ValueSet.ofValues(IntStream.range(0, keys.getRowCount()).mapToLong(codes).toArray());
   }
 }

@@ -28,12 +28,13 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
     int rowCount = recentRows.length;
     Map<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
 
+    ValueSelector selector = new ValueSelector();
     List<StoredSegment> segments = table.getSegments();
     for (int index = segments.size() - 1; index >= 0 && rowCount < rowIds.length; index--) {
       Segment segment = segments.get(index).segment();
       int[] positions =
           ids.overlaps(segment.getRowIdRanges())
-              ? findPositions(segment, rowIdOrdinal, ids, rowIds.length - rowCount)
+              ? findPositions(segment, rowIdOrdinal, ids, selector, rowIds.length - rowCount)
               : null;
       if (positions != null && positions.length > 0) {
         positionsBySegmentIndex.put(index, positions);
@@ -44,12 +45,12 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
   }
 
   private static int[] findPositions(
-      Segment segment, int rowIdOrdinal, ValueSet ids, int maxCount) {
+      Segment segment, int rowIdOrdinal, ValueSet ids, ValueSelector selector, int maxCount) {
     segment.prefetchColumn(rowIdOrdinal);
     ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
     reader.open(segment);
     RowSelection selection = new RowSelection();
-    ValueSelector selector = new ValueSelector();
+
     int[] rows = new int[Batch.MAX_ROW_COUNT];
     IntStream.Builder positions = IntStream.builder();
     for (int block = 0, foundCount = 0;

@@ -84,8 +84,7 @@ final class ScanFilter {
     if (keys instanceof LongVector longs) {
       valueSets.merge(
           columnIndex,
-          ValueSet.ofValues(Arrays.copyOf(longs.getValues(), longs.getRowCount()))
-              .coarsen(KeyHint.MAX_RANGE_COUNT),
+          ValueSet.ofValues(Arrays.copyOf(longs.getValues(), longs.getRowCount())),
           ValueSet::intersect);
     }
   }

@@ -211,7 +211,12 @@ class ScanTest {
       case 0 -> new Comparison(operator, column, constant.get());
       case 1 -> new Comparison(operator, constant.get(), column);
       case 2 -> new Comparison(EQUAL, column, constant.get());
-      case 3 -> new InList(column, Stream.generate(constant).limit(1 + random.nextInt(5)).toList());
+      case 3 ->
+          new InList(
+              column,
+              Stream.generate(constant)
+                  .limit(1 + random.nextInt(random.nextBoolean() ? 5 : 300))
+                  .toList());
       case 4 -> column.type().equals(SqlType.BOOLEAN) ? column : new IsNull(column);
       case 5 -> new Not(createPredicate(column, rows, depth - 1));
       case 6 ->

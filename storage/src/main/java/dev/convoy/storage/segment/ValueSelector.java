@@ -4,10 +4,22 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowFlags;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 
 /** Finds the rows of a vector that are in a {@link ValueSet}. Not thread-safe. */
 public final class ValueSelector {
+  // With more ranges, a binary search for every row is slower than a hash bitmap and a search for
+  // its hits.
+  private static final int MAX_SEARCHED_RANGE_COUNT = 8;
+  private static final int MAX_VALUES_PER_RANGE = 4;
+  private static final int BITS_PER_VALUE = 32;
+  private static final int MAX_HASHED_VALUE_COUNT = 1 << 20;
+  private static final int MAX_BITMAP_COUNT = 16;
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
   private byte[] flags = new byte[0];
+  // A hash bitmap for each set with many ranges; an empty one if the set has too many values.
+  private final IdentityHashMap<ValueSet, long[]> bitmaps = new IdentityHashMap<>(2);
 
   /**
    * Writes the ascending indexes of the rows in {@code set} to {@code rows}, and returns their
@@ -53,8 +65,53 @@ public final class ValueSelector {
       flagByMask(values, rowCount, minimum, set.toBitMask(minimum), flags);
       return true;
     }
+    long[] bitmap =
+        isOneRange || set.getRangeCount() <= MAX_SEARCHED_RANGE_COUNT ? null : getBitmap(set);
+    if (bitmap != null && bitmap.length > 0) {
+      flagByBitmap(values, rowCount, bitmap, flags);
+      return false;
+    }
     flagRange(values, rowCount, low, high, flags);
     return isOneRange;
+  }
+
+  private long[] getBitmap(ValueSet set) {
+    // Dictionary filters have a new set for every segment.
+    if (bitmaps.size() > MAX_BITMAP_COUNT) {
+      bitmaps.clear();
+    }
+    return bitmaps.computeIfAbsent(set, ValueSelector::createBitmap);
+  }
+
+  private static long[] createBitmap(ValueSet set) {
+    long[] members =
+        set.listValues(
+            (int)
+                Math.min(
+                    MAX_HASHED_VALUE_COUNT, (long) MAX_VALUES_PER_RANGE * set.getRangeCount()));
+    if (members == null) {
+      return new long[0];
+    }
+    long[] bitmap =
+        new long[Integer.highestOneBit(members.length) * 2 * BITS_PER_VALUE / Long.SIZE];
+    int shift = getHashShift(bitmap);
+    for (long member : members) {
+      int bit = (int) ((member * MULTIPLIER) >>> shift);
+      bitmap[bit >>> 6] |= 1L << bit;
+    }
+    return bitmap;
+  }
+
+  private static int getHashShift(long[] bitmap) {
+    return Long.SIZE - Integer.numberOfTrailingZeros(bitmap.length * Long.SIZE);
+  }
+
+  private static void flagByBitmap(long[] values, int rowCount, long[] bitmap, byte[] flags) {
+    int shift = getHashShift(bitmap);
+    for (int row = 0; row < rowCount; row++) {
+      int bit = (int) ((values[row] * MULTIPLIER) >>> shift);
+      flags[row] = (byte) ((bitmap[bit >>> 6] >>> bit) & 1);
+    }
   }
 
   private static void flagRange(long[] values, int rowCount, long low, long high, byte[] flags) {

@@ -105,6 +105,10 @@ public final class ValueSet {
     return new ValueSet(Arrays.copyOf(merged, length), containsNull);
   }
 
+  int getRangeCount() {
+    return bounds.length / 2;
+  }
+
   public boolean containsNull() {
     return containsNull;
   }
