@@ -167,6 +167,9 @@ public final class LoadCommand implements Callable<Integer> {
           cluster.openConnection(hostIndex + attempt - 1, SOCKET_TIMEOUT)) {
         boolean isLoaded =
             (isResumed || attempt > 1) && Sql.queryLong(connection, chunk.createCountSql()) > 0;
+        if (isLoaded && attempt == 1) {
+          return 0;
+        }
         return isLoaded
             ? chunk.writeCsv(data, OutputStream.nullOutputStream())
             : copyChunk(connection, data, chunk);
