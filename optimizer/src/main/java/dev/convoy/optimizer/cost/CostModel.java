@@ -7,6 +7,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.types.PhysicalType;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ public final class CostModel {
 
   private static final double DECODE_WORK_PER_BYTE = 0.25;
   private static final double EXPRESSION_WORK = 1;
-  private static final double NUMERIC_DIVISION_WORK = 500;
+  private static final double NUMERIC_DIVISION_WORK = 1_200;
   private static final double COPY_WORK_PER_BYTE = 0.5;
 
   /**
@@ -47,6 +48,7 @@ public final class CostModel {
   private static final double INSERT_WORK = 25;
   private static final double PAIR_WORK = 4;
   private static final double ACCUMULATE_WORK = 0.8;
+  private static final double WIDE_ACCUMULATE_WORK = 10;
   private static final double SORT_WORK_PER_LEVEL = 5;
   private static final double PARTITION_WORK = 8;
 
@@ -86,6 +88,16 @@ public final class CostModel {
    */
   public boolean isRandomized() {
     return noise != null;
+  }
+
+  /**
+   * Returns all {@code alternatives}, or under random costs one of them: noise alone would rarely
+   * pick a larger plan.
+   */
+  public <T> List<T> selectAlternatives(List<T> alternatives) {
+    return noise == null
+        ? alternatives
+        : List.of(alternatives.get(noise.nextInt(alternatives.size())));
   }
 
   private double drawNoise() {
@@ -211,6 +223,13 @@ public final class CostModel {
 
   public static double getAccumulateWork(double rowCount, int callCount) {
     return rowCount * callCount * ACCUMULATE_WORK;
+  }
+
+  /**
+   * Returns the extra work of aggregating numerics that have no fixed scale, as partial sums do.
+   */
+  public static double getWideAccumulateWork(double rowCount) {
+    return rowCount * WIDE_ACCUMULATE_WORK;
   }
 
   /** Returns the work of sorting {@code rows} in runs of {@code runLength}. */

@@ -3,6 +3,7 @@ package dev.convoy.optimizer.cost;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -39,6 +40,10 @@ final class ValueCounts {
           case Cast cast when cast.type().kind() == TypeKind.DATE ->
               countIntervals(cast.operand(), "day", input);
           case Cast cast -> estimateMaxCount(cast.operand(), input);
+          case Coalesce coalesce ->
+              coalesce.operands().stream()
+                  .mapToDouble(operand -> estimateMaxCount(operand, input))
+                  .sum();
           case Case branches -> sumBranches(branches.operands(), input);
           case Call call -> estimateCall(call.function().name(), call.arguments(), input);
           default -> Double.POSITIVE_INFINITY;

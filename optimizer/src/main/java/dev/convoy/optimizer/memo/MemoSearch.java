@@ -58,6 +58,7 @@ public final class MemoSearch {
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),
           new SplitFrequentRangeKeys(),
+          new SplitFrequentWindowKeys(),
           new SummarizeMarkNulls(),
           new DeduplicateExistenceInput());
 
@@ -98,7 +99,7 @@ public final class MemoSearch {
     }
     exploreGroup(group);
     plans = new PlanSet(context.model());
-    for (PlanNode expression : group.expressions) {
+    for (PlanNode expression : context.model().selectAlternatives(group.expressions)) {
       if (plans.isEmpty() || memo.getRemainingTaskCount() > 0) {
         memo.countTask();
         implementExpression(expression, group.estimate, strategy, plans);

@@ -88,6 +88,14 @@ record JoinPlacement(Candidate left, Candidate right) {
         }
       }
     }
+    if (left.model.isRandomized()) {
+      List<JoinPlacement> partitioned =
+          placements.stream()
+              .filter(placement -> !placement.getDriver().distribution.isReplicated())
+              .toList();
+      placements.removeAll(partitioned);
+      placements.addAll(left.model.selectAlternatives(partitioned));
+    }
     return placements;
   }
 

@@ -10,6 +10,7 @@ import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
+import dev.convoy.types.PhysicalType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -200,6 +201,10 @@ public final class KeyedPlanner {
               + CostModel.getInsertWork(estimate);
     }
     for (AggregateCall call : aggregate.aggregates()) {
+      if (call.arguments().stream()
+          .anyMatch(argument -> argument.type().getPhysicalType() == PhysicalType.NUMERIC)) {
+        work += CostModel.getWideAccumulateWork(rowCount);
+      }
       if (call.isDistinct() || !call.order().isEmpty()) {
         work +=
             CostModel.getLookupWork(

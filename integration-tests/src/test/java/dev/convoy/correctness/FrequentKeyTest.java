@@ -1,0 +1,103 @@
+package dev.convoy.correctness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.ReferenceServer;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares the plans that treat frequent keys specially with PostgreSQL. Random costs select them
+ * on small tables.
+ */
+class FrequentKeyTest {
+  private static final int SEED_COUNT = 24;
+
+  /**
+   * Half of the keys are 1 and a fifth are NULL. Positions repeat, and include negative values and
+   * NULL.
+   */
+  private static final String SCHEMA =
+      """
+      DROP TABLE IF EXISTS skewed_events, skewed_labels;
+      CREATE TABLE skewed_events (id integer PRIMARY KEY, k integer, position integer, amount numeric(8, 2));
+      CREATE TABLE skewed_labels (id integer PRIMARY KEY, k integer, amount numeric(8, 2));
+      INSERT INTO skewed_events
+      SELECT n, CASE WHEN n % 10 < 5 THEN 1 WHEN n % 10 > 6 THEN n % 37 END,
+             nullif(n * 7919 % 503 - 250, 7), nullif(n * 31 % 97, 5) * 0.25
+      FROM generate_series(1, 1500) n;
+      INSERT INTO skewed_labels SELECT n, nullif(n % 23, 4), n * 0.5 FROM generate_series(1, 60) n;
+      ANALYZE skewed_events;
+      ANALYZE skewed_labels
+      """;
+
+  @BeforeAll
+  static void createTables() throws IOException, SQLException {
+    try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));
+        SqlClient reference = new SqlClient(ReferenceServer.getShared().connect())) {
+      for (String statement : SCHEMA.split(";", -1)) {
+        convoy.execute(statement);
+        reference.execute(statement);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT e.id, l.id FROM skewed_events e JOIN skewed_labels l ON e.k = l.k",
+        "SELECT e.id, l.id FROM skewed_events e LEFT JOIN skewed_labels l ON e.k IS NOT DISTINCT FROM l.k",
+        "SELECT id FROM skewed_events e WHERE NOT EXISTS (SELECT FROM skewed_labels l WHERE l.k = e.k AND l.amount = e.amount + e.id % 2)",
+        "SELECT id, amount IN (SELECT l.amount FROM skewed_labels l WHERE l.k = e.k) FROM skewed_events e",
+      })
+  void joinsWithFrequentKeysInPlace(String sql) throws IOException, SQLException {
+    assertThat(compareUnderRandomCosts(sql)).contains("spreading");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PARTITION BY k ORDER BY position, id",
+        "PARTITION BY k ORDER BY position DESC, id",
+        "ORDER BY position NULLS FIRST, id",
+        "ORDER BY amount DESC NULLS LAST, id"
+      })
+  void splitsLargePartitionsOfOrderedWindow(String window) throws IOException, SQLException {
+    String sql =
+        "SELECT id, row_number() OVER w, sum(amount) OVER w, count(amount) FILTER (WHERE id > 9) OVER w, min(amount) OVER w FROM skewed_events WINDOW w AS ("
+            + window
+            + ")";
+    assertThat(compareUnderRandomCosts(sql)).contains("position_bucket");
+  }
+
+  @Test
+  void keepsPeersTogetherInSplitWindow() throws IOException, SQLException {
+    String sql =
+        "SELECT id, rank() OVER w, sum(id) OVER w FROM skewed_events WINDOW w AS (PARTITION BY k ORDER BY position)";
+    assertThat(compareUnderRandomCosts(sql)).contains("position_bucket");
+  }
+
+  /** Asserts that every seed gives PostgreSQL's rows, and returns the plans. */
+  private static String compareUnderRandomCosts(String sql) throws IOException, SQLException {
+    StringBuilder plans = new StringBuilder();
+    try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));
+        SqlClient reference = new SqlClient(ReferenceServer.getShared().connect())) {
+      List<String> expected = reference.queryRows(sql).stream().sorted().toList();
+      for (int seed = 1; seed <= SEED_COUNT; seed++) {
+        convoy.execute("SET convoy.cost_noise_seed = " + seed);
+        plans.append(convoy.queryRows("EXPLAIN " + sql));
+        assertThat(convoy.queryRows(sql).stream().sorted().toList())
+            .as("seed %d", seed)
+            .isEqualTo(expected);
+      }
+    }
+    return plans.toString();
+  }
+}
