@@ -2,6 +2,7 @@ package dev.convoy.execution.aggregate;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.hash.TextDictionaries;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.NodeExpressions;
@@ -22,13 +23,14 @@ final class AggregationTable {
   private final @Nullable RowClusterer clusterer;
   private final GroupIdTable groups;
   private final GroupStates states;
-  private final FlatVector[] outputVectors;
+  private final FlatVector[] results;
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final BatchBuilder selectedRows;
   private final RunDetector runDetector = new RunDetector();
   private final GroupRuns runs = new GroupRuns();
-  private final RowSelector runKeySelector;
+  private final RowSelector keySelector;
   private int[] rows = new int[0];
+  private @Nullable Batch outputKeys;
   private int nextOutputGroupId;
 
   AggregationTable(Aggregate node) {
@@ -36,12 +38,12 @@ final class AggregationTable {
     keyIndexes = ColumnLayout.getIndexes(input, node.keys());
     groups = new GroupIdTable(ColumnLayout.getTypes(node.keys()));
     states = new GroupStates(node.aggregates(), input);
-    outputVectors =
-        node.getOutputColumns().stream()
-            .map(column -> FlatVector.create(column.type()))
+    results =
+        node.aggregates().stream()
+            .map(call -> FlatVector.create(call.output().type()))
             .toArray(FlatVector[]::new);
     selectedRows = new BatchBuilder(ColumnLayout.getTypes(input));
-    runKeySelector = new RowSelector(ColumnLayout.getTypes(node.keys()));
+    keySelector = new RowSelector(ColumnLayout.getTypes(node.keys()));
     List<Column> arguments =
         List.copyOf(
             NodeExpressions.getReadColumns(
@@ -72,8 +74,7 @@ final class AggregationTable {
     Batch keys = batch.selectColumns(keyIndexes);
     if (runDetector.findRuns(keys, runs)) {
       groups.insertGroups(
-          runKeySelector.selectRows(keys, runs.getStarts(), runs.getRunCount()),
-          runs.getGroupIds());
+          keySelector.selectRows(keys, runs.getStarts(), runs.getRunCount()), runs.getGroupIds());
       states.ensureGroupCount(groups.getGroupCount());
       states.addRuns(batch, runs);
     } else {
@@ -124,16 +125,19 @@ final class AggregationTable {
     if (count == 0) {
       return null;
     }
-    Batch keys = groups.getGroupKeys();
-    for (int i = 0; i < outputVectors.length; i++) {
-      outputVectors[i].clear();
-      if (i < keyIndexes.length) {
-        outputVectors[i].appendRange(keys.getVector(i), nextOutputGroupId, count);
-      } else {
-        states.appendResults(i - keyIndexes.length, nextOutputGroupId, count, outputVectors[i]);
-      }
+    if (outputKeys == null) {
+      outputKeys = TextDictionaries.encodeColumns(groups.getGroupKeys());
+    }
+    for (int i = 0; i < count; i++) {
+      groupIds[i] = nextOutputGroupId + i;
+    }
+    for (int i = 0; i < results.length; i++) {
+      results[i].clear();
+      states.appendResults(i, nextOutputGroupId, count, results[i]);
     }
     nextOutputGroupId += count;
-    return new Batch(count, outputVectors);
+    return keySelector
+        .selectRows(outputKeys, groupIds, count)
+        .appendColumns(new Batch(count, results));
   }
 }

@@ -7,11 +7,16 @@ import java.util.concurrent.CompletableFuture;
 final class Gate {
   private volatile CompletableFuture<Void> opening = CompletableFuture.allOf();
 
-  synchronized void setClosed(boolean isClosed) {
+  void setClosed(boolean isClosed) {
     if (!isClosed) {
+      // Without the lock, which a woken task may want at once.
       opening.complete(null);
-    } else if (opening.isDone()) {
-      opening = new CompletableFuture<>();
+      return;
+    }
+    synchronized (this) {
+      if (opening.isDone()) {
+        opening = new CompletableFuture<>();
+      }
     }
   }
 

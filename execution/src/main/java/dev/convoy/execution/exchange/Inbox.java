@@ -22,18 +22,24 @@ final class Inbox {
   }
 
   void addChunk(Chunk chunk) {
-    synchronized (this) {
-      if (!isClosed) {
-        chunks.add(chunk);
-        arrival.setClosed(false);
-        return;
-      }
+    if (tryEnqueue(chunk)) {
+      // Outside the lock, which the reader takes as soon as it wakes.
+      arrival.setClosed(false);
+    } else {
+      chunk.release();
     }
-    chunk.release();
   }
 
-  synchronized void endStream() {
-    if (--openStreamCount == 0) {
+  private synchronized boolean tryEnqueue(Chunk chunk) {
+    return !isClosed && chunks.add(chunk);
+  }
+
+  void endStream() {
+    boolean isLast;
+    synchronized (this) {
+      isLast = --openStreamCount == 0;
+    }
+    if (isLast) {
       arrival.setClosed(false);
     }
   }

@@ -2,6 +2,7 @@ package dev.convoy.execution.join;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.hash.TextDictionaries;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
@@ -32,6 +33,7 @@ final class BuildTable {
   private final RowSelector distinctSelector;
   private final Map<Integer, KeyFilter> runtimeFilters = new HashMap<>();
   private int rowCount;
+  private Batch encodedPayload = new Batch(0);
   private RowChains keyChains = RowChains.IDENTITY;
   private RowChains valueChains = RowChains.IDENTITY;
   private @Nullable RowChains nullOperandChains;
@@ -91,6 +93,7 @@ final class BuildTable {
     if (layout.returnsPairs() && layout.tracksProbeRows()) {
       payload.appendValues(Collections.nCopies(payloadIndexes.length, null));
     }
+    encodedPayload = TextDictionaries.encodeColumns(payload.toBatch());
   }
 
   private @Nullable RowChains createNullOperandChains() {
@@ -140,7 +143,7 @@ final class BuildTable {
 
   /** Returns the payload. If probe rows are NULL-extended, row {@link #getRowCount} is all NULL. */
   Batch getPayload() {
-    return payload.toBatch();
+    return encodedPayload;
   }
 
   GroupIdTable getKeyTable() {

@@ -25,7 +25,7 @@ final class PairProjection {
   private final int[] probeIndexes;
   private final int[] buildIndexes;
   private final RowSelector probeSelector;
-  private final FlatVector[] buildVectors;
+  private final RowSelector[] buildSelectors;
   private final List<SqlType> probeTypes;
 
   /** Gathers those of {@code requestedColumns} that belong to an input of the join. */
@@ -43,10 +43,10 @@ final class PairProjection {
     buildIndexes = ColumnLayout.getIndexes(layout.build().payload(), buildColumns);
     probeTypes = ColumnLayout.getTypes(probeColumns);
     probeSelector = new RowSelector(probeTypes);
-    buildVectors =
+    buildSelectors =
         buildColumns.stream()
-            .map(column -> FlatVector.create(column.type()))
-            .toArray(FlatVector[]::new);
+            .map(column -> new RowSelector(List.of(column.type())))
+            .toArray(RowSelector[]::new);
   }
 
   /**
@@ -89,17 +89,18 @@ final class PairProjection {
         count >= MIN_CONSTANT_ROW_COUNT
             && Arrays.equals(buildRows, 0, count - 1, buildRows, 1, count);
     for (int i = 0; i < vectors.length; i++) {
-      FlatVector source = buildPayload.getVector(buildIndexes[i]).flatten();
+      Vector source = buildPayload.getVector(buildIndexes[i]);
       if (isOneRow) {
         FlatVector singleRow = FlatVector.create(source.getType());
         singleRow.appendRow(source, buildRows[0]);
         vectors[i] = new ConstantVector(singleRow, count);
-      } else if (source instanceof TextVector && source.getRowCount() <= MAX_DICTIONARY_SIZE) {
-        vectors[i] = new DictionaryVector(source, buildRows, count);
+      } else if (source instanceof TextVector text && text.getRowCount() <= MAX_DICTIONARY_SIZE) {
+        vectors[i] = new DictionaryVector(text, buildRows, count);
       } else {
-        buildVectors[i].clear();
-        buildVectors[i].appendSelected(source, buildRows, 0, count);
-        vectors[i] = buildVectors[i];
+        vectors[i] =
+            buildSelectors[i]
+                .selectRows(new Batch(source.getRowCount(), source), buildRows, count)
+                .getVector(0);
       }
     }
     return new Batch(count, vectors);

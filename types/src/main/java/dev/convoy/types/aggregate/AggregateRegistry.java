@@ -277,6 +277,16 @@ public final class AggregateRegistry {
             ? GroupFinishers.createHolistic(name)
             : GroupFinishers.createDelegating(
                 createAccumulator(signature), signature.argumentTypes());
+    if (isOrderedSet(name)
+        && !order.isEmpty()
+        && Set.of(PhysicalType.LONG, PhysicalType.DOUBLE)
+            .contains(types.getLast().getPhysicalType())) {
+      return new CollectingAccumulator(
+          types,
+          List.of(),
+          false,
+          GroupFinishers.createValueSorting(finisher, order.getFirst().isDescending()));
+    }
     return new CollectingAccumulator(types, completeOrder, isDistinct, finisher);
   }
 

@@ -9,8 +9,12 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +51,40 @@ final class GroupFinishers {
         accumulator.addRows(selected.toBatch(), groupIds);
       }
       accumulator.appendResults(0, 1, output);
+    };
+  }
+
+  /**
+   * Returns a finisher for an ordered-set aggregate whose sort key, the last column, is stored as
+   * longs or doubles. It sorts the non-NULL values themselves, which is far faster than sorting
+   * rows.
+   */
+  static GroupFinisher createValueSorting(GroupFinisher finisher, boolean isDescending) {
+    return (arguments, rows, output) -> {
+      int keyIndex = arguments.getColumnCount() - 1;
+      FlatVector keys = arguments.getVector(keyIndex).flatten();
+      int[] valueRows = removeNulls(keys, rows);
+      int count = valueRows.length;
+      FlatVector sorted = FlatVector.create(keys.getType());
+      sorted.appendSelected(keys, valueRows, 0, count);
+      if (sorted instanceof LongVector longs) {
+        Arrays.sort(longs.getValues(), 0, count);
+      } else {
+        Arrays.sort(((DoubleVector) sorted).getValues(), 0, count);
+      }
+      Vector[] vectors = new Vector[keyIndex + 1];
+      Arrays.setAll(
+          vectors,
+          i ->
+              i == keyIndex
+                  ? sorted
+                  : ConstantVector.of(
+                      arguments.getVector(i).getType(),
+                      count == 0 ? null : arguments.getVector(i).getValue(valueRows[0]),
+                      count));
+      int[] order = new int[count];
+      Arrays.setAll(order, i -> isDescending ? count - 1 - i : i);
+      finisher.appendResult(new Batch(count, vectors), order, output);
     };
   }
 
@@ -139,8 +177,12 @@ final class GroupFinishers {
   }
 
   private static int[] removeNulls(FlatVector values, int[] rows) {
-    return values.mayHaveNulls()
-        ? Arrays.stream(rows).filter(row -> !values.isNull(row)).toArray()
-        : rows;
+    int[] valueRows = new int[rows.length];
+    int count = 0;
+    for (int row : rows) {
+      valueRows[count] = row;
+      count += values.isNull(row) ? 0 : 1;
+    }
+    return count == rows.length ? rows : Arrays.copyOf(valueRows, count);
   }
 }
