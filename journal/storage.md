@@ -99,6 +99,9 @@ scattered invoices then spent 2.0 CPU-seconds in storage, mostly in a binary sea
 row, on the thread that readers wait for. A hash bitmap in front of the search halved that (0.9 s; the statement went
 from 1.2 to 0.5 s). Skipping the check for keys that the same prepare deletes was not tried.
 
+UUIDs were first stored as boxed values, so a key search decoded every row of a candidate segment. With 3 million random
+keys, storing the halves as packed columns took a lookup from 1.9 to 0.3 ms and an insert from 0.7 to 0.2 ms.
+
 ## COPY
 
 The tokenizer searched for one separator at a time, and each search waited for the one before. Indexing all separators

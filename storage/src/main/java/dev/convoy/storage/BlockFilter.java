@@ -54,7 +54,7 @@ abstract sealed class BlockFilter {
   }
 
   /**
-   * Requires the codes of a column to be in a set. Without {@link ColumnFormat#hasCodes} it only
+   * Requires the codes of a column to be in a set. Without {@link ColumnFormat#storesCodes} it only
    * prunes.
    */
   static final class CodeSet extends BlockFilter {
@@ -93,7 +93,7 @@ abstract sealed class BlockFilter {
       boolean matchesAll =
           (codes.containsNull() || reader.getNullCount(block) == 0)
               && codes.containsAll(minimum, maximum);
-      if (!matchesAll && reader.getHeader().format().hasCodes()) {
+      if (!matchesAll && reader.getHeader().format().storesCodes()) {
         selection.retainRows(
             scratch,
             selector.selectRows(codes, reader.readCodes(selection), minimum, maximum, scratch));

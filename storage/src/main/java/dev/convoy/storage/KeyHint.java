@@ -1,5 +1,7 @@
 package dev.convoy.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.DigitPattern;
@@ -9,6 +11,7 @@ import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.UUID;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +50,19 @@ final class KeyHint {
     return hashes == null || segment.mayContainAny(storedOrdinal, hashes);
   }
 
-  /** Returns a superset of the keys' codes in the open text column of {@code reader}, or null. */
+  /**
+   * Returns a superset of the keys' codes in the open text or UUID column of {@code reader}, or
+   * null.
+   */
   @Nullable ValueSet findCodes(ColumnReader reader) {
+    if (reader.getHeader().format() == ColumnFormat.UUID) {
+      prefixCodes =
+          prefixCodes == null
+              ? collectCodes(
+                  row -> ((UUID) requireNonNull(keys.getValue(row))).getMostSignificantBits())
+              : prefixCodes;
+      return prefixCodes;
+    }
     if (!(keys instanceof TextVector text)) {
       return null;
     }

@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reads a checkpoint and a log that format version 1 wrote. Never regenerate that fixture: for a
@@ -78,10 +79,12 @@ class ReleasedFormatTest {
     }
   }
 
-  @Test
-  void readsFormatVersion1(@TempDir Path checkpoint, @TempDir Path live) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"format-1.zip", "format-1-packed-uuids.zip"})
+  void readsFormatVersion1(String fixtureName, @TempDir Path checkpoint, @TempDir Path live)
+      throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(requireNonNull(getClass().getResourceAsStream("format-1.zip")))) {
+        new ZipInputStream(requireNonNull(getClass().getResourceAsStream(fixtureName)))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Files.copy(archive, checkpoint.resolve(entry.getName()));
       }

@@ -14,6 +14,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.VectorHasher;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -82,6 +84,25 @@ class TransactionTest {
                     + (storedCount - 1)
                     + ") already exists"));
     assertThat(shard.store.getPendingTransactions()).isEmpty();
+  }
+
+  @Test
+  void tellsUuidKeysWithEqualHalvesApart() {
+    TableDescriptor table = createTable(List.of(0), List.of(), SqlType.UUID);
+    shard.write(table, createRows(0, 3000, i -> createRow(new UUID(VectorHasher.hashLong(i), 1))));
+    shard.write(table, createRows(0, 3000, i -> createRow(new UUID(VectorHasher.hashLong(i), 2))));
+    assertThat(
+            shard.prepare(
+                shard.begin(),
+                table,
+                createRows(2999, 5000, i -> createRow(new UUID(VectorHasher.hashLong(i), 2)))))
+        .isInstanceOf(CommandResult.Failed.class);
+    assertThat(
+            shard.prepare(
+                shard.begin(),
+                table,
+                createRows(5, 6, i -> createRow(new UUID(VectorHasher.hashLong(i), 1)))))
+        .isInstanceOf(CommandResult.Failed.class);
   }
 
   @Test

@@ -29,10 +29,6 @@ public final class AggregateCache {
     return capacityBytes / MIN_ENTRY_COUNT;
   }
 
-  public synchronized long getUsedBytes() {
-    return usedBytes;
-  }
-
   synchronized @Nullable List<Batch> findBatches(Object key) {
     Entry entry = entries.get(key);
     return entry == null ? null : entry.batches();

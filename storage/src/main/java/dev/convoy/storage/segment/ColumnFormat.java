@@ -1,5 +1,7 @@
 package dev.convoy.storage.segment;
 
+import java.util.UUID;
+
 /** How a column's values are stored in one segment. The ordinals are part of the stored format. */
 public enum ColumnFormat {
   /** The code is the value. */
@@ -15,7 +17,14 @@ public enum ColumnFormat {
   /** Unscaled values and scales. */
   NUMERIC,
   /** Boxed values. */
-  BOXED;
+  BOXED,
+  /** The code is the high half of the value. The low halves follow the codes. */
+  UUID;
+
+  /** Returns whether blocks store a code for each row, which a filter can test. */
+  public boolean storesCodes() {
+    return hasCodes() || this == UUID;
+  }
 
   /** Returns whether a row's code determines its value. */
   public boolean hasCodes() {

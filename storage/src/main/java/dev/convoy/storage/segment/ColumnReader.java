@@ -13,9 +13,11 @@ import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one column, segment after segment, into vectors that it reuses. Not thread-safe. */
@@ -39,6 +41,7 @@ public final class ColumnReader {
   private ColumnFormat format = ColumnFormat.LONG;
   private boolean isDirectoryLoaded;
   private int decodedBlock;
+  private int decodedValuesBlock;
   private @Nullable TextVector dictionary;
   private @Nullable DigitPattern pattern;
 
@@ -57,6 +60,7 @@ public final class ColumnReader {
     format = getHeader().format();
     isDirectoryLoaded = false;
     decodedBlock = -1;
+    decodedValuesBlock = -1;
     dictionary = null;
     pattern = null;
   }
@@ -162,7 +166,7 @@ public final class ColumnReader {
   }
 
   /**
-   * Returns the codes of {@code selection}, valid until the next read. The format must have codes.
+   * Returns the codes of {@code selection}, valid until the next read. The format must store codes.
    */
   public LongVector readCodes(RowSelection selection) {
     if (selection.isDense()) {
@@ -300,16 +304,20 @@ public final class ColumnReader {
   }
 
   private FlatVector decodeValues(int block) {
-    if (decodedBlock == block) {
+    if (decodedValuesBlock == block) {
       return blockValues;
     }
     ByteReader input = loadBlock(block);
     resetToBlock(blockValues, block);
     int rowCount = blockValues.getRowCount();
+    // The codes serve as scratch space.
     blockCodes.reset(rowCount);
+    decodedBlock = -1;
     switch (blockValues) {
       case TextVector text -> decodeText(input, text, blockCodes.getValues());
       case NumericVector numerics -> decodeNumerics(input, numerics, blockCodes.getValues());
+      case ObjectVector uuids when format == ColumnFormat.UUID ->
+          decodeUuids(input, uuids, blockCodes.getValues());
       case FlatVector boxed -> {
         boxed.clear();
         for (int row = 0; row < rowCount; row++) {
@@ -317,8 +325,17 @@ public final class ColumnReader {
         }
       }
     }
-    decodedBlock = block;
+    decodedValuesBlock = block;
     return blockValues;
+  }
+
+  private void decodeUuids(ByteReader input, ObjectVector uuids, long[] highHalves) {
+    long[] lowHalves = new long[uuids.getRowCount()];
+    codec.read(input, highHalves, lowHalves.length);
+    codec.read(input, lowHalves, lowHalves.length);
+    for (int row = 0; row < lowHalves.length; row++) {
+      uuids.getValues()[row] = new UUID(highHalves[row], lowHalves[row]);
+    }
   }
 
   private void decodeText(ByteReader input, TextVector text, long[] lengths) {

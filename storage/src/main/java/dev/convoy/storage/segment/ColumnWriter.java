@@ -12,6 +12,7 @@ import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** Encodes one column of a segment. */
 final class ColumnWriter {
@@ -132,6 +133,12 @@ final class ColumnWriter {
                 numerics.getScales()[row] == NumericVector.WIDE ? 0 : numerics.getUnscaled()[row]);
         yield new Encoding(ColumnFormat.NUMERIC, codes, Chunk.NONE);
       }
+      case ObjectVector uuids when uuids.getType().kind() == TypeKind.UUID -> {
+        Arrays.setAll(
+            codes,
+            row -> uuids.getValue(row) instanceof UUID uuid ? uuid.getMostSignificantBits() : 0);
+        yield new Encoding(ColumnFormat.UUID, codes, Chunk.NONE);
+      }
       case ObjectVector _, LongVector _ -> new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
     };
   }
@@ -217,6 +224,16 @@ final class ColumnWriter {
       }
       case TEXT -> writeText((TextVector) vector, start, count);
       case NUMERIC -> writeNumerics((NumericVector) vector, start, count);
+      case UUID -> {
+        codec.write(blockCodes, count, output);
+        for (int i = 0; i < count; i++) {
+          blockCodes[i] =
+              vector.getValue(layout.rows()[start + i]) instanceof UUID uuid
+                  ? uuid.getLeastSignificantBits()
+                  : 0;
+        }
+        codec.write(blockCodes, count, output);
+      }
       case BOXED -> {
         for (int i = 0; i < count; i++) {
           BoxedValueCodec.write(vector.getValue(layout.rows()[start + i]), output);

@@ -53,15 +53,15 @@ public final class ValueSelector {
       Arrays.fill(flags, 0, rowCount, (byte) 0);
       return true;
     }
-    if (maximum - minimum < 0) {
-      // Differences would overflow.
-      Arrays.fill(flags, 0, rowCount, (byte) 1);
-      return false;
-    }
+
     long low = set.findFirst(minimum);
     long high = set.findLast(maximum);
     boolean isOneRange = set.containsAll(low, high);
-    if (!isOneRange && maximum - minimum < Long.SIZE && minimum <= Long.MAX_VALUE - Long.SIZE) {
+    boolean mayOverflow = maximum - minimum < 0;
+    if (!isOneRange
+        && !mayOverflow
+        && maximum - minimum < Long.SIZE
+        && minimum <= Long.MAX_VALUE - Long.SIZE) {
       flagByMask(values, rowCount, minimum, set.toBitMask(minimum), flags);
       return true;
     }
@@ -69,6 +69,10 @@ public final class ValueSelector {
         isOneRange || set.getRangeCount() <= MAX_SEARCHED_RANGE_COUNT ? null : getBitmap(set);
     if (bitmap != null && bitmap.length > 0) {
       flagByBitmap(values, rowCount, bitmap, flags);
+      return false;
+    }
+    if (mayOverflow) {
+      flagHalvedRange(values, rowCount, low >> 1, high >> 1, flags);
       return false;
     }
     flagRange(values, rowCount, low, high, flags);
@@ -117,6 +121,15 @@ public final class ValueSelector {
   private static void flagRange(long[] values, int rowCount, long low, long high, byte[] flags) {
     for (int row = 0; row < rowCount; row++) {
       flags[row] = (byte) (~((values[row] - low) | (high - values[row])) >>> 63);
+    }
+  }
+
+  /** Compares without the lowest bit, so that no difference overflows. */
+  private static void flagHalvedRange(
+      long[] values, int rowCount, long low, long high, byte[] flags) {
+    for (int row = 0; row < rowCount; row++) {
+      long half = values[row] >> 1;
+      flags[row] = (byte) (~((half - low) | (high - half)) >>> 63);
     }
   }
 
