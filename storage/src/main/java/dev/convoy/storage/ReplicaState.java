@@ -266,9 +266,8 @@ final class ReplicaState {
               tables.get(request.table().tableId()), () -> new StoredTable(request.table(), files));
       StoredTable.Contents contents = table.captureContents(filter, visibility);
       // Both versions are read again after the capture. Rows are removed only after the horizon has
-      // passed
-      // them, and a duplicate of a carried transaction can appear only after that transaction is
-      // resolved.
+      // passed them, and a duplicate of a carried transaction can appear only after that
+      // transaction is resolved.
       if (snapshot.version() < horizon) {
         contents.pin().close();
         throw new SqlException(

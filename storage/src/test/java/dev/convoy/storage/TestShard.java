@@ -17,13 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 /** A store with a log: it numbers transactions and versions, and runs compactions when asked. */
 final class TestShard implements AutoCloseable {
   final ReplicaStore store;
-  final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
   final List<SqlException> corruptions = new ArrayList<>();
   final List<ShardCommand> log = new ArrayList<>();
   long version;
