@@ -69,7 +69,7 @@ public final class GroupIdTable {
    */
   private void adaptLayout(KeyPacker currentPacker, Batch keys) {
     KeyScratch scratch = defaultFinder.scratch;
-    if (!currentPacker.widenLayout(keys, scratch)) {
+    if (!currentPacker.widenLayout(keys, scratch, packedIndex instanceof SparseKeyIndex)) {
       packer = null;
       packedIndex = new DenseKeyIndex(0);
       wideIndex = new WideKeyIndex(groupKeys);

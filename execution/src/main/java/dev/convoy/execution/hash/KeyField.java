@@ -78,7 +78,7 @@ final class KeyField {
   }
 
   /** Widens the field so that it holds {@code values} as well as everything it held before. */
-  void includeValues(long[] values, boolean @Nullable [] nulls, int rowCount) {
+  void includeValues(long[] values, boolean @Nullable [] nulls, int rowCount, int minAddedBits) {
     boolean isFirst = minimum > maximum;
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
@@ -93,15 +93,15 @@ final class KeyField {
       }
     }
     if (isFirst && low > high) {
-      setRange(0, 0, true);
+      setRange(0, 0, true, 0);
     } else if (isFirst || outside != 0) {
-      setRange(Math.min(low, minimum), Math.max(high, maximum), isFirst);
+      setRange(Math.min(low, minimum), Math.max(high, maximum), isFirst, minAddedBits);
     }
   }
 
-  private void setRange(long low, long high, boolean isFirst) {
+  private void setRange(long low, long high, boolean isFirst, int minAddedBits) {
     int requiredBits = Long.SIZE - Long.numberOfLeadingZeros(high - low);
-    valueBits = isFirst ? requiredBits : Math.max(requiredBits, valueBits + 1);
+    valueBits = isFirst ? requiredBits : Math.max(requiredBits, valueBits + minAddedBits);
     if (valueBits >= Long.SIZE - 1) {
       valueBits = Long.SIZE;
       return;

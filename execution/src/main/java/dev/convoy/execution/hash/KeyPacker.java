@@ -15,6 +15,7 @@ final class KeyPacker {
   static final long ABSENT = -1;
 
   private static final int MAX_BIT_COUNT = 63;
+  private static final int MAX_ADDED_BITS = 6;
   // Past this many values, numbering a column costs more than hashing the whole key.
   private static final int MAX_CODE_COUNT = 1 << 14;
 
@@ -86,19 +87,26 @@ final class KeyPacker {
    * Widens the layout to hold {@code keys}, which changes all packed keys. Returns false if it
    * cannot.
    */
-  boolean widenLayout(Batch keys, KeyScratch scratch) {
+  boolean widenLayout(Batch keys, KeyScratch scratch, boolean isSparse) {
     hasLayout = true;
+    // A hash table does not grow with the layout, so large steps only save rebuilding it. A single
+    // column keeps small steps, because its range often becomes dense later.
+    int minAddedBits =
+        isSparse && fields.length > 1
+            ? Math.clamp(SparseKeyIndex.MAX_SHORT_KEY_BITS - getBitCount(), 1, MAX_ADDED_BITS)
+            : 1;
     for (int key = 0; key < fields.length; key++) {
       ValueCodes columnCodes = codes[key];
       if (columnCodes == null) {
         LongVector vector = (LongVector) keys.getVector(key).flatten();
-        fields[key].includeValues(vector.getValues(), vector.getNulls(), keys.getRowCount());
+        fields[key].includeValues(
+            vector.getValues(), vector.getNulls(), keys.getRowCount(), minAddedBits);
       } else {
         columnCodes.encodeValues(keys.getVector(key), scratch.getCache(key), true);
         if (columnCodes.getCodeCount() > MAX_CODE_COUNT) {
           return false;
         }
-        fields[key].includeValues(new long[] {0, columnCodes.getCodeCount() - 1}, null, 2);
+        fields[key].includeValues(new long[] {0, columnCodes.getCodeCount() - 1}, null, 2, 1);
       }
     }
     return getBitCount() <= MAX_BIT_COUNT;

@@ -13,8 +13,11 @@ final class SparseKeyIndex implements PackedKeyIndex {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int ID_BITS = 29;
   private static final int TAG_BITS = Long.SIZE - ID_BITS;
+  // The low bits of the absent key are all set, so a short key has one bit less than a tag.
+  static final int MAX_SHORT_KEY_BITS = TAG_BITS - 1;
   private static final long ID_MASK = (1L << ID_BITS) - 1;
   private static final int MIN_ENTRY_COUNT = 128;
+
   private static final int UNRESOLVED = -2;
 
   private final boolean hasLongKeys;
@@ -23,8 +26,7 @@ final class SparseKeyIndex implements PackedKeyIndex {
   private int shift;
 
   SparseKeyIndex(int bitCount, int groupCount) {
-    // The low bits of the absent key are all set, so a short key needs one bit less than a tag.
-    hasLongKeys = bitCount >= TAG_BITS;
+    hasLongKeys = bitCount > MAX_SHORT_KEY_BITS;
     ensureCapacity(groupCount);
   }
 
