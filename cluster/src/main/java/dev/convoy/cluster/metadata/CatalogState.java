@@ -42,6 +42,10 @@ final class CatalogState {
     tables.putAll(image.tables());
   }
 
+  void skipTableIds(long count) {
+    lastTableId += count;
+  }
+
   long allocateTableId() {
     return ++lastTableId;
   }

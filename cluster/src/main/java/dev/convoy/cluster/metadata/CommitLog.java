@@ -93,6 +93,10 @@ final class CommitLog {
     }
   }
 
+  void skipVersions(long count) {
+    version += count;
+  }
+
   /** Makes the shards continue from whatever their remaining replicas hold. */
   void acceptLoss(List<Integer> shardIds) {
     version++;

@@ -46,6 +46,10 @@ final class EpochTable {
     return epoch;
   }
 
+  void skipRegistrations(long count) {
+    lastRegistrationNumber += count;
+  }
+
   void expire(long epoch) {
     epochs.computeIfPresent(
         epoch, (_, old) -> new Epoch(epoch, old.nonce(), false, old.batchNumber(), old.results()));

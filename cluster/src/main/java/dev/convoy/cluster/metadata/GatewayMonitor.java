@@ -3,6 +3,7 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.NodeCondition;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
 import java.time.Duration;
@@ -71,14 +72,14 @@ final class GatewayMonitor {
   void updateNodeLists() {
     loadPercents =
         reports.entrySet().stream()
-            .filter(entry -> entry.getValue().heartbeat().health().largestReplicaBytes() > 0)
+            .filter(entry -> entry.getValue().heartbeat().health().disk().largestReplicaBytes() > 0)
             .collect(
                 Collectors.toMap(
                     Map.Entry::getKey,
                     entry -> entry.getValue().heartbeat().health().loadPercent()));
     fullNodeIds =
         reports.entrySet().stream()
-            .filter(entry -> entry.getValue().heartbeat().health().spareBytes() < 0)
+            .filter(entry -> entry.getValue().heartbeat().health().disk().spareBytes() < 0)
             .map(Map.Entry::getKey)
             .toList();
     Topology topology = state.getTopology();
@@ -135,23 +136,27 @@ final class GatewayMonitor {
     return horizon;
   }
 
-  /** Returns, for each node that is up, how many more replicas fit on its disk. */
-  Map<Integer, Long> countSpareReplicas() {
+  /** Returns the nodes that are not down, by id. */
+  Map<Integer, NodeCondition> describeNodes() {
     long largestBytes =
         reports.values().stream()
-            .mapToLong(report -> report.heartbeat().health().largestReplicaBytes())
+            .mapToLong(report -> report.heartbeat().health().disk().largestReplicaBytes())
             .max()
             .orElse(0);
     // A quarter more, for the log and for compaction.
     long replicaBytes = 1 + largestBytes + largestBytes / 4;
-    Map<Integer, Long> counts = new HashMap<>();
+    Map<Integer, NodeCondition> conditions = new HashMap<>();
     reports.forEach(
         (nodeId, report) -> {
-          if (getNodeState(nodeId) == NodeState.UP) {
-            counts.put(nodeId, report.heartbeat().health().spareBytes() / replicaBytes);
+          NodeHealth health = report.heartbeat().health();
+          if (!isDown(nodeId)) {
+            conditions.put(
+                nodeId,
+                new NodeCondition(
+                    health.state() == NodeState.UP, health.disk().computeCapacity(replicaBytes)));
           }
         });
-    return counts;
+    return conditions;
   }
 
   NodeState getNodeState(int nodeId) {

@@ -164,8 +164,7 @@ final class MetadataLeader {
             .map(NodeDescriptor::nodeId)
             .filter(nodeId -> monitor.isSilent(nodeId, replacementDelay))
             .collect(Collectors.toSet());
-    Topology planned =
-        RepairPlanner.planRepairs(topology, monitor.countSpareReplicas(), lostNodeIds);
+    Topology planned = RepairPlanner.planRepairs(topology, monitor.describeNodes(), lostNodeIds);
     if (planned.version() != topology.version()) {
       var _ = execute(new MetadataCommand.ReplaceTopology(topology.version(), planned));
     }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The state machine of the metadata group. Readers and the apply thread share one lock. */
 public final class MetadataState implements ReplicatedState {
   private static final String FILE_NAME = "metadata";
+  private static final long SKIPPED_VERSION_COUNT = 1_000_000_000;
+  private static final long SKIPPED_ID_COUNT = 10_000;
   private static final MetadataReply DONE = new MetadataReply.Done();
 
   public static final Factory<MetadataState> FACTORY =
@@ -120,6 +122,13 @@ public final class MetadataState implements ReplicatedState {
   }
 
   private MetadataReply commit(CommitRequest request) {
+    if (request.participants().stream()
+        .anyMatch(participant -> participant.resolvedVersion() > commitLog.getVersion())) {
+      // The shard would take this commit for one that it has already resolved, and drop it.
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "the shards are ahead of the commit log: a majority of the metadata group lost its data");
+    }
     List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
     return new MetadataReply.Committed(commitLog.getVersion());
@@ -132,6 +141,12 @@ public final class MetadataState implements ReplicatedState {
     }
     current.requireNode(nodeId);
     if (isAbandoned) {
+      if (current.metadataGroup().nodeIds().contains(nodeId)) {
+        // The end of this log may be lost, and with it numbers that shards have already seen.
+        commitLog.skipVersions(SKIPPED_VERSION_COUNT);
+        epochs.skipRegistrations(SKIPPED_ID_COUNT);
+        catalog.skipTableIds(SKIPPED_ID_COUNT);
+      }
       commitLog.acceptLoss(
           current.listHostedGroupIds(nodeId).stream()
               .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)

@@ -219,20 +219,11 @@ public final class ClusterNode implements Cluster {
   }
 
   private NodeHealth describeHealth() {
-    long largestReplicaBytes =
-        listStores().stream().mapToLong(ReplicaStore::getStoredBytes).max().orElse(0);
     return new NodeHealth(
         getState(),
         List.copyOf(replicas.getLeaders().keySet()),
-        shardService.getSpareBytes(),
-        largestReplicaBytes,
+        shardService.measureDiskUsage(host::measureSnapshotBytes),
         resources.measureLoadPercent());
-  }
-
-  private List<ReplicaStore> listStores() {
-    return shardService.getRunningReplicas().values().stream()
-        .map(replica -> replica.getState().getStore())
-        .toList();
   }
 
   @Override
@@ -275,7 +266,10 @@ public final class ClusterNode implements Cluster {
   public Map<String, Long> getMetrics() {
     Map<String, Long> metrics = new TreeMap<>();
     gateway.addMetrics(metrics);
-    List<ReplicaStore> stores = listStores();
+    List<ReplicaStore> stores =
+        shardService.getRunningReplicas().values().stream()
+            .map(replica -> replica.getState().getStore())
+            .toList();
     metrics.put("convoy_replicas", (long) replicas.getReplicaCount());
     metrics.put("convoy_led_groups", (long) replicas.getLeaders().size());
     metrics.put("convoy_leader_retries_total", leaders.getRetryCount());

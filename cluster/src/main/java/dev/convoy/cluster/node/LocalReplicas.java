@@ -81,10 +81,7 @@ final class LocalReplicas {
   /** Returns whether every group that counts this node as a member has a current replica here. */
   boolean isCurrent(Topology topology) {
     return topology.listGroupIds().stream()
-        .filter(
-            groupId ->
-                topology.getGroup(groupId).nodeIds().contains(localNodeId)
-                    && topology.getGroup(groupId).targetNodeIds().contains(localNodeId))
+        .filter(groupId -> topology.getGroup(groupId).nodeIds().contains(localNodeId))
         .allMatch(groupId -> findRunning(groupId).filter(RunningReplica::isCurrent).isPresent());
   }
 

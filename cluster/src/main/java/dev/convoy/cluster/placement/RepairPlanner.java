@@ -1,5 +1,7 @@
 package dev.convoy.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.types.SqlException;
@@ -13,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -23,28 +26,32 @@ import java.util.stream.Stream;
 public final class RepairPlanner {
   private static final int MAX_INCOMING_COUNT = 2;
 
-  private final Map<Integer, Long> spareReplicaCounts;
+  private final Map<Integer, NodeCondition> conditions;
   private final Set<Integer> liveNodeIds;
   private final Set<Integer> lostNodeIds;
   private Topology topology;
 
   private RepairPlanner(
-      Topology topology, Map<Integer, Long> spareReplicaCounts, Set<Integer> lostNodeIds) {
+      Topology topology, Map<Integer, NodeCondition> conditions, Set<Integer> lostNodeIds) {
     this.topology = topology;
-    this.spareReplicaCounts = spareReplicaCounts;
-    this.liveNodeIds = spareReplicaCounts.keySet();
+    this.conditions = conditions;
+    this.liveNodeIds =
+        conditions.entrySet().stream()
+            .filter(entry -> entry.getValue().isUp())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     this.lostNodeIds = lostNodeIds;
   }
 
   /**
    * Returns {@code topology} with new moves started and drained nodes removed.
    *
-   * @param spareReplicaCounts the nodes that are up, and how many more shards each has room for
+   * @param conditions the nodes that send heartbeats, by id
    * @param lostNodeIds the nodes that have been unreachable for the replacement delay
    */
   public static Topology planRepairs(
-      Topology topology, Map<Integer, Long> spareReplicaCounts, Set<Integer> lostNodeIds) {
-    RepairPlanner planner = new RepairPlanner(topology, spareReplicaCounts, lostNodeIds);
+      Topology topology, Map<Integer, NodeCondition> conditions, Set<Integer> lostNodeIds) {
+    RepairPlanner planner = new RepairPlanner(topology, conditions, lostNodeIds);
     topology.listGroupIds().forEach(planner::repairGroup);
     planner.removeDrainedNodes();
     planner.balanceShards();
@@ -90,8 +97,7 @@ public final class RepairPlanner {
 
   private void repairGroup(int groupId) {
     ReplicaSet group = topology.getGroup(groupId);
-    if (group.targetNodeIds().stream()
-        .anyMatch(id -> !group.nodeIds().contains(id) && isUnusable(id))) {
+    if (isMoveObsolete(groupId, group)) {
       topology = topology.withGroup(groupId, ReplicaSet.createStable(group.nodeIds()));
     } else if (!group.isMoving()) {
       group.nodeIds().stream()
@@ -102,6 +108,35 @@ public final class RepairPlanner {
                   findReceiver(groupId)
                       .ifPresent(receiver -> startMove(groupId, source, receiver)));
     }
+  }
+
+  /** A move is cancelled if it cannot finish, or if its source is back and it would unbalance. */
+  private boolean isMoveObsolete(int groupId, ReplicaSet group) {
+    Optional<Integer> receiver =
+        group.targetNodeIds().stream().filter(id -> !group.nodeIds().contains(id)).findFirst();
+    Optional<Integer> source =
+        group.nodeIds().stream().filter(id -> !group.targetNodeIds().contains(id)).findFirst();
+    if (receiver.isEmpty() || source.isEmpty()) {
+      return false;
+    }
+    if (isUnusable(receiver.get()) || groupId == Topology.METADATA_GROUP_ID) {
+      return isUnusable(receiver.get());
+    }
+    Map<Integer, Integer> counts = countReplicas();
+    boolean isSourceBack = conditions.containsKey(source.get()) && !isUnusable(source.get());
+    return (liveNodeIds.contains(receiver.get()) && countFreeSlots(receiver.get()) < 0)
+        || (isSourceBack
+            && counts.getOrDefault(receiver.get(), 0) - counts.getOrDefault(source.get(), 0) >= 2);
+  }
+
+  /** Counts replicas that are arriving, leaving or recovering at their full size. */
+  private long countFreeSlots(int nodeId) {
+    long hostedCount =
+        topology.shards().stream()
+            .filter(
+                group -> group.nodeIds().contains(nodeId) || group.targetNodeIds().contains(nodeId))
+            .count();
+    return requireNonNull(conditions.get(nodeId)).capacity() - hostedCount;
   }
 
   private void removeDrainedNodes() {
@@ -151,10 +186,7 @@ public final class RepairPlanner {
     List<Integer> memberIds = topology.getGroup(groupId).nodeIds();
     return listReceivers(getRequiredRole(groupId))
         .filter(id -> !memberIds.contains(id))
-        .filter(
-            id ->
-                groupId == Topology.METADATA_GROUP_ID
-                    || countIncoming(id) < spareReplicaCounts.getOrDefault(id, 0L))
+        .filter(id -> groupId == Topology.METADATA_GROUP_ID || countFreeSlots(id) > 0)
         .min(Comparator.comparing(id -> replicaCounts.getOrDefault(id, 0)))
         .filter(id -> countIncoming(id) < MAX_INCOMING_COUNT);
   }

@@ -2,11 +2,13 @@ package dev.convoy.cluster.raft;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.transport.Transport;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The replicas on one node. It routes their requests, and owns the directory that holds them. */
 public final class RaftHost implements AutoCloseable {
@@ -74,6 +77,19 @@ public final class RaftHost implements AutoCloseable {
   /** Returns whether this node has files of {@code groupId}, open or not. */
   public boolean hasFiles(int groupId) {
     return Files.exists(getGroupDirectory(groupId));
+  }
+
+  /** Returns the size of the snapshot files of {@code groupId}, those of a copy in progress too. */
+  public long measureSnapshotBytes(int groupId) {
+    // File, unlike Files, tolerates entries that vanish meanwhile.
+    return listFiles(getGroupDirectory(groupId).resolve(ReplicaDisk.SNAPSHOT_DIRECTORY).toFile())
+        .flatMap(RaftHost::listFiles)
+        .mapToLong(File::length)
+        .sum();
+  }
+
+  private static Stream<File> listFiles(File directory) {
+    return Stream.ofNullable(directory.listFiles()).flatMap(Arrays::stream);
   }
 
   /** Opens or creates the replica of {@code groupId}, which then recovers in the background. */

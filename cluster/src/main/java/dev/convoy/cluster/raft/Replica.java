@@ -5,6 +5,7 @@ import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,6 +22,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /** A step of a recovery that takes longer is logged. */
+  static final Duration SLOW_RECOVERY = Duration.ofSeconds(3);
+
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
   private static final long MAX_RESTART_MILLIS = 4000;
@@ -171,13 +176,24 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Returns false if the replica was closed first. */
   private boolean passGate(RecoveryGate gate) {
+    long startNanos = System.nanoTime();
+    String lastFailure = "none";
     for (long delayMillis = MIN_RETRY_MILLIS;
         !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       try {
         gate.catchUp(corruptFiles);
+        Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+        if (duration.compareTo(SLOW_RECOVERY) > 0) {
+          LOG.info(
+              "The replica of {} passed its recovery gate after {} ms; last failure: {}",
+              RaftHost.getGroupName(groupId),
+              duration.toMillis(),
+              lastFailure);
+        }
         return true;
       } catch (IOException | SqlException e) {
+        lastFailure = String.valueOf(e.getMessage());
         if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
           lastWarningNanos = System.nanoTime();
           LOG.warn(

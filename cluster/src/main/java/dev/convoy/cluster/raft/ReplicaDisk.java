@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * then hands it to JRaft; as a {@link LogView} it is valid until then.
  */
 final class ReplicaDisk implements LogView, JRaftServiceFactory {
+  static final String SNAPSHOT_DIRECTORY = "snapshot";
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisk.class);
 
   private final Path snapshotPath;
@@ -42,7 +44,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
    * Opens the files. With {@code hasPeers}, unreadable parts are dropped: an older disk remains.
    */
   ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers) throws IOException {
-    this.snapshotPath = directory.resolve("snapshot");
+    this.snapshotPath = directory.resolve(SNAPSHOT_DIRECTORY);
     this.options = options;
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options);

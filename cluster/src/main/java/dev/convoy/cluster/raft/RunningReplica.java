@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +35,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final JRaftNode node;
   private final StateApplier applier;
   private final OrderedExecutor appendExecutor;
+  private final long startNanos = System.nanoTime();
   private final SnapshotScheduler snapshotScheduler;
 
   private final AtomicBoolean isConfirming = new AtomicBoolean();
@@ -235,18 +237,19 @@ public final class RunningReplica<S extends ReplicatedState> {
         node.expireLeader();
       }
     } else if (!isCurrent && isConfirming.compareAndSet(false, true)) {
+      // A read that outlasts its timeout still counts: the replica may be replaying a long log.
       var _ =
           readIndex()
-              .thenRun(() -> isCurrent = true)
+              .thenRun(this::markCurrent)
+              .copy()
+              .orTimeout(host.getElectionTimeout().toMillis(), TimeUnit.MILLISECONDS)
               .whenComplete((_, _) -> isConfirming.set(false));
     }
     // Only a new entry makes JRaft notice that a new member has caught up, or save a new snapshot.
     if (!memberChange.isDone() || snapshotScheduler.needsEntry()) {
       var _ = propose(new byte[0], Object.class);
     }
-    if (isCurrent) {
-      snapshotScheduler.saveIfDue(maxLogBytes);
-    }
+    snapshotScheduler.saveIfDue(maxLogBytes);
   }
 
   /**
@@ -263,6 +266,18 @@ public final class RunningReplica<S extends ReplicatedState> {
           memberIds,
           survivorIds);
       node.resetPeers(PeerIds.toConfiguration(survivorIds));
+    }
+  }
+
+  private void markCurrent() {
+    boolean wasCurrent = isCurrent;
+    isCurrent = true;
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    if (!wasCurrent && duration.compareTo(Replica.SLOW_RECOVERY) > 0) {
+      LOG.info(
+          "The replica of {} became current {} ms after its recovery gate",
+          node.getGroupId(),
+          duration.toMillis());
     }
   }
 

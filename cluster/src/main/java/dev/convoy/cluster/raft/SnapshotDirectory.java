@@ -14,7 +14,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +22,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -65,20 +63,14 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     return true;
   }
 
-  /** Works around JRaft's copier, which removes staged files from the set that it iterates over. */
+  /** Only a copy starts from the staged files, and not {@code isEmpty}. */
   @Override
   public @Nullable SnapshotWriter create(boolean isEmpty) {
     if (isEmpty) {
       return super.create(true);
     }
-    LocalSnapshotWriter writer =
-        new LocalSnapshotWriter(
-            directory.resolve(STAGING_DIRECTORY).toString(), this, options.getRaftOptions()) {
-          @Override
-          public Set<String> listFiles() {
-            return Set.copyOf(super.listFiles());
-          }
-        };
+    SnapshotWriter writer =
+        new StagingWriter(directory.resolve(STAGING_DIRECTORY), this, options.getRaftOptions());
     try {
       return writer.init(null) ? writer : super.create(true);
     } catch (RuntimeException e) {

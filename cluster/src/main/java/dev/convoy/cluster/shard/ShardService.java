@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntToLongFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
 public final class ShardService {
@@ -98,6 +99,22 @@ public final class ShardService {
   /** Returns the free disk space beyond the reserve. Inserts are refused while it is negative. */
   public long getSpareBytes() {
     return spareBytes;
+  }
+
+  /** {@code snapshotBytes} measures the files of a shard whose replica is not running. */
+  public DiskUsage measureDiskUsage(IntToLongFunction snapshotBytes) {
+    Map<Integer, RunningReplica<ShardState>> running = getRunningReplicas();
+    long largestBytes =
+        running.values().stream()
+            .mapToLong(replica -> replica.getState().getStoredBytes())
+            .max()
+            .orElse(0);
+    long recoveringBytes =
+        replicas.keySet().stream()
+            .filter(shardId -> !running.containsKey(shardId))
+            .mapToLong(snapshotBytes::applyAsLong)
+            .sum();
+    return new DiskUsage(spareBytes, running.size(), largestBytes, recoveringBytes);
   }
 
   /** Measures the free space. Call several times a second. */

@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,6 +132,20 @@ final class RecoveryTest {
           () -> cluster.getNode(3).getStatus().nodes().getFirst().node().nodeId() == lostCount + 1);
       cluster.waitUntilUp();
       assertThat(accounts.read(4)).hasSize(110);
+    }
+  }
+
+  @Test
+  void refusesWritesAfterOnlyTheMetadataWasLost() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      LongStream.range(0, 10).forEach(id -> accounts.commitInsert(1, id, id + 1));
+      cluster.stop(1);
+      FileUtils.deleteDirectory(cluster.getDirectory(1).resolve("replicas/metadata").toFile());
+      cluster.start(1);
+      cluster.waitUntilUp();
+      Accounts recreated = Accounts.create(cluster, "accounts");
+      assertFailsWith(SqlState.DATA_CORRUPTED, () -> recreated.commitInsert(1, 20, 21));
     }
   }
 

@@ -30,6 +30,13 @@ final class PlacementTest {
         .values();
   }
 
+  /** Returns nodes that are up, with ids from 1. */
+  private static Map<Integer, NodeCondition> describeCapacities(int... capacities) {
+    return IntStream.range(0, capacities.length)
+        .boxed()
+        .collect(Collectors.toMap(i -> i + 1, i -> new NodeCondition(true, capacities[i])));
+  }
+
   /** Completes the planned moves until none is left. */
   private static Topology converge(Topology start, Set<Integer> lostIds) {
     Set<Integer> liveIds =
@@ -37,7 +44,9 @@ final class PlacementTest {
             .map(NodeDescriptor::nodeId)
             .filter(id -> !lostIds.contains(id))
             .collect(Collectors.toSet());
-    Topology topology = RepairPlanner.planRepairs(start, Maps.asMap(liveIds, _ -> 100L), lostIds);
+    Topology topology =
+        RepairPlanner.planRepairs(
+            start, Maps.asMap(liveIds, _ -> new NodeCondition(true, 200)), lostIds);
     if (topology.equals(start)) {
       return topology;
     }
@@ -92,7 +101,7 @@ final class PlacementTest {
         InitialPlacement.createTopology(describeNodes(1, 4, NodeRole.values()), 1, 3)
             .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
     assertThat(
-            RepairPlanner.planRepairs(topology, Map.of(1, 9L, 2, 9L, 3, 9L), Set.of(4)).getGroup(0))
+            RepairPlanner.planRepairs(topology, describeCapacities(9, 9, 9), Set.of(4)).getGroup(0))
         .isEqualTo(ReplicaSet.createStable(List.of(1, 2, 3)));
   }
 
@@ -100,12 +109,34 @@ final class PlacementTest {
   void movesReplicaOnlyToNodeWithRoom() {
     Topology topology =
         InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
-    assertThat(RepairPlanner.planRepairs(topology, Map.of(1, 0L, 2, 0L, 3, 0L), Set.of(6)))
+    assertThat(RepairPlanner.planRepairs(topology, describeCapacities(1, 1, 1), Set.of(6)))
         .isEqualTo(topology);
     assertThat(
-            RepairPlanner.planRepairs(topology, Map.of(1, 0L, 2, 1L, 3, 0L), Set.of(6))
+            RepairPlanner.planRepairs(topology, describeCapacities(1, 2, 1), Set.of(6))
                 .getGroup(1)
                 .targetNodeIds())
         .containsExactly(4, 5, 2);
+  }
+
+  @Test
+  void cancelsMoveThatDoesNotFitOrWhoseSourceIsBack() {
+    Topology stable = InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
+    Topology moving = stable.withGroup(1, new ReplicaSet(List.of(4, 5, 6), List.of(4, 5, 1)));
+    Topology swapping = moving.withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(6, 2, 3)));
+    assertThat(
+            RepairPlanner.planRepairs(moving, describeCapacities(2, 2, 2, 2, 2), Set.of()).shards())
+        .isEqualTo(moving.shards());
+    assertThat(
+            RepairPlanner.planRepairs(moving, describeCapacities(1, 1, 1, 1, 1), Set.of(6))
+                .shards())
+        .isEqualTo(stable.shards());
+    assertThat(
+            RepairPlanner.planRepairs(moving, describeCapacities(2, 2, 2, 2, 2, 2), Set.of())
+                .shards())
+        .isEqualTo(stable.shards());
+    assertThat(
+            RepairPlanner.planRepairs(swapping, describeCapacities(1, 1, 1, 1, 1, 1), Set.of())
+                .shards())
+        .isEqualTo(stable.shards());
   }
 }

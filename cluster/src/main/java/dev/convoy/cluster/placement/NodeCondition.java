@@ -1,0 +1,8 @@
+package dev.convoy.cluster.placement;
+
+/**
+ * A node that sends heartbeats.
+ *
+ * @param capacity how many shard replicas fit on its disk, including those that it has
+ */
+public record NodeCondition(boolean isUp, long capacity) {}
