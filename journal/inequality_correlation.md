@@ -12,7 +12,7 @@ overloaded, so only large ratios mean anything. Current figures are in `docs/sub
 
 | Problem | Options | Choice |
 |---|---|---|
-| `<>`, `OR`, interval containment | A residual predicate in the range join tests pairs again. Two dimensions cost a log factor and support fewer aggregates. | Signed sums of simpler correlations, each unnested by the ordinary rules. Interval containment: 640 ms, against 11,354 ms for a two-dimensional count. |
+| `<>`, `OR`, interval containment | A residual predicate in the range join tests pairs again. Two dimensions cost a log factor and support fewer aggregates. | Signed sums of simpler correlations, each unnested by the ordinary rules.  Interval containment takes 640 ms; two dimensions were not measured for it. |
 | `count(*) < 3` (q12) | A range join sorts and moves both sides. | Compare with the third largest value of the key: 77 ms, and only three inner rows per key leave a shard. |
 | 30 days of inner rows in the sort | One range join over partial aggregates makes every edge row a partial with wide types. | Edge rows in the range join; common rows in a plain aggregate that is added afterwards. |
 | Outer rows selected by `ship_date`, window on `shipped_at` | No constant bounds the window. | Aggregate the limits from the outer rows at run time. It costs a second scan. |

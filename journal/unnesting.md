@@ -47,6 +47,6 @@ averages 21 ms (459 nodes).
 ## Verification
 
 The recorded cases pass under every strategy and with randomized plans. A separate generator, aimed at ranges, splitting,
-coalescing and guards, compared about 38,000 queries with PostgreSQL 15 after the `stddev` fix, without a mismatch. Another 4,438
+coalescing and guards, compared about 36,000 queries with PostgreSQL 15 after the `stddev` fix, without a mismatch. Another 4,438
 had divisions by zero and scalar subqueries with several rows. PostgreSQL raised an error for 745 of them, and Convoy for
 exactly the same ones.

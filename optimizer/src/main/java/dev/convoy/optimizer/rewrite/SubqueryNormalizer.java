@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.rewrite;
 
-
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
@@ -52,6 +51,7 @@ final class SubqueryNormalizer {
 
                   default -> node;
                 });
+    result = rewriteScalarAggregates(result, new ConditionalArguments(context)::convertToFilters);
     result = rewriteScalarAggregates(result, new AggregateCoalescing(context)::coalesce);
     result = rewriteScalarAggregates(result, new ErrorDeferral(context)::deferErrors);
     result = rewriteScalarAggregates(result, new CorrelationSplitting(context)::split);

@@ -121,6 +121,7 @@ final class UnnestingTest {
         "SELECT avg(p.cost) + 2 * stddev(p.cost) FROM shipments p WHERE %s",
         "SELECT sum(p.cost) FROM shipments p WHERE (p.lane_id = s.lane_id OR p.customer_id = s.customer_id) AND p.shipped_at < s.shipped_at",
         "SELECT count(*) FILTER (WHERE p.cost > s.cost) FROM shipments p WHERE %s",
+        "SELECT avg(CASE WHEN p.cost > s.cost THEN 1 ELSE 0 END) FROM shipments p WHERE p.lane_id = s.lane_id",
         "SELECT avg(p.cost / p.weight_kg) FROM shipments p WHERE %s",
         "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY p.cost), count(DISTINCT p.carrier_id) FROM shipments p WHERE %s",
         "SELECT p.cost FROM shipments p WHERE %s ORDER BY p.cost DESC LIMIT 3",
