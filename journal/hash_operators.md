@@ -1,0 +1,87 @@
+# Hash aggregation and hash joins
+
+## Problem
+
+Scans feed aggregations and joins, and those take most of the CPU time of the freight mix. A general hash table costs 40 to 60 ns
+a row on q01's inner side, against a budget of about 5. The operators must also spill, and must not turn quadratic on a key that
+holds 40% of the rows.
+
+All figures come from a shared 32-core machine whose load average was mostly 40 to 150. They are CPU times, from a sampling
+profiler on one node (8 cores, 45 million shipments) or from single-thread loops. Identical runs differ by 20%, and at times by
+2 times. Where several changes landed together, the gain of one is the change in its own frames of the profile.
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Index of a key | Adaptive. Columns are packed into one long, with text numbered through its dictionary. That long addresses an array if the range is dense, else a table of 8-byte slots. Only wider keys are compared column by column. | Choosing from statistics: they are wrong exactly when it matters, and filters change the range. |
+| Spilling an aggregation | Freeze the table and partition the rows of new groups. No state is serialized, and frequent keys stay in memory. | Spilling states: a codec for every aggregate. |
+| Spilling a join | Recursive partitioning, 32 ways. A partition that does not shrink is joined in blocks, with one state byte per probe row. | |
+| Existence with a residual, built on the right | Rounds that give each undecided probe row a share of one batch of pairs. | |
+| The same, built on the left | One probe row at a time, unlinking decided build rows. | Rounds: the first batch would walk a frequent key's chain 2,048 times. |
+| `IN` with NULLs | One lookup for TRUE, and two passes over only the rows with a NULL operand. It covers residuals, several columns and both build sides. | A NULL flag per key, which is wrong for rows and residuals. |
+
+## What each change gained
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Runs of equal keys: one lookup per run, sums as differences of prefix sums | Sum and count by lane, ns a row (unclustered against clustered input) | 3.0 | 1.5 |
+| Vectorized search for the ends of long runs, and vectorized sums | q01, ms in those frames | 48 | 27 |
+| 8-byte slots that hold a bijective tag, instead of 16-byte slots | Distinct (lane, carrier), ns a row | 17-18 | 12 |
+| Widening a hashed multi-column key by 6 bits at a time | The same, one day of one shard in 64 | 22 | 12-13 |
+| The same | Seven days | 11 | 11 |
+| Runtime filter: a vectorized clamp, then a byte table | q03, ms in the filter | 99 | 20 |
+| Dictionaries kept through exchanges | q10, ms in text copying and hashing | 49 | no frame above 1.4 |
+| Dictionary-encoding the build payload | A three-way star join by text columns, ms | 710 | 270-360 |
+| Minimum and maximum without a branch | q06, ms in that loop | 24 | 15 |
+| Reordering a batch with at most 8 groups into runs | TPC-H q1 at scale 3, ms in total | 647 | 504 |
+| The same | q06, ms in accumulating | 33 | 31 |
+| Top-N per key by insertion instead of sorting a buffer | q12, ms in its largest frames | 17 | 6 |
+| Searching near the previous row's boundary | q02, ms in binary search | 161 | 90 |
+| Semi joins with unique keys skip the match states | q13, ms in those frames | 111 | no frame above 13 |
+| Sorting a percentile's values instead of its rows | Median by lane of 10 million rows, ms | 3,620 | 780 |
+| The same | One percentile of all those rows | 5,340 | 300 |
+| Transparent huge pages | q11, ms in total, two alternating pairs | 2,596, 2,376 | 2,186, 1,996 |
+| Publishing the key range of a spilled build | q04 with a 4 MB limit | scanned and spilled all invoices | not timed |
+
+Under a 128 MB limit q11 (10 million keys) takes 3,980 ms of CPU and spills 351 MB, against 1,743 ms in memory. With a 4 MB limit
+all 14 templates still give the right answers.
+
+## What did not work
+
+- **Lockstep binary search**, 128 searches advancing one level per pass so that their cache misses overlap: 198 ms against 161 on
+  q02. The probes of the frequent lane are nearly sorted and already hit the cache, so the bookkeeping was pure cost. On q13's
+  random probes it gained a little (84 against 103).
+- **A branch-free first pass in the array index**, which helps the hash table: 14 ms against 10 on q06, and 91 against 76 on q13.
+- **Growing small hash tables fourfold**: 6%, within the noise, for up to twice the cache footprint.
+- **Radix partitioning in memory**, 32 ways, in a throwaway prototype on 4 threads. A join of 1.3 million text keys per thread went
+  from 64 to 100 ns a row, because its probes were already batched. An aggregation of 2.3 million rows into 560,000 sparse groups
+  went from 45 to 25. That is the shape of TPC-H q18, which takes twice DuckDB's time, and it is the next thing to build. No freight
+  template has it, and it needs buffers that drain into per-partition tables, or else a long input with few groups would spill.
+- **A wrong guess**: selection loops ran 3 times slower in the server than alone, and the mitigation of speculative store
+  bypass was suspected. It is not active. Alone, the fused loop takes 0.55 ns a row, two passes 0.8 and a bit mask 0.75 to 1.2. The likely cause is other
+  processes on the same cores and caches.
+
+## Roofline
+
+The floor counts the rows that the chosen plan must touch, and is a rough estimate. Measured in isolated loops: 0.55 ns to test a
+value, 0.35 to update a cached state or gather a value, 3 for an access that misses the caches, and 60 to build and probe a text
+key. Assumed: 0.35 ns to decode a value, 5 to move a row between workers, 15 to sort one, and 3 ms per query. `docs/performance.md` compares the
+measured times with it.
+
+| Template | Work | Floor, CPU ms |
+|---|---|---|
+| q01 | 30M rows of 2 columns summed, 1M probed | 40 |
+| q02 | 29M summed, 3M moved, 2M sorted, 2M searches | 90 |
+| q03 | 37M tested on the carrier, a seventh of them read and looked up | 55 |
+| q04 | 1M built, 1M probed | 12 |
+| q05 | 7M tested, 1M aggregated | 10 |
+| q06 | 7M rows of 3 columns into 3 states, 1M probed | 25 |
+| q07 | 7M looked up, 2M moved and looked up | 45 |
+| q08 | 1M tested | 5 |
+| q09 | 7M tested | 10 |
+| q10 | 8M tested, 1M moved and probed twice | 20 |
+| q11 | 21M decoded and moved, 10M text keys | 780 |
+| q12 | 1M into a top-3, 1M probed | 9 |
+| q13 | 7M into a top-1, 3M moved, 1.2M sorted, 1M searches | 120 |
+| q14 | 4M tested by id, 2M joined | 15 |
