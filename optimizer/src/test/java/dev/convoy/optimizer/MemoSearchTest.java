@@ -45,6 +45,23 @@ class MemoSearchTest {
         .containsPattern("unnest.*chosen");
   }
 
+  @Test
+  void listsChosenFormWithLowestCost() {
+    for (String sql : QUERIES) {
+      for (OptimizedPlan.SubqueryAlternatives subquery : planner.planQuery(sql).subqueries()) {
+        double minCost =
+            subquery.forms().stream()
+                .mapToDouble(OptimizedPlan.CostedForm::cost)
+                .min()
+                .orElseThrow();
+        assertThat(subquery.forms())
+            .filteredOn(OptimizedPlan.CostedForm::isChosen)
+            .singleElement()
+            .matches(form -> form.cost() == minCost);
+      }
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"UNNEST", "MAGIC_SET", "BATCHED_APPLY"})
   void usesForcedStrategy(SubqueryStrategy strategy) {

@@ -10,6 +10,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.TopNPerKey;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ public final class Candidate {
   final RuntimeFilterEffect filterEffect;
 
   /** The forms among which a Choice node chose its only input. */
-  final OptimizedPlan.@Nullable SubqueryAlternatives alternatives;
+  final @Nullable Supplier<OptimizedPlan.SubqueryAlternatives> alternatives;
 
   private final double cost;
 
@@ -64,7 +65,7 @@ public final class Candidate {
       double busiestFraction,
       double ownCost,
       RuntimeFilterEffect filterEffect,
-      OptimizedPlan.@Nullable SubqueryAlternatives alternatives) {
+      @Nullable Supplier<OptimizedPlan.SubqueryAlternatives> alternatives) {
     this.node = node;
     this.inputs = inputs;
     this.distribution = distribution;

@@ -20,16 +20,6 @@ public final class ChoicePlanner {
       PlanSet output) {
     // Among forms of equal cost, the one listed last wins.
     for (Map.Entry<String, PlanSet> chosen : forms.reversed()) {
-      List<OptimizedPlan.CostedForm> costs =
-          forms.stream()
-              .map(
-                  form ->
-                      new OptimizedPlan.CostedForm(
-                          form.getKey(),
-                          form.getValue().getCheapest().getCost() / 1e6,
-                          form.equals(chosen)))
-              .toList();
-      var alternatives = new OptimizedPlan.SubqueryAlternatives(choice.description(), costs);
       RelationEstimate formEstimate =
           estimate.withRowCount(chosen.getValue().getCheapest().estimate.rowCount());
       for (Candidate candidate : chosen.getValue().getCandidates()) {
@@ -44,8 +34,26 @@ public final class ChoicePlanner {
                 candidate.busiestFraction,
                 0,
                 RuntimeFilterEffect.NONE,
-                alternatives));
+                () -> compareForms(choice, forms, chosen, distribution)));
       }
     }
+  }
+
+  /** Returns what each form costs if it delivers {@code distribution}, as the chosen one does. */
+  private static OptimizedPlan.SubqueryAlternatives compareForms(
+      Choice choice,
+      List<Map.Entry<String, PlanSet>> forms,
+      Map.Entry<String, PlanSet> chosen,
+      Distribution distribution) {
+    return new OptimizedPlan.SubqueryAlternatives(
+        choice.description(),
+        forms.stream()
+            .map(
+                form ->
+                    new OptimizedPlan.CostedForm(
+                        form.getKey(),
+                        form.getValue().findCheapest(distribution).getCost() / 1e6,
+                        form.equals(chosen)))
+            .toList());
   }
 }

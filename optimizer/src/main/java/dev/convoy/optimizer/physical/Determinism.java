@@ -46,6 +46,7 @@ public final class Determinism {
       case Limit _, TopNPerKey _, AsOfJoin _, Window _ -> false;
       case Aggregate aggregate ->
           !aggregate.isPartial()
+              && aggregate.keys().stream().allMatch(key -> key.type().isEqualityIdentity())
               && aggregate.aggregates().stream().allMatch(Determinism::isOrderIndependent);
       case RangeGroupJoin join ->
           join.aggregates().stream().allMatch(Determinism::isOrderIndependent);
@@ -53,7 +54,16 @@ public final class Determinism {
     };
   }
 
+  /**
+   * Which of 1.0 and 1.00 is the minimum, like the rounding of a floating-point sum, depends on the
+   * order of the rows.
+   */
   private static boolean isOrderIndependent(AggregateCall call) {
+    if (call.isDistinct() || call.name().equals("min") || call.name().equals("max")) {
+      return ORDER_INDEPENDENT_NAMES.contains(call.name())
+          && (call.name().equals("count")
+              || call.arguments().getFirst().type().isEqualityIdentity());
+    }
     return ORDER_INDEPENDENT_NAMES.contains(call.name())
         && call.output().type().getPhysicalType() != PhysicalType.DOUBLE;
   }

@@ -112,7 +112,7 @@ public final class PlanExtractor {
   private PlanNode extractNode(
       Candidate candidate, Set<Column> required, List<RuntimeFilter> filters) {
     if (candidate.alternatives != null) {
-      subqueries.add(candidate.alternatives);
+      subqueries.add(candidate.alternatives.get());
       return extractNode(candidate.inputs.getFirst(), required, filters);
     }
     PlanNode node =

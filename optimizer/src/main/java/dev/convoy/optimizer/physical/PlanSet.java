@@ -111,7 +111,10 @@ public final class PlanSet {
     return best;
   }
 
-  private Candidate findCheapest(Distribution required) {
+  /**
+   * Returns the cheapest candidate that delivers {@code required}, with at most one more exchange.
+   */
+  Candidate findCheapest(Distribution required) {
     Candidate best = null;
     for (Candidate candidate : candidates) {
       if (best != null && candidate.getCost() >= best.getCost()) {
