@@ -92,6 +92,11 @@ version column instead, which is constant, and so free, once the horizon has pas
 A CRC-32C cannot identify a file whose parts each end with their own CRC-32C: it is blind to their contents. Checkpoints
 use a 64-bit hash.
 
+The first 2 TB load left 15,700 segments on each replica, not the expected 2,000 to 3,000: one-core gateways had room for
+only small payloads, and merges fell behind. Merging that history then took 7% of every core, and loops over all segments
+in scans and key checks another 2% or more. Segments are now indexed in groups of at most 128 with a range per column, and
+old, rarely read ones are merged once in 5 minutes.
+
 ## Conflict checks
 
 A primary-key check is a scan, so it gets block pruning and Bloom filters without an index. An `UPDATE` of a million

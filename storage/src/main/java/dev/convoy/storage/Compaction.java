@@ -14,6 +14,8 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -48,9 +50,7 @@ final class Compaction implements AutoCloseable {
     this.job = job;
     this.table = table;
     this.files = files;
-    for (long id : job.command().segmentIds()) {
-      inputs.add(findSegment(id));
-    }
+    inputs.addAll(findInputs());
     types =
         Stream.concat(
                 StoredTable.getTypesWithRowId(table.getDescriptor()).stream(),
@@ -73,15 +73,23 @@ final class Compaction implements AutoCloseable {
     pin = files.pin();
   }
 
-  private StoredSegment findSegment(long id) {
-    return table.getSegments().stream()
-        .filter(stored -> stored.id() == id && stored.stamp().isCommitted())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.DATA_CORRUPTED,
-                    "table " + table.getDescriptor().name() + " has no committed segment " + id));
+  /** Returns the inputs with their current delete marks, in the command's order. */
+  private List<StoredSegment> findInputs() {
+    List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
+    Set<Long> idSet = new HashSet<>(ids);
+    List<StoredSegment> found =
+        ids.isEmpty()
+            ? List.of()
+            : table.getSegments().stream()
+                .filter(stored -> idSet.contains(stored.id()) && stored.stamp().isCommitted())
+                .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
+                .toList();
+    if (found.size() < ids.size()) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "table " + table.getDescriptor().name() + " lacks one of the committed segments " + ids);
+    }
+    return found;
   }
 
   private boolean isCollectable(@Nullable WriteStamp delete) {
@@ -170,8 +178,9 @@ final class Compaction implements AutoCloseable {
     for (int i = 0; i < recentRows.length; i++) {
       stampsByPosition[outputPositions[i]] = recent.findDeleteStamp(recentRows[i]);
     }
+    List<StoredSegment> current = findInputs();
     for (int input = 0; input < inputs.size(); input++) {
-      DeleteMarks marks = findSegment(inputs.get(input).id()).marks();
+      DeleteMarks marks = current.get(input).marks();
       for (int i = 0; i < marks.positions().length; i++) {
         int row = rowsByPosition.get(input)[marks.positions()[i]];
         if (row != DROPPED) {

@@ -6,7 +6,7 @@ import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.types.Interval;
 import dev.convoy.types.TypeKind;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -28,14 +28,23 @@ final class CompactionPlanner {
   private static final int ROWS_PER_COLLECTABLE_ROW = 50;
   private static final int MIN_COLLECTABLE_ROW_COUNT = 64;
 
+  // Merges are urgent among the newest segments that would fill this many jobs, and for much-read
+  // segments.
+  private static final int URGENT_FILL = 32;
+  private static final int URGENT_SCAN_COUNT = 64;
+  // Beyond this many segments all merges are urgent, because each segment takes a memory mapping.
+  private static final int URGENT_SEGMENT_COUNT = 16_384;
+
   private final StoredTable table;
   private final ReplicaState state;
   private final long settledBeforeNanos;
+  private final long compactionNumber;
 
   /** Segments created before {@code settledBeforeNanos} are not expected to get more neighbours. */
   CompactionPlanner(StoredTable table, ReplicaState state, long settledBeforeNanos) {
     this.table = table;
     this.state = state;
+    compactionNumber = state.compactionCount;
     this.settledBeforeNanos = settledBeforeNanos;
   }
 
@@ -52,19 +61,30 @@ final class CompactionPlanner {
     return isDue ? Optional.of(createCommand(List.of(), state.resolvedVersion)) : Optional.empty();
   }
 
-  Optional<ShardCommand.Compact> planMerge() {
-    List<StoredSegment> committed =
-        table.getSegments().stream().filter(stored -> stored.stamp().isCommitted()).toList();
+  /**
+   * Needs no lock. Old segments that are rarely read are merged only if {@code
+   * includesColdSegments}.
+   */
+  Optional<ShardCommand.Compact> planMerge(boolean includesColdSegments) {
     // Newest first: those are read most, and merges lag behind a large load.
-    List<Candidate> small =
-        committed.stream()
-            .map(this::createCandidate)
-            .filter(candidate -> candidate.fill() < SMALL_FILL)
-            .sorted(
-                Comparator.comparingLong(Candidate::lastDay)
-                    .thenComparingLong(candidate -> candidate.stored().id())
-                    .reversed())
+    List<StoredSegment> committed =
+        table.getSegments().reversed().stream()
+            .filter(stored -> stored.stamp().isCommitted())
             .toList();
+    boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
+    List<Candidate> small = new ArrayList<>();
+    double newerFill = 0;
+    for (StoredSegment stored : committed) {
+      if (includesAll
+          || newerFill < URGENT_FILL
+          || stored.segment().getScanCount() >= URGENT_SCAN_COUNT) {
+        Candidate candidate = createCandidate(stored);
+        newerFill += candidate.fill();
+        if (candidate.fill() < SMALL_FILL) {
+          small.add(candidate);
+        }
+      }
+    }
     return findNeighbours(small, true)
         .or(() -> findNeighbours(small, false))
         .or(() -> committed.stream().filter(this::hasManyCollectableRows).findFirst().map(List::of))
@@ -73,7 +93,7 @@ final class CompactionPlanner {
 
   private ShardCommand.Compact createCommand(List<StoredSegment> inputs, long recentRowsVersion) {
     return new ShardCommand.Compact(
-        state.compactionCount,
+        compactionNumber,
         table.getDescriptor().tableId(),
         inputs.stream().mapToLong(StoredSegment::id).sorted().toArray(),
         recentRowsVersion,

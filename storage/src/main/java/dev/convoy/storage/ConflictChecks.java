@@ -105,7 +105,13 @@ final class ConflictChecks {
     }
     var statistics = Arrays.stream(longs.getValues(), 0, keys.getRowCount()).summaryStatistics();
     int ordinal = table.getDescriptor().primaryKey().getFirst();
-    for (StoredSegment stored : table.getSegments()) {
+    for (StoredSegment stored :
+        table
+            .getSegmentIndex()
+            .findSegments(
+                (minimums, maximums) ->
+                    minimums[ordinal] <= statistics.getMax()
+                        && maximums[ordinal] >= statistics.getMin())) {
       ColumnHeader column = stored.segment().getColumn(ordinal);
       if (column.minimum() <= statistics.getMax() && column.maximum() >= statistics.getMin()) {
         return false;

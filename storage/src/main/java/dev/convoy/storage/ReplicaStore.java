@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +27,18 @@ public final class ReplicaStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
 
+  // Each merge slows one shard, and with it every query, so merges that gain little are rare.
+  private static final Duration COLD_MERGE_INTERVAL = Duration.ofMinutes(5);
+
   private final SegmentFiles files;
   private final Executor compactionExecutor;
   private final Consumer<SqlException> corruptionListener;
   // Held by whatever changes the state or needs all of it.
   private final Object commandLock = new Object();
   private volatile ReplicaState state;
+  private volatile long fruitlessSearchNanos = System.nanoTime();
+  private volatile long coldSearchNanos =
+      System.nanoTime() - ThreadLocalRandom.current().nextLong(COLD_MERGE_INTERVAL.toNanos());
   private boolean isCompacting;
   private boolean isClosed;
 
@@ -118,26 +125,48 @@ public final class ReplicaStore implements AutoCloseable {
    * running here.
    */
   public Optional<ShardCommand.Compact> planCompaction() {
-    return planCompaction(SETTLING_TIME);
+    return planCompaction(SETTLING_TIME, COLD_MERGE_INTERVAL);
   }
 
-  Optional<ShardCommand.Compact> planCompaction(Duration settlingTime) {
+  Optional<ShardCommand.Compact> planCompaction(Duration settlingTime, Duration coldMergeInterval) {
+    long now = System.nanoTime();
+    List<CompactionPlanner> planners;
     synchronized (commandLock) {
       ReplicaState current = state;
       if (!current.compactionJobs.isEmpty()) {
         return Optional.empty();
       }
-      long settledBeforeNanos = System.nanoTime() - settlingTime.toNanos();
-      List<CompactionPlanner> planners =
+      planners =
           current.tables.values().stream()
               .filter(table -> !current.dropVersions.containsKey(table.getDescriptor().tableId()))
-              .map(table -> new CompactionPlanner(table, current, settledBeforeNanos))
+              .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
               .toList();
-      return planners.stream()
-          .flatMap(planner -> planner.planFlush().stream())
-          .findFirst()
-          .or(() -> planners.stream().flatMap(planner -> planner.planMerge().stream()).findFirst());
+      Optional<ShardCommand.Compact> flush =
+          planners.stream().flatMap(planner -> planner.planFlush().stream()).findFirst();
+      if (flush.isPresent()) {
+        return flush;
+      }
     }
+    // The search visits every segment, so one that finds nothing is not repeated at once.
+    if (now - fruitlessSearchNanos < settlingTime.toNanos()) {
+      return Optional.empty();
+    }
+    Optional<ShardCommand.Compact> merge = planMerge(planners, false);
+    if (merge.isEmpty()) {
+      fruitlessSearchNanos = now;
+      if (now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+        coldSearchNanos = now;
+        merge = planMerge(planners, true);
+      }
+    }
+    return merge;
+  }
+
+  private static Optional<ShardCommand.Compact> planMerge(
+      List<CompactionPlanner> planners, boolean includesColdSegments) {
+    return planners.stream()
+        .flatMap(planner -> planner.planMerge(includesColdSegments).stream())
+        .findFirst();
   }
 
   /**

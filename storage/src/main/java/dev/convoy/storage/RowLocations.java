@@ -9,14 +9,15 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the rows with some ids are stored in a table. Positions and indexes ascend. */
-record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentIndex, int rowCount) {
+record RowLocations(
+    int[] recentRows, NavigableMap<Integer, int[]> positionsBySegmentIndex, int rowCount) {
   static RowLocations find(StoredTable table, long[] rowIds) {
     ValueSet ids = ValueSet.ofValues(rowIds);
     int rowIdOrdinal = StoredTable.getRowIdOrdinal(table.getDescriptor());
@@ -26,10 +27,11 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
             .filter(row -> !recent.getInsertStamp(row).isAborted())
             .toArray();
     int rowCount = recentRows.length;
-    Map<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
+    NavigableMap<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
 
     ValueSelector selector = new ValueSelector();
-    List<StoredSegment> segments = table.getSegments();
+    // Recent days are changed most, and come last.
+    List<StoredSegment> segments = rowCount < rowIds.length ? table.getSegments() : List.of();
     for (int index = segments.size() - 1; index >= 0 && rowCount < rowIds.length; index--) {
       Segment segment = segments.get(index).segment();
       int[] positions =
@@ -79,6 +81,8 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
 
   Stream<RowStamps> streamStamps(StoredTable table) {
     RecentRows recent = table.getRecentRows();
+    List<StoredSegment> segments =
+        positionsBySegmentIndex.isEmpty() ? List.of() : table.getSegments();
     return Stream.concat(
         Arrays.stream(recentRows)
             .mapToObj(
@@ -86,7 +90,7 @@ record RowLocations(int[] recentRows, Map<Integer, int[]> positionsBySegmentInde
         positionsBySegmentIndex.entrySet().stream()
             .flatMap(
                 entry -> {
-                  StoredSegment stored = table.getSegments().get(entry.getKey());
+                  StoredSegment stored = segments.get(entry.getKey());
                   return Arrays.stream(entry.getValue())
                       .mapToObj(
                           position ->

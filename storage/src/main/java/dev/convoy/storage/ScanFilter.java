@@ -89,6 +89,26 @@ final class ScanFilter {
     }
   }
 
+  /** See {@link SegmentIndex.RangeTest}. */
+  boolean mayMatchRanges(long[] minimums, long[] maximums) {
+    for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
+      int ordinal = storedOrdinals[entry.getKey()];
+      if (!entry.getValue().containsNull()
+          && !entry.getValue().overlaps(minimums[ordinal], maximums[ordinal])) {
+        return false;
+      }
+    }
+    for (ScanRequest.ColumnKeyFilter keyFilter : request.keyFilters()) {
+      int ordinal = storedOrdinals[getColumnIndex(keyFilter.column())];
+      if (keyFilter.column().type().getPhysicalType() == PhysicalType.LONG
+          && (minimums[ordinal] > maximums[ordinal]
+              || !keyFilter.filter().mayOverlap(minimums[ordinal], maximums[ordinal]))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   ScanRequest getRequest() {
     return request;
   }

@@ -119,6 +119,7 @@ final class SegmentScanner {
   /** Moves to {@code next}, a candidate. */
   void openSegment(StoredSegment next) {
     Segment segment = next.segment();
+    segment.recordScan();
     stored = next;
     matchingBlockCount = 0;
     for (ColumnReader reader : readers) {

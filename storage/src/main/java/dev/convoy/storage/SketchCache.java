@@ -1,20 +1,21 @@
 package dev.convoy.storage;
 
 import dev.convoy.storage.segment.DistinctSketch;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The merged distinct-count sketches of a table's large segments, so that a summary reads only new
- * ones. Thread-safe.
+ * The merged distinct-count sketches of a table, so that a summary of a large table reads only new
+ * segments. Thread-safe.
  */
 final class SketchCache {
-  // Smaller segments are likely to be merged, which would invalidate the cache.
-  private static final int MIN_CACHED_ROW_COUNT = 1 << 16;
+  // Up to this many segments, the sketches are merged anew, which forgets the values of removed
+  // rows.
+  private static final int MAX_REBUILT_SEGMENT_COUNT = 256;
 
-  private final Set<Long> segmentIds = new HashSet<>();
+  private Set<Long> segmentIds = Set.of();
   private List<DistinctSketch> cached = List.of();
 
   /**
@@ -22,30 +23,23 @@ final class SketchCache {
    * segments}.
    */
   synchronized List<DistinctSketch> mergeSketches(List<StoredSegment> segments, int columnCount) {
-    if (cached.isEmpty()
-        || segments.stream().filter(stored -> segmentIds.contains(stored.id())).count()
-            < segmentIds.size()) {
-      segmentIds.clear();
-      cached = createSketches(columnCount);
+    if (cached.isEmpty() || segments.size() <= MAX_REBUILT_SEGMENT_COUNT) {
+      segmentIds = Set.of();
+      cached = Stream.generate(DistinctSketch::new).limit(columnCount).toList();
     }
-    List<DistinctSketch> merged = createSketches(columnCount);
     for (StoredSegment stored : segments) {
-      boolean isCached = stored.segment().getRowCount() >= MIN_CACHED_ROW_COUNT;
-      if (!isCached || segmentIds.add(stored.id())) {
-        for (int ordinal = 0; ordinal < columnCount; ordinal++) {
-          (isCached ? cached : merged)
-              .get(ordinal)
-              .addSketch(stored.segment().readDistinctSketch(ordinal));
-        }
+      for (int ordinal = 0; ordinal < columnCount && !segmentIds.contains(stored.id()); ordinal++) {
+        cached.get(ordinal).addSketch(stored.segment().readDistinctSketch(ordinal));
       }
     }
-    for (int ordinal = 0; ordinal < columnCount; ordinal++) {
-      merged.get(ordinal).addSketch(cached.get(ordinal).toByteArray());
-    }
-    return merged;
-  }
-
-  private static List<DistinctSketch> createSketches(int count) {
-    return Stream.generate(DistinctSketch::new).limit(count).toList();
+    segmentIds = segments.stream().map(StoredSegment::id).collect(Collectors.toSet());
+    return cached.stream()
+        .map(
+            sketch -> {
+              DistinctSketch copy = new DistinctSketch();
+              copy.addSketch(sketch.toByteArray());
+              return copy;
+            })
+        .toList();
   }
 }

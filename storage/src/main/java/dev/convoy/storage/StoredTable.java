@@ -17,8 +17,7 @@ final class StoredTable {
   private final TableDescriptor descriptor;
   private final SegmentFiles files;
   private final SketchCache sketchCache = new SketchCache();
-  // Replaced on every change, so that a scan can keep it.
-  private List<StoredSegment> segments = List.of();
+  private SegmentIndex segments = SegmentIndex.EMPTY;
   private RecentRows recentRows;
 
   StoredTable(TableDescriptor descriptor, SegmentFiles files) {
@@ -47,7 +46,11 @@ final class StoredTable {
     return sketchCache;
   }
 
-  synchronized List<StoredSegment> getSegments() {
+  List<StoredSegment> getSegments() {
+    return getSegmentIndex().listSegments();
+  }
+
+  synchronized SegmentIndex getSegmentIndex() {
     return segments;
   }
 
@@ -61,13 +64,13 @@ final class StoredTable {
   synchronized Contents captureContents(ScanFilter filter, Visibility visibility) {
     Batch recent =
         recentRows.copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
-    return new Contents(segments, recent, files.pin());
+    return new Contents(segments.findSegments(filter::mayMatchRanges), recent, files.pin());
   }
 
   /** Counts the rows that exist if every pending transaction commits. */
   synchronized long estimateRowCount() {
     long rowCount = 0;
-    for (StoredSegment stored : segments) {
+    for (StoredSegment stored : segments.listSegments()) {
       rowCount +=
           stored.segment().getRowCount() - stored.marks().count(stamp -> !stamp.isAborted());
     }
@@ -94,18 +97,19 @@ final class StoredTable {
   void replaceContents(
       Predicate<StoredSegment> isRemoved, List<StoredSegment> added, RecentRows newRecentRows) {
     List<StoredSegment> removed = new ArrayList<>();
+    SegmentIndex newSegments = getSegmentIndex().remove(isRemoved, removed);
+    for (StoredSegment stored : added) {
+      newSegments = newSegments.add(stored);
+    }
     synchronized (this) {
-      List<StoredSegment> retained = new ArrayList<>(segments.size() + added.size());
-      segments.forEach(stored -> (isRemoved.test(stored) ? removed : retained).add(stored));
-      retained.addAll(added);
-      segments = retained;
+      segments = newSegments;
       recentRows = newRecentRows;
     }
     files.retire(removed);
   }
 
-  void addSegment(StoredSegment stored) {
-    replaceContents(_ -> false, List.of(stored), getRecentRows());
+  synchronized void addSegment(StoredSegment stored) {
+    segments = segments.add(stored);
   }
 
   void removeSegments(Predicate<StoredSegment> isRemoved) {
@@ -121,17 +125,7 @@ final class StoredTable {
       recentRows.markDeleted(row, stamp);
     }
     if (!locations.positionsBySegmentIndex().isEmpty()) {
-      List<StoredSegment> marked = new ArrayList<>(segments);
-      locations
-          .positionsBySegmentIndex()
-          .forEach(
-              (index, positions) ->
-                  marked.set(
-                      index,
-                      marked
-                          .get(index)
-                          .withMarks(marked.get(index).marks().add(positions, stamp))));
-      segments = marked;
+      segments = segments.addMarks(locations.positionsBySegmentIndex(), stamp);
     }
   }
 }

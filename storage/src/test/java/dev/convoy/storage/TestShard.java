@@ -157,7 +157,7 @@ final class TestShard implements AutoCloseable {
 
   /** Logs the next compaction without running it. */
   boolean logCompaction() {
-    return store.planCompaction(Duration.ZERO).map(this::apply).isPresent();
+    return store.planCompaction(Duration.ZERO, Duration.ZERO).map(this::apply).isPresent();
   }
 
   void compactFully() {

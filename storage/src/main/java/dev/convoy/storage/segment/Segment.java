@@ -27,6 +27,7 @@ public final class Segment implements AutoCloseable {
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
   private final long instanceId = INSTANCE_COUNT.incrementAndGet();
+  private final AtomicLong scanCount = new AtomicLong();
   private final Path path;
   private final Arena arena;
   private final MemorySegment mapping;
@@ -134,6 +135,19 @@ public final class Segment implements AutoCloseable {
 
   public int getRowCount() {
     return blockStarts[blockStarts.length - 1];
+  }
+
+  /** Includes the hidden columns. */
+  public int getColumnCount() {
+    return columns.length;
+  }
+
+  public void recordScan() {
+    scanCount.incrementAndGet();
+  }
+
+  public long getScanCount() {
+    return scanCount.get();
   }
 
   public int getBlockCount() {
