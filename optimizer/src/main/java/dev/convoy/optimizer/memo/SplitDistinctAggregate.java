@@ -8,6 +8,7 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +46,13 @@ final class SplitDistinctAggregate implements ExplorationRule {
     for (AggregateCall call : distinctCalls) {
       boolean hasDuplicates =
           !PlanNode.concatenate(aggregate.keys(), call.arguments()).containsAll(innerKeys);
+      // DISTINCT also sorts the values of array_agg and string_agg, as in PostgreSQL.
       outerCalls.add(
           new AggregateCall(
               call.output(),
               call.name(),
               call.arguments(),
-              hasDuplicates,
+              hasDuplicates || AggregateRegistry.isHolistic(call.name()),
               call.filter(),
               call.order()));
     }
