@@ -157,11 +157,10 @@ public final class Replica<S extends ReplicatedState> {
     ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers());
     try {
       corruptFiles.clear();
-      long snapshotBytes =
-          disk.getSnapshots().listFileSizes().values().stream().mapToLong(Long::longValue).sum();
+      long snapshotBytes = host.measureSnapshotBytes(groupId);
       // A single replica starts in any case, because its other files are still readable.
       if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
-        corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory, _ -> true));
+        corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
       }
       session = new Session<>(disk, null);
       if (passGate(new RecoveryGate(host, groupId, disk, this::isClosed))) {

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
-  private static final long APPLY_TIMEOUT_MILLIS = 700;
+  private static final long APPLY_TIMEOUT_MILLIS = 200;
   private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 

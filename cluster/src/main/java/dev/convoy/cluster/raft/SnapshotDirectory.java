@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -126,34 +125,37 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
         .map(_ -> entry);
   }
 
-  Map<String, Long> listFileSizes() throws IOException {
+  /** Returns the checksums of the state's files, by name. */
+  Map<String, String> readChecksums() throws IOException {
     try (SnapshotReader reader = getLastSnapshotIndex() == 0 ? null : open()) {
       return reader == null
           ? Map.of()
           : reader.listFiles().stream()
+              .filter(name -> !name.equals(IDENTITY_FILE))
               .collect(
                   Collectors.toMap(
-                      name -> name, name -> Path.of(reader.getPath(), name).toFile().length()));
+                      name -> name,
+                      name -> ((LocalFileMeta) reader.getFileMeta(name)).getChecksum()));
     }
   }
 
-  /** Reads the snapshot's files that {@code isSelected} accepts; returns those that are corrupt. */
-  List<String> findCorruptFiles(ReplicatedState.Factory<?> factory, Predicate<String> isSelected)
-      throws IOException {
-    try (SnapshotReader reader = open()) {
-      if (reader == null) {
-        return List.of();
-      }
-      return reader.listFiles().stream()
-          .filter(name -> !name.equals(IDENTITY_FILE) && isSelected.test(name))
-          .filter(
-              name ->
-                  !factory.isFileIntact(
-                      Path.of(reader.getPath()),
-                      name,
-                      ((LocalFileMeta) reader.getFileMeta(name)).getChecksum()))
-          .toList();
-    }
+  /** Returns the size of a file of the current snapshot, or 0 if it has none of that name. */
+  long getFileSize(String name) {
+    return getCurrentDirectory().resolve(name).toFile().length();
+  }
+
+  boolean isFileIntact(ReplicatedState.Factory<?> factory, String name, String checksum) {
+    return factory.isFileIntact(getCurrentDirectory(), name, checksum);
+  }
+
+  /**
+   * Reads every file, and returns the names of those that are corrupt. No save may run meanwhile.
+   */
+  List<String> findCorruptFiles(ReplicatedState.Factory<?> factory) throws IOException {
+    return readChecksums().entrySet().stream()
+        .filter(file -> !isFileIntact(factory, file.getKey(), file.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Discards the snapshot, and keeps its other files for the next copy. Reopen afterwards. */

@@ -9,12 +9,14 @@ import java.util.concurrent.TimeUnit;
  */
 final class SnapshotScheduler {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_GARBAGE_BYTES = 128 << 20;
+
+  /** Deleted files may take this much space, or an eighth of the stored bytes if that is more. */
+  private static final long MIN_GARBAGE_LIMIT_BYTES = 128 << 20;
 
   /** A save links every file, so the idle interval grows by this much per unit of stored bytes. */
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private static final long STORED_BYTES_PER_INTERVAL = 256 << 20;
+  private static final long STORED_BYTES_PER_INTERVAL = 64 << 20;
 
   private final JRaftNode node;
   private final RaftLog log;
@@ -59,7 +61,9 @@ final class SnapshotScheduler {
 
   private boolean hasGarbage() {
     return state.getDeletedBytes() - savedDeletedBytes
-        > (isIdleIntervalOver() ? 0 : MAX_GARBAGE_BYTES);
+        > (isIdleIntervalOver()
+            ? 0
+            : Math.max(MIN_GARBAGE_LIMIT_BYTES, state.getStoredBytes() / 8));
   }
 
   private boolean isIdleIntervalOver() {

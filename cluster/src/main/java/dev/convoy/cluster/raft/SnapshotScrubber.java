@@ -14,7 +14,7 @@ final class SnapshotScrubber {
   /** A snapshot up to this size is checked at every start instead. */
   static final long MAX_STARTUP_BYTES = 64 << 20;
 
-  private static final Duration FIRST_DELAY = Duration.ofMinutes(10);
+  private static final Duration FIRST_DELAY = Duration.ofHours(1);
   private static final Duration INTERVAL = Duration.ofDays(1);
   private static final long BYTES_PER_SECOND = 2 << 20;
 
@@ -36,15 +36,22 @@ final class SnapshotScrubber {
     for (Duration delay = FIRST_DELAY;
         !stopRequests.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
         delay = INTERVAL) {
-      for (Map.Entry<String, Long> file : snapshots.listFileSizes().entrySet()) {
-        if (!snapshots.findCorruptFiles(factory, file.getKey()::equals).isEmpty()) {
+      for (Map.Entry<String, String> file : snapshots.readChecksums().entrySet()) {
+        long byteCount = snapshots.getFileSize(file.getKey());
+        if (byteCount > 0 && isCorrupt(file.getKey(), file.getValue())) {
           corruptionListener.run();
         }
-        if (stopRequests.tryAcquire(
-            1000 * file.getValue() / BYTES_PER_SECOND, TimeUnit.MILLISECONDS)) {
+        if (stopRequests.tryAcquire(1000 * byteCount / BYTES_PER_SECOND, TimeUnit.MILLISECONDS)) {
           return;
         }
       }
     }
+  }
+
+  /** A mismatch counts only if it is not due to a newer snapshot. */
+  private boolean isCorrupt(String name, String checksum) throws IOException {
+    return !snapshots.isFileIntact(factory, name, checksum)
+        && checksum.equals(snapshots.readChecksums().get(name))
+        && !snapshots.isFileIntact(factory, name, checksum);
   }
 }

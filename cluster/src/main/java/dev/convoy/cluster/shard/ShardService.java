@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
@@ -29,11 +30,15 @@ public final class ShardService {
   private static final long WINDOW_BYTES = 8 << 20;
 
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
   private final int localNodeId;
   private final Path directory;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
+  private DiskUsage usage = DiskUsage.UNKNOWN;
+  private List<Integer> measuredIds = List.of();
+  private long measuredNanos;
   private volatile long spareBytes;
   private volatile List<Integer> fullPeerIds = List.of();
 
@@ -102,19 +107,25 @@ public final class ShardService {
   }
 
   /** {@code snapshotBytes} measures the files of a shard whose replica is not running. */
-  public DiskUsage measureDiskUsage(IntToLongFunction snapshotBytes) {
+  public synchronized DiskUsage measureDiskUsage(IntToLongFunction snapshotBytes) {
     Map<Integer, RunningReplica<ShardState>> running = getRunningReplicas();
     long largestBytes =
         running.values().stream()
             .mapToLong(replica -> replica.getState().getStoredBytes())
             .max()
             .orElse(0);
-    long recoveringBytes =
-        replicas.keySet().stream()
-            .filter(shardId -> !running.containsKey(shardId))
-            .mapToLong(snapshotBytes::applyAsLong)
-            .sum();
-    return new DiskUsage(spareBytes, running.size(), largestBytes, recoveringBytes);
+    List<Integer> recoveringIds =
+        replicas.keySet().stream().filter(shardId -> !running.containsKey(shardId)).toList();
+    // Listing thousands of files is too slow for every heartbeat. Free space is measured with them.
+    if (recoveringIds.isEmpty()
+        || !recoveringIds.equals(measuredIds)
+        || System.nanoTime() - measuredNanos > MEASUREMENT_INTERVAL_NANOS) {
+      measuredIds = recoveringIds;
+      measuredNanos = System.nanoTime();
+      long recoveringBytes = recoveringIds.stream().mapToLong(snapshotBytes::applyAsLong).sum();
+      usage = new DiskUsage(spareBytes, running.size(), largestBytes, recoveringBytes);
+    }
+    return usage;
   }
 
   /** Measures the free space. Call several times a second. */

@@ -10,8 +10,11 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.io.File;
@@ -38,6 +41,7 @@ import org.apache.commons.io.FileUtils;
 /** Nodes in one process, with real sockets and disks. Node ids start at 1. */
 final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
+  private static final Duration MAX_LAG = Duration.ofSeconds(5);
   private static final long MAX_LOG_BYTES = 32 << 10;
   private static final List<NodeRole> ALL_ROLES = List.of(NodeRole.DATA, NodeRole.METADATA);
 
@@ -185,14 +189,28 @@ final class TestCluster implements AutoCloseable {
       Snapshot snapshot, TableDescriptor table, List<Integer> ordinals, int shardId, int nodeId) {
     List<List<Object>> rows = new ArrayList<>();
     try (BatchSource source =
-        getNode(nodeId)
-            .openShard(shardId, snapshot.getReadToken(shardId))
+        openReplica(snapshot, shardId, nodeId)
             .scan(ScanRequest.createUnfiltered(table, ordinals))) {
       for (Batch batch; (batch = source.readBatch()) != null; ) {
         IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add);
       }
     }
     return rows;
+  }
+
+  /** Waits for a replica that lags, where a query would move to another. */
+  private TableReader openReplica(Snapshot snapshot, int shardId, int nodeId) {
+    for (long deadlineNanos = System.nanoTime() + MAX_LAG.toNanos();
+        ;
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20))) {
+      try {
+        return getNode(nodeId).openShard(shardId, snapshot.getReadToken(shardId));
+      } catch (SqlException e) {
+        if (e.getState() != SqlState.CANNOT_CONNECT_NOW || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Reads each shard from all of its running replicas, and requires that they agree. */
