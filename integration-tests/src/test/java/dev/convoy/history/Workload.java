@@ -42,6 +42,15 @@ final class Workload implements AutoCloseable {
     this.history = history;
     random = new SplittableRandom(seed);
     try (Connection connection = cluster.openConnection(0, Duration.ofMinutes(2))) {
+      String oldTables =
+          Sql.queryText(
+              connection,
+              "SELECT tablename FROM pg_tables WHERE tablename ~ '^history_(accounts|entries|markers|counters|tokens|registers|created_\\d+)$'");
+      if (!oldTables.isEmpty()) {
+        Sql.executeStatement(
+            connection,
+            "DROP TABLE " + oldTables.substring(0, oldTables.length() - 1).replace(';', ','));
+      }
       for (String sql : WorkloadSql.createSetup()) {
         Sql.executeStatement(connection, sql);
       }

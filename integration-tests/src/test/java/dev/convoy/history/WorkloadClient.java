@@ -116,6 +116,9 @@ final class WorkloadClient implements AutoCloseable {
       case COPY -> copyEntries(writeId);
       case REPLICATED_INSERT ->
           executeStatement("INSERT INTO history_markers VALUES (" + writeId + ")");
+      case CREATE_TABLE ->
+          executeStatement(
+              "CREATE TABLE history_created_" + writeId + " AS SELECT generate_series(1, 8)");
       case UPDATE ->
           executeStatement(
               "UPDATE history_counters SET update_count = update_count + 1 WHERE write_id = "

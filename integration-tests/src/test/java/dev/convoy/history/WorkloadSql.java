@@ -25,7 +25,6 @@ final class WorkloadSql {
 
   static List<String> createSetup() {
     return List.of(
-        "DROP TABLE IF EXISTS history_accounts, history_entries, history_markers, history_counters, history_tokens, history_registers",
         "CREATE TABLE history_accounts (account_id integer PRIMARY KEY, balance bigint NOT NULL)",
         // No primary key, which would hide a write that is applied twice.
         "CREATE TABLE history_entries (row_key bigint, write_id integer, account_id integer, amount integer) WITH (shard_key = 'row_key', sort_key = 'write_id')",
@@ -148,6 +147,8 @@ final class WorkloadSql {
                 + inRange
                 + " GROUP BY write_id",
         "SELECT write_id, 1, NULL FROM history_markers WHERE " + inRange,
+        "SELECT write_id, 1, NULL FROM (SELECT substring(tablename FROM '^history_created_(\\d+)$')::integer AS write_id FROM pg_tables) created WHERE "
+            + inRange,
         "SELECT write_id, sum(update_count), NULL FROM history_counters WHERE "
             + inRange
             + " GROUP BY write_id",

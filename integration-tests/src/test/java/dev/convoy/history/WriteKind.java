@@ -11,6 +11,8 @@ enum WriteKind {
   /** Large enough to be replicated as encoded segments. */
   COPY(3000),
   REPLICATED_INSERT(1),
+  /** Its trace is a row of pg_tables, so schema changes are checked as part of the snapshot. */
+  CREATE_TABLE(1),
   UPDATE(4),
   DELETE(4),
   /** Appends its id to two of three rows that concurrent writes update too. */
@@ -33,7 +35,9 @@ enum WriteKind {
           SAVEPOINT_TRANSFER,
           APPEND,
           ROLLED_BACK_TRANSFER);
-  private static final int COPY_PERIOD = 200;
+
+  /** Once in this many writes, a COPY and a CREATE TABLE take the place of an insert. */
+  private static final int RARE_PERIOD = 200;
 
   private final int traceCount;
 
@@ -46,8 +50,11 @@ enum WriteKind {
   }
 
   static WriteKind fromWriteId(int writeId) {
-    return writeId % COPY_PERIOD == CYCLE.indexOf(INSERT)
-        ? COPY
+    if (writeId % RARE_PERIOD == CYCLE.indexOf(INSERT)) {
+      return COPY;
+    }
+    return writeId % RARE_PERIOD == CYCLE.lastIndexOf(INSERT)
+        ? CREATE_TABLE
         : CYCLE.get(writeId % CYCLE.size());
   }
 }
