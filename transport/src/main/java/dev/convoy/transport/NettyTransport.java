@@ -239,6 +239,10 @@ final class NettyTransport implements Transport, Connection.Listener {
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null && connection.isOutbound() && !connection.isGreeted()) {
       peer.markRefused();
+    } else if (peer != null
+        && connection.isOutbound()
+        && connection.getTrafficClass() == TrafficClass.CONTROL) {
+      peer.markPingLost();
     }
     if (connection.isOutbound() || connection.isGreeted()) {
       probe(connection.getPeerId());
@@ -253,7 +257,14 @@ final class NettyTransport implements Transport, Connection.Listener {
   }
 
   private void reportDisconnect(int nodeId) {
-    disconnectListeners.forEach(listener -> listener.accept(nodeId));
+    for (IntConsumer listener : disconnectListeners) {
+      try {
+        listener.accept(nodeId);
+      } catch (RuntimeException e) {
+        // An exception that left the tick would cancel it, and with it all timeouts.
+        LOGGER.error("A disconnect listener failed for node {}", nodeId, e);
+      }
+    }
   }
 
   private Connection connect(int nodeId, InetSocketAddress address, TrafficClass trafficClass) {

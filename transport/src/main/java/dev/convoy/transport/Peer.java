@@ -68,6 +68,11 @@ final class Peer {
     silentTicks = 0;
   }
 
+  /** Records that the control connection closed, so that a pending ping gets no answer. */
+  void markPingLost() {
+    isPingPending = false;
+  }
+
   void probe() {
     if (isReachable && !isPingPending && System.nanoTime() - lastHeardNanos > RECENT_NANOS) {
       sendPing();

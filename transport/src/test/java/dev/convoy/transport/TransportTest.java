@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class TransportTest {
@@ -91,6 +92,56 @@ class TransportTest {
       first.probe(2);
       assertThatThrownBy(reply::join).hasMessageContaining("no answer within");
       assertThat(first.isReachable(2)).isFalse();
+    }
+  }
+
+  @Test
+  void failingDisconnectListenerDoesNotAffectTheOthers() throws IOException {
+    try (Transport first = start(1, "a");
+        ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<Integer> disconnected = new CompletableFuture<>();
+      first.addDisconnectListener(
+          _ -> {
+            throw new IllegalStateException("listener failure");
+          });
+      first.addDisconnectListener(disconnected::complete);
+      first.setPeer(2, (InetSocketAddress) silent.getLocalSocketAddress());
+      first.probe(2);
+      assertThat(disconnected).succeedsWithin(TIMEOUT).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void peerIsPingedAgainAfterItsConnectionClosedWithAPingPending() {
+    try (Transport first = start(1, "a");
+        Transport second = start(2, "a")) {
+      Endpoint<Text, Void> stall = Endpoint.createOneWay("stall", TrafficClass.CONTROL, Text.class);
+      CompletableFuture<Integer> stalled = new CompletableFuture<>();
+      CompletableFuture<Integer> unreachable = new CompletableFuture<>();
+      CompletableFuture<Integer> closed = new CompletableFuture<>();
+      first.setPeer(2, second.getListenAddress());
+      first.addDisconnectListener(
+          nodeId -> (unreachable.isDone() ? closed : unreachable).complete(nodeId));
+      // Blocks the control loop until the ping has timed out. The exception closes the connection.
+      second.registerReceiver(
+          stall,
+          (senderId, _) -> {
+            stalled.complete(senderId);
+            unreachable.orTimeout(20, TimeUnit.SECONDS).join();
+            throw new SqlException(SqlState.ADMIN_SHUTDOWN, "stopping");
+          });
+      first.send(2, stall, new Text("x"));
+      assertThat(stalled).succeedsWithin(TIMEOUT);
+      while (!unreachable.isDone()) {
+        first.probe(2);
+        LockSupport.parkNanos(10_000_000);
+      }
+      assertThat(closed).succeedsWithin(TIMEOUT);
+      // The lost ping itself would expire 5 s later.
+      for (int i = 0; i < 350 && !first.isReachable(2); i++) {
+        LockSupport.parkNanos(10_000_000);
+      }
+      assertThat(first.isReachable(2)).isTrue();
     }
   }
 
