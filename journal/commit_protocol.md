@@ -1,6 +1,6 @@
 # The commit protocol and its cost
 
-All local numbers come from a 32-core virtual machine that other builds shared (load average 25 to 140,
+All local numbers come from a 32-core virtual machine that other builds shared (load average 25 to 160,
 a wake-up costing up to 0.1 ms). Counts of messages and hand-offs are exact; times vary by a factor of
 two between runs, so no change below is claimed from timing alone.
 
@@ -71,7 +71,7 @@ were in no deadlock. Worse, the server repeated the statement while the transact
 a real deadlock would have lasted the whole 10 s of retries. Now a waiter notifies a younger holder, and a transaction
 fails only if it waits for an older one while an older one waits for it.
 
-Waiters poll, and each poll is a log entry. One row that 16 clients update commits about 30 times a second;
+Waiters poll, and each poll is a log entry. One row that 16 clients update commits 31 to 89 times a second (106 with one client);
 a queue at the shard's leader is the next step.
 
 ## Failover

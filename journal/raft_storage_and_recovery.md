@@ -48,10 +48,11 @@ A first run on a busier machine showed no difference (0.92 and 0.97 ms). Files a
   `up`, another node failed, and only then was the block read. Small replicas are now checked at start,
   and large ones by a slow scrub.
 - **Snapshots every 30 s** cost 75 ms of hard links at 2,000 segments. They now follow log bytes and the
-  bytes that compaction has freed.
+  bytes that compaction has freed. The 2 TB load then left 15,700 files per replica, five times our estimate,
+  so both limits now grow with the replica. At that count the first scrub was quadratic too: it parsed the manifest per file.
 - **Repair ignored disk space.** With one 4.6 GB replica per 8 GiB volume, it filled a healthy node of
   the 2 TB cluster a minute after a failure. Reporting free space was not enough: the move was kept after its
   source had returned, and the balancer added a swap that could never fit. Nodes now report a capacity in replicas,
   and such moves are cancelled.
 - **A copy ran at 7 MB/s** on one-core machines that were also compiling. One cause is that JRaft rewrites and syncs
-  its manifest of 3,000 files after each file; it is now written every 2 s. We did not measure the gain.
+  its manifest of 15,700 files after each file (35% of the time in GC); it is now written every 2 s. We did not measure the gain.

@@ -26,11 +26,20 @@ final class StatisticsCollector {
   /** A table that keeps changing is analyzed this often; otherwise once it is left alone. */
   private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  /**
+   * An analysis that takes longer delays the next by {@link #COOLDOWN_FACTOR} times its duration.
+   */
+  private static final long MAX_CHEAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int COOLDOWN_FACTOR = 10;
+
   private final Gateway gateway;
   private final TopologyCache topology;
   private final MetadataClient metadata;
   private final ShardClient shards;
   private final Map<Long, StaleTable> staleTables = new HashMap<>();
+
+  private long nextAnalysisNanos = System.nanoTime();
 
   private record StaleTable(long version, long sinceNanos) {}
 
@@ -75,13 +84,28 @@ final class StatisticsCollector {
           if (previous != null
               && (previous.version() == version
                   || now - previous.sinceNanos() > MAX_DEFERRAL_NANOS)) {
-            staleTables.remove(tableId);
-            analyzeTable(tableId);
+            analyzeAfterCooldown(tableId);
           } else {
             staleTables.put(
                 tableId, new StaleTable(version, previous == null ? now : previous.sinceNanos()));
           }
         });
+  }
+
+  /** Keeps the automatic analyses, failed ones too, to a small share of the time. */
+  private void analyzeAfterCooldown(long tableId) {
+    long startNanos = System.nanoTime();
+    if (startNanos - nextAnalysisNanos < 0) {
+      return;
+    }
+    staleTables.remove(tableId);
+    try {
+      analyzeTable(tableId);
+    } finally {
+      long durationNanos = System.nanoTime() - startNanos;
+      nextAnalysisNanos =
+          startNanos + (durationNanos > MAX_CHEAP_NANOS ? COOLDOWN_FACTOR * durationNanos : 0);
+    }
   }
 
   /** A shard summarizes only resolved rows, so it first gets the outcomes that it may lack. */
