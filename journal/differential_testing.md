@@ -1,7 +1,7 @@
 # Differential testing against PostgreSQL
 
 **Problem.** The recorded cases cover the traps that we knew of. The optimizer combines its rules in far more ways, and
-its authors share its blind spots, so the generator was written without reading the rewrite rules.
+its authors share its blind spots, so the generator has another author.
 
 ## Design
 
@@ -31,19 +31,23 @@ Three nodes and eight shards, against PostgreSQL 15.
 
 | Queries | Rows per table | Result |
 |---|---|---|
+| **200,000** on commit 5dc4a5d, seeds from 500,000 | up to 24 | **No mismatch**, none skipped: 117,042 with rows, 79,088 empty, 3,870 expected errors |
 | 153,000, while the generator grew | up to 24 | One mismatch, a fault of PostgreSQL (below) |
 | 5,000 | up to 288 | No mismatch; 136 skipped at PostgreSQL's timeout of 1 s |
 | 2,500 | up to 1,440 | No wrong answer; 308 skipped; 3 exceeded 10 s in Convoy |
 | 700 | up to 6,000 | No mismatch; 280 skipped |
+| 12,000, later code | up to 288 | No wrong answer; 185 skipped; 1 exceeded 20 s |
+| 2,000, later code | up to 6,000 | No wrong answer; 487 skipped; 5 exceeded 20 s |
 
 - **PostgreSQL was wrong once.** For `(b.k = ANY (ARRAY(SELECT ...)))::integer >= 0` above a left join it drops the
   NULL-extended rows, although its select list shows the condition as true for an empty array. The generator now wraps that operand in `coalesce`.
 - **A node ran out of heap** in the first run on 1,440 rows. Vectors counted 48 bytes for an array of any length, so a
   million results of `ARRAY(SELECT ...)` never spilled. Counting the elements cut the live heap for that query from over 500 MB to 119 MB.
-- **The three slow queries** nest five or more levels, with inequalities and references that skip levels. The domain of
-  an inner level is then close to the product of the outer tables. PostgreSQL stops at the first match or at an empty table; we
-  compute every binding. This is open.
+- **The nine slow queries** nest three or more levels, with inequalities and mostly with references that skip levels. The domain of
+  an inner level can then approach the product of the outer tables, which is the likely cause (we did not profile them). PostgreSQL stops at the first match or at an empty table; we
+  compute every binding. This is open; seed 5001052 with `random.rowFactor=250` shows it with default settings.
 
-All 22 TPC-H queries equal PostgreSQL digit for digit at scale factor 0.01 under 12 plan variants, in CI. The suites of
+All 22 TPC-H queries equal PostgreSQL digit for digit at scale factor 0.01 under 12 plan variants, in CI. The 99 TPC-DS queries
+were compared once with DuckDB, at scale factor 0.5 on three nodes and to five digits: all equal, 92 not empty. The suites of
 PostgreSQL and DuckDB are in [parser_and_binder.md](parser_and_binder.md). CockroachDB's suite was not run: its repository
 was too large to fetch.
