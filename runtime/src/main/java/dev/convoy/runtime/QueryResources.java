@@ -21,7 +21,7 @@ public final class QueryResources implements AutoCloseable {
   // postpones a query by this factor. Short queries overtake long ones, and none starves.
   private static final int POSTPONEMENT_FACTOR = 12;
   private static final long CPU_ALLOWANCE_NANOS = 25_000_000;
-  private static final long MIN_NODE_ALLOWANCE_NANOS = 150_000_000;
+  private static final long SINGLE_CORE_ALLOWANCE_NANOS = 400_000_000;
   private static final long MAX_GUARANTEED_BYTES = 1 << 20;
 
   private final NodeResources node;
@@ -108,11 +108,17 @@ public final class QueryResources implements AutoCloseable {
   long getDeadline() {
     return startNanos
         + POSTPONEMENT_FACTOR
-            * Math.max(
-                0,
-                cpuNanos.get() / node.getCoreCount()
-                    - Math.max(
-                        CPU_ALLOWANCE_NANOS, MIN_NODE_ALLOWANCE_NANOS / node.getCoreCount()));
+            * Math.max(0, cpuNanos.get() / node.getCoreCount() - getAllowanceNanos());
+  }
+
+  /**
+   * On a node with few cores an ordinary query takes longer, and one that fell behind there would
+   * stall its other nodes.
+   */
+  private long getAllowanceNanos() {
+    return Math.max(
+        CPU_ALLOWANCE_NANOS,
+        SINGLE_CORE_ALLOWANCE_NANOS / ((long) node.getCoreCount() * node.getCoreCount()));
   }
 
   void addCpuNanos(long nanos) {

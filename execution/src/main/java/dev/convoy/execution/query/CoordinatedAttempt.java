@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final Transport transport;
   private final ReplicaSelector selector;
+  private final OptionalInt arbiterId;
   private final WorkerLayout layout;
   private final NodeAttempt local;
   private final TaskContext task;
@@ -56,7 +58,20 @@ final class CoordinatedAttempt implements BatchSource {
     this.transport = transport;
     this.selector = selector;
     List<Fragment> fragments = Fragment.collectFragments(request.plan().root());
-    layout = selector.assignWorkers(request, getShardIds(request, fragments), suspicions);
+    List<Integer> shardIds = getShardIds(request, fragments);
+    arbiterId = selector.findArbiterId(request, shardIds);
+    // The number of exchanges stands in for the cost of the query.
+    OptionalInt position =
+        arbiterId.isEmpty()
+            ? arbiterId
+            : selector
+                .getArbiter()
+                .claimPosition(
+                    arbiterId.getAsInt(),
+                    attemptId,
+                    request.replicaNodeIds().apply(0).size(),
+                    fragments.size());
+    layout = selector.assignWorkers(request, shardIds, suspicions, position);
     Set<Integer> remoteNodeIds = new TreeSet<>();
     fragments.forEach(
         fragment ->
@@ -64,7 +79,8 @@ final class CoordinatedAttempt implements BatchSource {
                 .forEach(remoteNodeIds::add));
     remoteNodeIds.remove(transport.getLocalNodeId());
     roundTripBound =
-        remoteNodeIds.size()
+        arbiterId.stream().count()
+            + remoteNodeIds.size()
             + fragments.stream().mapToLong(fragment -> fragment.getStreamCount(layout)).sum();
 
     AttemptStart.Program program =
@@ -83,6 +99,7 @@ final class CoordinatedAttempt implements BatchSource {
             program,
             getReadTokens(request, transport.getLocalNodeId()),
             request.virtualTables());
+    local.getCounters().roundTrips().add(arbiterId.stream().count());
     task = local.getResources().createTask();
     for (int nodeId : remoteNodeIds) {
       CompletableFuture<NodeReport> report =
@@ -163,6 +180,7 @@ final class CoordinatedAttempt implements BatchSource {
     } finally {
       local.release();
       selector.releaseWorkers(layout);
+      arbiterId.ifPresent(nodeId -> selector.getArbiter().releasePosition(nodeId, attemptId));
       Runnable stopNodes =
           () ->
               forEachUnreportedNode(

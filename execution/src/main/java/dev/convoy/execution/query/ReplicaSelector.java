@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,6 +26,9 @@ import java.util.stream.IntStream;
 final class ReplicaSelector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int MIN_ARBITRATED_SHARD_COUNT = 16;
+
+  private final PositionArbiter arbiter;
   private final ReplicaWeights weights = new ReplicaWeights();
   private final Transport transport;
   private final NodeResources resources;
@@ -34,6 +38,7 @@ final class ReplicaSelector {
 
   ReplicaSelector(Transport transport, NodeResources resources) {
     this.transport = transport;
+    this.arbiter = new PositionArbiter(transport);
     this.resources = resources;
   }
 
@@ -42,7 +47,10 @@ final class ReplicaSelector {
    * counts this query's failures by node.
    */
   synchronized WorkerLayout assignWorkers(
-      QueryRequest request, List<Integer> shardIds, Map<Integer, Integer> suspicions) {
+      QueryRequest request,
+      List<Integer> shardIds,
+      Map<Integer, Integer> suspicions,
+      OptionalInt grantedPosition) {
     int localId = transport.getLocalNodeId();
     // A node with a free core for each shard runs the query alone, and nothing is serialized.
     boolean isLocal =
@@ -52,7 +60,9 @@ final class ReplicaSelector {
             && shardIds.stream()
                 .allMatch(shardId -> request.replicaNodeIds().apply(shardId).contains(localId));
     Map<Integer, List<Integer>> shardsByNode =
-        isLocal ? Map.of(localId, shardIds) : spreadShards(request, shardIds, suspicions);
+        isLocal
+            ? Map.of(localId, shardIds)
+            : spreadShards(request, shardIds, suspicions, grantedPosition);
     List<WorkerLayout.Worker> workers = new ArrayList<>();
     shardsByNode.forEach(
         (nodeId, shards) -> {
@@ -76,6 +86,30 @@ final class ReplicaSelector {
         ThreadLocalRandom.current().nextInt(Math.max(1, workers.size())));
   }
 
+  PositionArbiter getArbiter() {
+    return arbiter;
+  }
+
+  /**
+   * Returns the node to ask for a position, if the query is wide and the positions are on different
+   * nodes.
+   */
+  OptionalInt findArbiterId(QueryRequest request, List<Integer> shardIds) {
+    if (shardIds.size() < MIN_ARBITRATED_SHARD_COUNT
+        || shardIds.stream()
+                .map(request.replicaNodeIds()::apply)
+                .flatMap(List::stream)
+                .distinct()
+                .count()
+            < 2L * shardIds.size()) {
+      return OptionalInt.empty();
+    }
+    return request.replicaNodeIds().apply(0).reversed().stream()
+        .mapToInt(Integer::intValue)
+        .filter(transport::isReachable)
+        .findFirst();
+  }
+
   void releaseWorkers(WorkerLayout layout) {
     layout
         .workers()
@@ -97,10 +131,13 @@ final class ReplicaSelector {
   }
 
   private Map<Integer, List<Integer>> spreadShards(
-      QueryRequest request, List<Integer> shardIds, Map<Integer, Integer> suspicions) {
+      QueryRequest request,
+      List<Integer> shardIds,
+      Map<Integer, Integer> suspicions,
+      OptionalInt grantedPosition) {
     List<List<Integer>> replicaLists =
         shardIds.stream().map(request.replicaNodeIds()::apply).toList();
-    double draw = selectDraw(replicaLists);
+    double draw = selectDraw(replicaLists, grantedPosition);
     int fairShare =
         Math.ceilDiv(
             shardIds.size(),
@@ -143,7 +180,7 @@ final class ReplicaSelector {
    * Returns a draw for {@link ReplicaWeights} that falls on the position whose nodes have the least
    * work from this coordinator; ties are broken at random.
    */
-  private double selectDraw(List<List<Integer>> replicaLists) {
+  private double selectDraw(List<List<Integer>> replicaLists, OptionalInt grantedPosition) {
     int positionCount = replicaLists.stream().mapToInt(List::size).max().orElse(1);
     int start = ThreadLocalRandom.current().nextInt(positionCount);
     int best =
@@ -159,7 +196,8 @@ final class ReplicaSelector {
                                         replicas.get(position % replicas.size()), 0))
                             .sum()))
             .orElseThrow();
-    return (best % positionCount + ThreadLocalRandom.current().nextDouble()) / positionCount;
+    return (grantedPosition.orElse(best) % positionCount + ThreadLocalRandom.current().nextDouble())
+        / positionCount;
   }
 
   private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {

@@ -15,10 +15,13 @@ import java.util.concurrent.ConcurrentHashMap;
  * weights.
  */
 final class ReplicaWeights {
-  private static final double GAIN = 0.8;
-  private static final double RETENTION = 0.93;
+  private static final double GAIN = 0.5;
+  private static final double RETENTION = 0.96;
+  // Smaller differences are noise, and acting on them would scatter the shards of a query over
+  // positions.
+  private static final double TOLERANCE = 0.5;
   // A node keeps some queries, so that its code stays compiled and its recovery is noticed.
-  private static final double MIN_LOG_WEIGHT = -3.5;
+  private static final double MIN_LOG_WEIGHT = -4;
   private static final double MAX_LOG_WEIGHT = 0.3;
 
   private final Map<Integer, Double> logWeights = new ConcurrentHashMap<>();
@@ -44,7 +47,8 @@ final class ReplicaWeights {
   int selectPosition(List<Integer> replicas, double draw) {
     double[] weights =
         replicas.stream()
-            .mapToDouble(nodeId -> Math.exp(logWeights.getOrDefault(nodeId, 0.0)))
+            .mapToDouble(
+                nodeId -> Math.exp(Math.min(0, logWeights.getOrDefault(nodeId, 0.0) + TOLERANCE)))
             .toArray();
     double remaining = draw * Arrays.stream(weights).sum();
     int position = 0;

@@ -100,10 +100,11 @@ public final class JoinPlanner {
       double runLength = sorted.rowCount() / keyCount;
       double buildWork =
           CostModel.getLookupWork(sorted.rowCount(), keyCount, keys.size())
-              + CostModel.getSortWork(sorted, runLength);
+              + CostModel.getSortWork(sorted, runLength)
+              + CostModel.getInsertWork(sorted);
       double probeWork =
           CostModel.getLookupWork(estimate.rowCount(), keyCount, keys.size())
-              + CostModel.getSortWork(estimate, runLength);
+              + 2 * CostModel.getSortWork(estimate, runLength);
       Candidate driver = placement.left();
       double cost =
           placement.right().getCostOfWork(buildWork, model)
