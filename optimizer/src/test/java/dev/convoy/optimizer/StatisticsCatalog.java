@@ -111,17 +111,7 @@ public final class StatisticsCatalog implements Catalog {
     TableDescriptor table =
         ((BoundStatement.CreateTable) bindStatement("CREATE TABLE " + definition)).table();
     long tableId = tables.size() + 1L;
-    tables.put(
-        table.name(),
-        new TableDescriptor(
-            tableId,
-            table.schema(),
-            table.name(),
-            table.columns(),
-            table.distribution(),
-            table.shardKey(),
-            table.primaryKey(),
-            table.sortKey()));
+    tables.put(table.name(), table.withTableId(tableId));
     statistics.put(tableId, new TableStatistics((double) rowCount, List.of(columns)));
   }
 

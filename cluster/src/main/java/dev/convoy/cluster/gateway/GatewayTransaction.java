@@ -152,16 +152,7 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public TableDescriptor createTable(TableDescriptor table) {
-    TableDescriptor created =
-        new TableDescriptor(
-            gateway.allocateTableId(),
-            table.schema(),
-            table.name(),
-            table.columns(),
-            table.distribution(),
-            table.shardKey(),
-            table.primaryKey(),
-            table.sortKey());
+    TableDescriptor created = table.withTableId(gateway.allocateTableId());
     changeSchema(new SchemaChange.CreateTable(created));
     return created;
   }

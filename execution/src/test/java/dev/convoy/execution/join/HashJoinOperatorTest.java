@@ -122,18 +122,7 @@ class HashJoinOperatorTest {
 
   @Test
   void publishesAFilterAndSkipsTheProbeSideOfAnEmptyBuild() {
-    HashJoin node =
-        new HashJoin(
-            JoinKind.INNER,
-            TestRows.createInput(LEFT),
-            TestRows.createInput(RIGHT),
-            List.of(new JoinKey(LEFT.get(0), RIGHT.get(0), false)),
-            Constant.TRUE,
-            null,
-            false,
-            false,
-            List.of(new RuntimeFilter(7, RIGHT.get(0))),
-            LEFT);
+    HashJoin node = createJoinWithFilter(7);
     Random random = new Random(1);
     BatchSource left = TestRows.createSource(LEFT, createRows(1, 1, "", random), random);
     OperatorContext context = OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory);
@@ -145,18 +134,7 @@ class HashJoinOperatorTest {
 
   @Test
   void publishesTheKeyRangeOfASpilledBuild() {
-    HashJoin node =
-        new HashJoin(
-            JoinKind.INNER,
-            TestRows.createInput(LEFT),
-            TestRows.createInput(RIGHT),
-            List.of(new JoinKey(LEFT.get(0), RIGHT.get(0), false)),
-            Constant.TRUE,
-            null,
-            false,
-            false,
-            List.of(new RuntimeFilter(7, RIGHT.get(0))),
-            LEFT);
+    HashJoin node = createJoinWithFilter(7);
     List<List<Object>> rows =
         IntStream.range(10, 5000).mapToObj(key -> List.<Object>of((long) key, 0L, 0L, "")).toList();
     OperatorContext context = OperatorContext.createStandalone(1, spillDirectory);
@@ -321,5 +299,19 @@ class HashJoinOperatorTest {
         new Column(firstId + 1, "x", SqlType.BIGINT),
         new Column(firstId + 2, "y", SqlType.BIGINT),
         new Column(firstId + 3, "payload", SqlType.TEXT));
+  }
+
+  private static HashJoin createJoinWithFilter(int filterId) {
+    return new HashJoin(
+        JoinKind.INNER,
+        TestRows.createInput(LEFT),
+        TestRows.createInput(RIGHT),
+        List.of(new JoinKey(LEFT.get(0), RIGHT.get(0), false)),
+        Constant.TRUE,
+        null,
+        false,
+        false,
+        List.of(new RuntimeFilter(filterId, RIGHT.get(0))),
+        LEFT);
   }
 }

@@ -49,15 +49,7 @@ final class RewriteContext {
     if (!(expression instanceof Call(FunctionSignature function, List<Expression> operands))) {
       return expression;
     }
-    return new Call(
-        new FunctionSignature(
-            function.name(),
-            function.argumentTypes(),
-            function.resultType(),
-            false,
-            function.isStrict(),
-            false),
-        operands);
+    return new Call(function.withoutFailure(), operands);
   }
 
   AggregateCall createAggregate(String name, Column... arguments) {

@@ -23,4 +23,9 @@ public record TableDescriptor(
   public List<SqlType> getColumnTypes() {
     return columns.stream().map(ColumnDescriptor::type).toList();
   }
+
+  public TableDescriptor withTableId(long newTableId) {
+    return new TableDescriptor(
+        newTableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey);
+  }
 }

@@ -82,14 +82,6 @@ public final class ConstantEvaluator {
             .canFail()) {
       return call;
     }
-    return new Call(
-        new FunctionSignature(
-            function.name(),
-            function.argumentTypes(),
-            function.resultType(),
-            false,
-            function.isStrict(),
-            function.isVolatile()),
-        call.arguments());
+    return new Call(function.withoutFailure(), call.arguments());
   }
 }

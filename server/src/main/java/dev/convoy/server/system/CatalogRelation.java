@@ -84,32 +84,26 @@ record CatalogRelation(
       }
     }
     for (ViewDescriptor view : SystemCatalog.getSystemViews()) {
-      relations.add(
-          new CatalogRelation(
-              allocateOid(view.schema() + "." + view.name(), usedOids),
-              view.schema(),
-              view.name(),
-              "v",
-              null,
-              0,
-              List::of,
-              view.querySql(),
-              -1));
+      relations.add(describeView(view, List::of, usedOids));
     }
     for (ViewDescriptor view : catalog.getViews()) {
-      relations.add(
-          new CatalogRelation(
-              allocateOid(view.schema() + "." + view.name(), usedOids),
-              view.schema(),
-              view.name(),
-              "v",
-              null,
-              0,
-              () -> bindViewColumns(view, context),
-              view.querySql(),
-              -1));
+      relations.add(describeView(view, () -> bindViewColumns(view, context), usedOids));
     }
     return relations;
+  }
+
+  private static CatalogRelation describeView(
+      ViewDescriptor view, Supplier<List<ColumnDescriptor>> columns, Set<Long> usedOids) {
+    return new CatalogRelation(
+        allocateOid(view.schema() + "." + view.name(), usedOids),
+        view.schema(),
+        view.name(),
+        "v",
+        null,
+        0,
+        columns,
+        view.querySql(),
+        -1);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -175,39 +176,25 @@ final class ArrayFunctions {
                       return position == 0 ? null : position;
                     })
                 .acceptNulls());
+    defineSetComparison(
+        table, "@>", (left, right) -> right.stream().allMatch(value -> contains(left, value)));
+    defineSetComparison(
+        table, "<@", (left, right) -> left.stream().allMatch(value -> contains(right, value)));
+    defineSetComparison(
+        table, "&&", (left, right) -> left.stream().anyMatch(value -> contains(right, value)));
+  }
+
+  private static void defineSetComparison(
+      FunctionTable table, String name, BiPredicate<List<?>, List<?>> comparison) {
     define(
         table,
-        "@>",
+        name,
         "aa",
         (array, element) ->
             new Overload(
                 BOOLEAN,
                 List.of(array, array),
-                call ->
-                    call.getElements(1).stream()
-                        .allMatch(value -> contains(call.getElements(0), value))));
-    define(
-        table,
-        "<@",
-        "aa",
-        (array, element) ->
-            new Overload(
-                BOOLEAN,
-                List.of(array, array),
-                call ->
-                    call.getElements(0).stream()
-                        .allMatch(value -> contains(call.getElements(1), value))));
-    define(
-        table,
-        "&&",
-        "aa",
-        (array, element) ->
-            new Overload(
-                BOOLEAN,
-                List.of(array, array),
-                call ->
-                    call.getElements(0).stream()
-                        .anyMatch(value -> contains(call.getElements(1), value))));
+                call -> comparison.test(call.getElements(0), call.getElements(1))));
   }
 
   private static void registerEditing(FunctionTable table) {

@@ -16,4 +16,9 @@ public record FunctionSignature(
     SqlType resultType,
     boolean canFail,
     boolean isStrict,
-    boolean isVolatile) {}
+    boolean isVolatile) {
+  /** Returns this overload for a call whose arguments are known to raise no error. */
+  public FunctionSignature withoutFailure() {
+    return new FunctionSignature(name, argumentTypes, resultType, false, isStrict, isVolatile);
+  }
+}
