@@ -42,21 +42,27 @@ public final class ConvoyCommand {
 
   public static void main(String[] arguments) {
     CommandLine commandLine = new CommandLine(new ConvoyCommand());
-limitHostArguments(commandLine);
-System.exit(commandLine
+    limitHostArguments(commandLine);
+    System.exit(
+        commandLine
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
             .execute(arguments));
   }
 
-  /** Makes --hosts take one argument, so that it does not consume the positional parameters after it. */
-private static void limitHostArguments(CommandLine command) {
-CommandLine.Model.OptionSpec hosts = command.getCommandSpec().findOption("--hosts");
-if (hosts != null) { command.getCommandSpec().remove(hosts).addOption(hosts.toBuilder().arity("1").build()); }
-command.getSubcommands().values().forEach(ConvoyCommand::limitHostArguments);
-}
+  /**
+   * Makes --hosts take one argument, so that it does not consume the positional parameters after
+   * it.
+   */
+  private static void limitHostArguments(CommandLine command) {
+    CommandLine.Model.OptionSpec hosts = command.getCommandSpec().findOption("--hosts");
+    if (hosts != null) {
+      command.getCommandSpec().remove(hosts).addOption(hosts.toBuilder().arity("1").build());
+    }
+    command.getSubcommands().values().forEach(ConvoyCommand::limitHostArguments);
+  }
 
-private static int reportFailure(Exception failure, CommandLine command) throws Exception {
+  private static int reportFailure(Exception failure, CommandLine command) throws Exception {
     Throwable cause =
         failure instanceof ExecutionException ? requireNonNull(failure.getCause()) : failure;
     String message =

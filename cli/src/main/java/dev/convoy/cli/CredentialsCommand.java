@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "credentials",
@@ -24,7 +24,8 @@ final class CredentialsCommand implements Callable<Integer> {
   @Option(
       names = "--hosts",
       split = ",",
-      showDefaultValue = Visibility.NEVER, paramLabel = "HOST",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "HOST",
       description = "Names and addresses by which clients reach the nodes.")
   private List<String> hosts = new ArrayList<>();
 

@@ -1,22 +1,26 @@
 package dev.convoy.client;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.ByteBuffer;
-import java.io.DataInputStream;
-import java.util.HashMap;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import java.util.Map;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import dev.convoy.testing.TestCluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Message sequences that drivers rarely send. A transcript has one character per message of the server. */
+import dev.convoy.testing.TestCluster;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Message sequences that drivers rarely send. A transcript has one character per message of the
+ * server.
+ */
 class ProtocolTest {
   private static final int CANCEL_REQUEST = 80_877_102;
 
@@ -30,7 +34,14 @@ class ProtocolTest {
     socket = openSocket(1);
     input = new DataInputStream(socket.getInputStream());
     byte[] parameters = "user\0convoy\0_pq_.future\0on\0\0".getBytes(UTF_8);
-    socket.getOutputStream().write(ByteBuffer.allocate(8 + parameters.length).putInt(8 + parameters.length).putInt(3 << 16 | 2).put(parameters).array());
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(8 + parameters.length)
+                .putInt(8 + parameters.length)
+                .putInt(3 << 16 | 2)
+                .put(parameters)
+                .array());
     assertThat(readTranscript()).matches("vRS+KS+Z");
   }
 
@@ -44,7 +55,14 @@ class ProtocolTest {
     sendMessage('Q', "SELECT count(*) FROM generate_series(1, 100000000000)\0");
     while (input.available() == 0) {
       try (Socket cancel = openSocket(2)) {
-        cancel.getOutputStream().write(ByteBuffer.allocate(16).putInt(16).putInt(CANCEL_REQUEST).put(lastBodies.get('K')).array());
+        cancel
+            .getOutputStream()
+            .write(
+                ByteBuffer.allocate(16)
+                    .putInt(16)
+                    .putInt(CANCEL_REQUEST)
+                    .put(lastBodies.get('K'))
+                    .array());
         assertThat(cancel.getInputStream().read()).isEqualTo(-1);
       }
       Thread.sleep(50);
@@ -85,7 +103,14 @@ class ProtocolTest {
 
   /** Each character of {@code body} is one byte. */
   private void sendMessage(char type, String body) throws IOException {
-    socket.getOutputStream().write(ByteBuffer.allocate(5 + body.length()).put((byte) type).putInt(4 + body.length()).put(body.getBytes(StandardCharsets.ISO_8859_1)).array());
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(5 + body.length())
+                .put((byte) type)
+                .putInt(4 + body.length())
+                .put(body.getBytes(StandardCharsets.ISO_8859_1))
+                .array());
   }
 
   private String readTranscript() throws IOException {

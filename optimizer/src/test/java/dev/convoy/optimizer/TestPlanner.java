@@ -1,6 +1,5 @@
 package dev.convoy.optimizer;
 
-
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.plan.node.Exchange;

@@ -9,27 +9,30 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
 
 /** Chooses the shard key and the sort key of the tables that an import creates. */
 final class KeyOptions {
   @Option(
       names = "--shard-key",
-      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE=COLUMN",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "TABLE=COLUMN",
       description = "Default: the first column of the primary key, else the first column.")
   private Map<String, String> shardKeys = new LinkedHashMap<>();
 
   @Option(
       names = "--sort-key",
-      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE=COLUMN,...",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "TABLE=COLUMN,...",
       description =
           "Empty for none. Default: the first date or timestamp column, NOT NULL ones first.")
   private Map<String, String> sortKeys = new LinkedHashMap<>();
 
   @Option(
       names = "--replicate",
-      showDefaultValue = Visibility.NEVER, paramLabel = "TABLE",
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "TABLE",
       split = ",",
       description = "Small tables to copy to every shard.")
   private List<String> replicatedTables = new ArrayList<>();

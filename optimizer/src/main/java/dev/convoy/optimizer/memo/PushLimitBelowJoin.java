@@ -55,9 +55,11 @@ final class PushLimitBelowJoin implements ExplorationRule {
         List<PlanNode> joins = new ReplaceWindowByJoin().deriveAlternatives(window, memo);
         yield joins.isEmpty() ? null : pushLimit(limit, joins.getFirst(), memo);
       }
-      case Join join when preservesLeft(join) && isOrderAvailable(limit, join.left(), memo) -> join.withInputs(
-            List.of(
-                requireNonNull(OrderPlanner.createPrefixLimit(limit, join.left())), join.right()));
+      case Join join when preservesLeft(join) && isOrderAvailable(limit, join.left(), memo) ->
+          join.withInputs(
+              List.of(
+                  requireNonNull(OrderPlanner.createPrefixLimit(limit, join.left())),
+                  join.right()));
       default -> null;
     };
   }

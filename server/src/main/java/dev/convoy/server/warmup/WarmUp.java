@@ -46,7 +46,7 @@ public final class WarmUp implements AutoCloseable {
   // duration.
   private static final int BUSY_PAUSE_FACTOR = 40;
   private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
-private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
+  private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
 
   private final Path directory;
   private final TransportConfiguration.@Nullable TlsFiles tls;
@@ -124,7 +124,9 @@ private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
   }
 
   private void runWorkload(ScratchClient client) throws InterruptedException {
-    for (String sql : readStatements("schema.sql")) { runPaced(client, sql); }
+    for (String sql : readStatements("schema.sql")) {
+      runPaced(client, sql);
+    }
     List<String> workload = readStatements("workload.sql");
     for (int round = 1;
         remainingRoundCount.get() > 0;
@@ -134,20 +136,22 @@ private static final Duration BUSY_PERIOD = Duration.ofSeconds(2);
           "SET convoy.cost_noise_seed = %d; SET convoy.enable_cache = %b"
               .formatted(round % RANDOM_PLAN_PERIOD == 0 ? round : 0, round % 2 == 0));
       for (String template : workload) {
-        runPaced(client, template
+        runPaced(
+            client,
+            template
                 .replace(
                     ":day", "DATE '" + LocalDate.of(2020, 1, 20).plusDays(random.nextInt(20)) + "'")
                 .replace(":key", Integer.toString(1 + random.nextInt(KEY_COUNT)))
                 .replace(":round", Integer.toString(round)));
-        
       }
     }
   }
 
   private void runPaced(ScratchClient client, String sql) throws InterruptedException {
-long startNanos = System.nanoTime();
-client.runStatement(sql);
-long pauseNanos = Math.min(MAX_PAUSE.toNanos(), (System.nanoTime() - startNanos) * BUSY_PAUSE_FACTOR);
+    long startNanos = System.nanoTime();
+    client.runStatement(sql);
+    long pauseNanos =
+        Math.min(MAX_PAUSE.toNanos(), (System.nanoTime() - startNanos) * BUSY_PAUSE_FACTOR);
     long count = attemptCounter.getAsLong();
     if (count != attemptCount) {
       attemptCount = count;
