@@ -23,7 +23,29 @@ milliseconds. The large outer side drops the customer and the `LIMIT`.
 The first two forms are equal here because the key is the shard key. At 100,000 shipments a day the baseline chooses `unnest` for
 both sizes.
 
-The times per template are in `docs/performance.md`.
+## Times per template
+
+One node on 8 cores, 45 days of 1,000,000 shipments, by `bench/compare_duckdb.py --nodes 1`. Each figure comes from 7 runs that
+alternate with DuckDB 1.5.1, after 5 untimed ones. The two commits were measured once each, one after the other, on a machine with
+a load average near 85, so the CPU times are more reliable than the wall times. Current figures are in `docs/performance.md`.
+
+| Template | `f7dba46`: median (worst) ms | CPU ms | Against DuckDB | `4dc5d57`: median (worst) ms | CPU ms | Against DuckDB |
+|---|---|---|---|---|---|---|
+| q01 | 53 (61) | 251 | 3.2 | 26 (35) | 89 | 7.4 |
+| q02 | 386 (524) | 1051 | 0.8 | 73 (107) | 383 | 3.8 |
+| q03 | 67 (109) | 261 | 1.4 | 39 (49) | 127 | 2.6 |
+| q04 | 22 (29) | 64 | 4.4 | 12 (18) | 43 | 8.6 |
+| q05 | 21 (25) | 57 | 1.6 | 10 (12) | 23 | 3.3 |
+| q06 | 30 (34) | 114 | 1.5 | 31 (46) | 99 | 2.2 |
+| q07 | 74 (87) | 290 | 25.8 | 45 (124) | 180 | 50.0 |
+| q08 | 12 (14) | 27 | 1.4 | 7 (10) | 20 | 2.7 |
+| q09 | 17 (22) | 39 | 1.4 | 10 (14) | 21 | 2.4 |
+| q10 | 37 (56) | 114 | 2.1 | 18 (30) | 77 | 4.6 |
+| q11 | 557 (652) | 1826 | 1.8 | 374 (526) | 1514 | 2.3 |
+| q12 | 24 (28) | 60 | 1.5 | 24 (25) | 39 | 2.1 |
+| q13 | 406 (473) | 1157 | 1.4 | 254 (346) | 606 | 2.9 |
+| q14 | 136 (200) | 451 | 0.4 | 46 (60) | 94 | 1.8 |
+| Weighted CPU, geometric mean | | 215 | 1.9 | | 101 | 3.9 |
 
 ## Round trips and the number of outer rows
 

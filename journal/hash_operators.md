@@ -66,22 +66,22 @@ all 14 templates still give the right answers.
 
 The floor counts the rows that the chosen plan must touch, and is a rough estimate. Measured in isolated loops: 0.55 ns to test a
 value, 0.35 to update a cached state or gather a value, 3 for an access that misses the caches, and 60 to build and probe a text
-key. Assumed: 0.35 ns to decode a value, 5 to move a row between workers, 15 to sort one, and 3 ms per query. `docs/performance.md` compares the
-measured times with it.
+key. Assumed: 0.35 ns to decode a value, 5 to move a row between workers, 15 to sort one, and 3 ms per query. The measured times are
+those of `4dc5d57` in `baseline.md`.
 
-| Template | Work | Floor, CPU ms |
-|---|---|---|
-| q01 | 30M rows of 2 columns summed, 1M probed | 40 |
-| q02 | 29M summed, 3M moved, 2M sorted, 2M searches | 90 |
-| q03 | 37M tested on the carrier, a seventh of them read and looked up | 55 |
-| q04 | 1M built, 1M probed | 12 |
-| q05 | 7M tested, 1M aggregated | 10 |
-| q06 | 7M rows of 3 columns into 3 states, 1M probed | 25 |
-| q07 | 7M looked up, 2M moved and looked up | 45 |
-| q08 | 1M tested | 5 |
-| q09 | 7M tested | 10 |
-| q10 | 8M tested, 1M moved and probed twice | 20 |
-| q11 | 21M decoded and moved, 10M text keys | 780 |
-| q12 | 1M into a top-3, 1M probed | 9 |
-| q13 | 7M into a top-1, 3M moved, 1.2M sorted, 1M searches | 120 |
-| q14 | 4M tested by id, 2M joined | 15 |
+| Template | Work | Floor, CPU ms | Measured | Ratio |
+|---|---|---|---|---|
+| q01 | 30M rows of 2 columns summed, 1M probed | 40 | 89 | 2.2 |
+| q02 | 29M summed, 3M moved, 2M sorted, 2M searches | 90 | 383 | 4.3 |
+| q03 | 37M tested on the carrier, a seventh of them read and looked up | 55 | 127 | 2.3 |
+| q04 | 1M built, 1M probed | 12 | 43 | 3.6 |
+| q05 | 7M tested, 1M aggregated | 10 | 23 | 2.3 |
+| q06 | 7M rows of 3 columns into 3 states, 1M probed | 25 | 99 | 4.0 |
+| q07 | 7M looked up, 2M moved and looked up | 45 | 180 | 4.0 |
+| q08 | 1M tested | 5 | 20 | 4.0 |
+| q09 | 7M tested | 10 | 21 | 2.1 |
+| q10 | 8M tested, 1M moved and probed twice | 20 | 77 | 3.9 |
+| q11 | 21M decoded and moved, 10M text keys | 780 | 1514 | 1.9 |
+| q12 | 1M into a top-3, 1M probed | 9 | 39 | 4.3 |
+| q13 | 7M into a top-1, 3M moved, 1.2M sorted, 1M searches | 120 | 606 | 5.0 |
+| q14 | 4M tested by id, 2M joined | 15 | 94 | 6.3 |
