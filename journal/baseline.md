@@ -29,7 +29,7 @@ One node on 8 cores, 45 days of 1,000,000 shipments, by `bench/compare_duckdb.py
 alternate with DuckDB 1.5.1, after 5 untimed ones. The two commits were measured once each, one after the other, on a machine with
 a load average near 85, so the CPU times are more reliable than the wall times. Current figures are in `docs/performance.md`.
 
-| Template | `f7dba46`: median (worst) ms | CPU ms | Against DuckDB | `4dc5d57`: median (worst) ms | CPU ms | Against DuckDB |
+| Template | `f7dba46`: median (worst) ms | CPU ms | Against DuckDB | `165c7af`: median (worst) ms | CPU ms | Against DuckDB |
 |---|---|---|---|---|---|---|
 | q01 | 53 (61) | 251 | 3.2 | 26 (35) | 89 | 7.4 |
 | q02 | 386 (524) | 1051 | 0.8 | 73 (107) | 383 | 3.8 |
