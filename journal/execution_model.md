@@ -38,3 +38,14 @@ Three holes in that argument were found by review before any test ran:
 Pinging every exchange peer of every query each 100 ms would be 640 pings a second per node at 64
 workers, about a third of a core at 0.25 ms a message. Only the coordinator probes early (after
 150 ms); workers probe each other once a second, and only for attempts older than a second.
+
+## Lost stop messages and last frames
+
+Attempts first relied on broken connections alone to learn that a peer was gone. Reading the code showed two gaps. A node that
+is silent for 1 to 6 s counts as unreachable and gets no stop message, but keeps its connections, so it waited forever for
+senders that had stopped. And a connection that broke before the receiver's attempt started lost frames unnoticed.
+
+Three clients ran a query with two repartitions on three nodes, while one node was paused four times for 1.8 s. All answers were
+right, but that node kept 10 attempts and 51 MB. A query with one repartition did not leak: its senders finish without the
+paused node. Repeating the stop message would have closed only the first gap. Instead, slow attempts ask their coordinator and
+senders whether they have ended (`AttemptInquiry`), in one message per peer. The same run then left no attempt.

@@ -98,12 +98,18 @@ public final class NodeExchanges {
     }
   }
 
-  /** Returns the nodes with which a stream has not ended. */
-  public Set<Integer> getActivePeers() {
+  /** Returns the nodes from which a stream has not ended. */
+  public Set<Integer> getActiveSenders() {
     Set<Integer> peers = new HashSet<>();
     inboundStreams.values().stream()
         .filter(stream -> !stream.isEnded())
         .forEach(stream -> peers.add(stream.getSenderNodeId()));
+    return peers;
+  }
+
+  /** Returns the nodes with which a stream has not ended. */
+  public Set<Integer> getActivePeers() {
+    Set<Integer> peers = getActiveSenders();
     outboundStreams.forEach(
         (key, stream) -> {
           if (!stream.isEnded()) {

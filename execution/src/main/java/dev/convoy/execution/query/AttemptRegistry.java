@@ -10,6 +10,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,8 @@ final class AttemptRegistry {
         (_, start) ->
             CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
                 .thenCompose(NodeAttempt::getReport));
+    transport.registerReceiver(AttemptInquiry.ENDPOINT, this::answerInquiry);
+    transport.registerReceiver(AttemptInquiry.Reply.ENDPOINT, this::handleReply);
     transport.addDisconnectListener(this::handleDisconnect);
   }
 
@@ -96,9 +99,22 @@ final class AttemptRegistry {
 
   /** Probes the peers of slow attempts and forgets old ones. */
   void maintain() {
-    running.stream()
-        .filter(attempt -> attempt.getAgeNanos() > PROBE_AGE_NANOS)
-        .forEach(attempt -> attempt.getRequiredPeers().forEach(this::checkPeer));
+    Map<Integer, List<AttemptInquiry.Entry>> inquiries = new HashMap<>();
+    for (NodeAttempt attempt : running) {
+      if (attempt.getAgeNanos() > PROBE_AGE_NANOS) {
+        attempt.getRequiredPeers().forEach(this::checkPeer);
+        for (int peerId : attempt.getAwaitedPeers()) {
+          inquiries
+              .computeIfAbsent(peerId, _ -> new ArrayList<>())
+              .add(
+                  new AttemptInquiry.Entry(
+                      attempt.getAttemptId(), peerId == attempt.getCoordinatorNodeId()));
+        }
+      }
+    }
+    inquiries.forEach(
+        (peerId, entries) ->
+            transport.send(peerId, AttemptInquiry.ENDPOINT, new AttemptInquiry(entries)));
     slots.values().removeIf(Slot::isForgettable);
   }
 
@@ -114,6 +130,46 @@ final class AttemptRegistry {
             });
     attempt.release();
     return attempt;
+  }
+
+  private void answerInquiry(int peerId, AttemptInquiry inquiry) {
+    List<Long> endedIds =
+        inquiry.entries().stream()
+            .filter(this::hasEnded)
+            .map(AttemptInquiry.Entry::attemptId)
+            .toList();
+    if (!endedIds.isEmpty()) {
+      transport.send(peerId, AttemptInquiry.Reply.ENDPOINT, new AttemptInquiry.Reply(endedIds));
+    }
+  }
+
+  /**
+   * A coordinator starts an attempt before any other node, whose request may still be in transit.
+   */
+  private boolean hasEnded(AttemptInquiry.Entry entry) {
+    Slot slot = slots.get(entry.attemptId());
+    return entry.isCoordinator()
+        ? slot == null || !slot.isAttached()
+        : slot != null && slot.isExpired();
+  }
+
+  private void handleReply(int peerId, AttemptInquiry.Reply reply) {
+    for (long attemptId : reply.endedAttemptIds()) {
+      getSlot(attemptId)
+          .deliver(
+              attempt -> {
+                if (attempt.getAwaitedPeers().contains(peerId)) {
+                  attempt.fail(
+                      new SqlException(
+                          SqlState.CONNECTION_FAILURE,
+                          "node "
+                              + transport.getLocalNodeId()
+                              + " lost the last message of node "
+                              + peerId),
+                      peerId);
+                }
+              });
+    }
   }
 
   private void checkPeer(int peerId) {
@@ -173,6 +229,14 @@ final class AttemptRegistry {
       earlyMessages.forEach(message -> message.accept(started));
       earlyMessages.clear();
       attempt = started;
+    }
+
+    synchronized boolean isAttached() {
+      return attempt != null;
+    }
+
+    synchronized boolean isExpired() {
+      return isExpired;
     }
 
     synchronized void expire() {

@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class NodeAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeAttempt.class);
 
+  private final long attemptId;
   private final int nodeId;
   private final int coreCount;
   private final List<Fragment> fragments;
@@ -59,6 +60,7 @@ final class NodeAttempt {
       Transport transport,
       NodeResources node,
       AggregateCache cache) {
+    this.attemptId = attemptId;
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
@@ -138,8 +140,26 @@ final class NodeAttempt {
   /** Returns the nodes whose loss would leave a task of this node waiting. */
   Set<Integer> getRequiredPeers() {
     Set<Integer> peers = state.exchanges().getActivePeers();
-    peers.add(state.program().layout().coordinatorNodeId());
+    peers.add(getCoordinatorNodeId());
     return peers;
+  }
+
+  /**
+   * Returns the nodes on which this attempt must not have ended: its senders and its coordinator.
+   */
+  Set<Integer> getAwaitedPeers() {
+    Set<Integer> peers = state.exchanges().getActiveSenders();
+    peers.add(getCoordinatorNodeId());
+    peers.remove(nodeId);
+    return peers;
+  }
+
+  long getAttemptId() {
+    return attemptId;
+  }
+
+  int getCoordinatorNodeId() {
+    return state.program().layout().coordinatorNodeId();
   }
 
   void fail(Throwable cause) {
