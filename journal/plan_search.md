@@ -44,7 +44,14 @@ nodes, 11,655 streams at about 0.4 ms each, and the cluster saturated at 250 que
 |---|---|
 | Weight 8 on the mean, streams at 0.3 ms | No dashboard query has an exchange between all nodes. But q02 went to 7 workers that each sort the whole frequent lane. |
 | Also a surcharge on stages over 30 ms | q06 and q07 widened to 25 workers: 3,800 streams for q06. |
-| The surcharge from 120 ms (chosen) | q06 and q07 use 10 workers, about 1,400 streams; q02 uses 25. |
+| The surcharge from 120 ms | q06 and q07 use 10 workers, about 1,400 streams; q02 uses 25. |
+| Twice the surcharge, from 40 ms (chosen; in use on 200 machines) | q06 and q07 use 25 workers; q02 uses all 64. |
+
+The last model exposed an error in row sizes. The estimate of a filtered scan included the columns that only its filter
+reads, although no exchange carries them. A form with a domain reads the outer rows through a spool, which omits those
+columns, so only `unnest` paid for them. For 100 million outer rows it cost 4,105 ms against 3,967 ms for a form that does
+strictly more work. Without those columns the costs are 3,307 and 3,940 ms. The smaller rows also moved q10 from 25 workers
+to 10, and the last joins of q14 from 4 workers to one; neither change was timed.
 
 With the weight tied to the fraction of remote traffic, 12 nodes already gathered summaries on one worker. It now grows
 with the node count. Relaying a small relation through one worker takes 128 streams instead of 4,096, and made the form

@@ -40,8 +40,8 @@ public final class Optimizer {
             ids,
             new PlanProperties(),
             new ExpressionFactory(context));
-    MemoSearch search = new MemoSearch(planning, catalog, settings);
-    Candidate best = search.findBestPlan(plan);
+    MemoSearch search = new MemoSearch(plan, planning, catalog, settings);
+    Candidate best = search.findBestPlan();
     return PlanExtractor.extractPlan(
         best, boundPlan.getOutputColumns(), shardIds, search.getCounters(), context);
   }

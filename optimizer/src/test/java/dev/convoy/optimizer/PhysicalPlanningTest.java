@@ -25,6 +25,15 @@ class PhysicalPlanningTest {
   }
 
   @Test
+  void excludesFilterOnlyColumnFromExchangeCost() {
+    String sql =
+        "SELECT max(s.cost + i.amount) FROM shipments s JOIN invoices i ON i.invoice_id = s.customer_id";
+    double unfilteredCost = planner.planQuery(sql).cost();
+    assertThat(planner.planQuery(sql + " WHERE s.tracking_code <> 'x'").cost())
+        .isLessThan(1.05 * unfilteredCost);
+  }
+
+  @Test
   void broadcastsSmallTable() {
     String plan =
         planner.explainQuery(

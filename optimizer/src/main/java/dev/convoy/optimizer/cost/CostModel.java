@@ -28,7 +28,7 @@ public final class CostModel {
   /** The cluster size at which the weight is halfway between the two. */
   private static final double MIDSIZE_NODE_COUNT = 16;
 
-  private static final double LONG_STAGE_WORK = 120_000_000;
+  private static final double LONG_STAGE_WORK = 40_000_000;
 
   /** Creating one operator on one worker. */
   private static final double OPERATOR_WORK = 5_000;
@@ -128,7 +128,7 @@ public final class CostModel {
     double busiestWork = work * busiestFraction;
     // A long stage on one worker also delays every other query that needs that worker's node.
     double delayWeight =
-        1 + (loadWeight - LOCAL_LOAD_WEIGHT) * busiestWork / (busiestWork + LONG_STAGE_WORK);
+        1 + 2 * (loadWeight - LOCAL_LOAD_WEIGHT) * busiestWork / (busiestWork + LONG_STAGE_WORK);
     return busiestWork * delayWeight + loadWeight * work * copyCount / workerCount;
   }
 

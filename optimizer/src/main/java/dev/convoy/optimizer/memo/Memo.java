@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The groups of one search, and its task budget. */
@@ -28,15 +29,17 @@ final class Memo {
   private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
   private final Map<Integer, With> spools = new HashMap<>();
   private final Map<DistinctKey, PlanNode> distinctNodes = new HashMap<>();
+  private final Set<Column> filterOnlyColumns;
   private final int taskBudget;
   private int groupCount;
   private int expressionCount;
   private int taskCount;
 
-  Memo(PlanningContext context, CardinalityEstimator estimator, int taskBudget) {
+  Memo(PlanNode root, PlanningContext context, CardinalityEstimator estimator, int taskBudget) {
     this.context = context;
     this.estimator = estimator;
     this.taskBudget = taskBudget;
+    filterOnlyColumns = FilterOnlyColumns.findColumns(root);
   }
 
   /** Returns the group of {@code node}, inserting the subtree if it is new. */
@@ -44,7 +47,10 @@ final class Memo {
     Group group = groups.get(node);
     if (group == null) {
       group = JoinEnumerator.enumerateOrders(node, this);
-      group = group == null ? insertNode(node, _ -> true) : group;
+      if (group == null) {
+        boolean isScanFilter = FilterOnlyColumns.isScanFilter(node);
+        group = insertNode(node, column -> !(isScanFilter && filterOnlyColumns.contains(column)));
+      }
       groups.put(node, group);
     }
     return group;

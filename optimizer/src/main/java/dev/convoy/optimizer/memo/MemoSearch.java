@@ -62,15 +62,19 @@ public final class MemoSearch {
           new SummarizeMarkNulls(),
           new DeduplicateExistenceInput());
 
+  private final PlanNode root;
   private final Memo memo;
   private final PlanningContext context;
   private final SubqueryStrategy forcedStrategy;
   private final Map<Integer, SpoolPlanner> spoolPlanners = new HashMap<>();
 
-  public MemoSearch(PlanningContext context, Catalog catalog, OptimizerSettings settings) {
+  public MemoSearch(
+      PlanNode root, PlanningContext context, Catalog catalog, OptimizerSettings settings) {
+    this.root = root;
     this.context = context;
     memo =
         new Memo(
+            root,
             context,
             new CardinalityEstimator(catalog, context.model().getWorkerCount()),
             settings.taskBudget());
@@ -78,7 +82,7 @@ public final class MemoSearch {
   }
 
   /** Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. */
-  public Candidate findBestPlan(PlanNode root) {
+  public Candidate findBestPlan() {
     return optimizeGroup(root, SubqueryStrategy.AUTO).enforceDistribution(Distribution.COORDINATOR);
   }
 
