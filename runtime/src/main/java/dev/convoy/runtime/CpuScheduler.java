@@ -6,10 +6,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Grants CPU permits to waiting threads, lowest deadline first. */
 final class CpuScheduler {
+  private static final long STALL_NANOS = 15_000_000;
+  private static final int MAX_EXTRA_PERMIT_COUNT = 2;
+
   private final int permitCount;
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadline));
   private int runningCount;
+  private long progressCount;
+  private boolean isWatching;
   private long changeNanos = System.nanoTime();
   private long measurementNanos = changeNanos;
   private long busyNanos;
@@ -27,6 +32,10 @@ final class CpuScheduler {
       }
       waiter = new Waiter(deadline);
       waiters.add(waiter);
+      if (!isWatching) {
+        isWatching = true;
+        Thread.startVirtualThread(this::watchForStalls);
+      }
     }
     while (!waiter.isGranted) {
       LockSupport.park(this);
@@ -36,19 +45,20 @@ final class CpuScheduler {
   void release() {
     Waiter next;
     synchronized (this) {
-      next = waiters.poll();
+      progressCount++;
+      next = runningCount > permitCount ? null : waiters.poll();
       if (next == null) {
         addRunning(-1);
         return;
       }
     }
-    next.isGranted = true;
-    LockSupport.unpark(next.thread);
+    next.grantPermit();
   }
 
   synchronized boolean hasEarlierWaiter(long deadline) {
+    progressCount++;
     Waiter first = waiters.peek();
-    return first != null && first.deadline < deadline;
+    return runningCount > permitCount || (first != null && first.deadline < deadline);
   }
 
   synchronized int getRunnableCount() {
@@ -65,9 +75,32 @@ final class CpuScheduler {
     return (int) busyPercent + Math.min(100, 2 * waiters.size() / permitCount);
   }
 
+  /**
+   * Lends an extra permit when no running task reaches a checkpoint, which usually means that it
+   * waits for a page from disk.
+   */
+  private void watchForStalls() {
+    long seenProgressCount = -1;
+    while (true) {
+      synchronized (this) {
+        if (waiters.isEmpty()) {
+          isWatching = false;
+          return;
+        }
+        if (progressCount == seenProgressCount
+            && runningCount < permitCount + MAX_EXTRA_PERMIT_COUNT) {
+          addRunning(1);
+          waiters.remove().grantPermit();
+        }
+        seenProgressCount = progressCount;
+      }
+      LockSupport.parkNanos(STALL_NANOS);
+    }
+  }
+
   private void addRunning(int count) {
     long now = System.nanoTime();
-    busyNanos += runningCount * (now - changeNanos);
+    busyNanos += Math.min(runningCount, permitCount) * (now - changeNanos);
     changeNanos = now;
     runningCount += count;
   }
@@ -79,6 +112,11 @@ final class CpuScheduler {
 
     Waiter(long deadline) {
       this.deadline = deadline;
+    }
+
+    void grantPermit() {
+      isGranted = true;
+      LockSupport.unpark(thread);
     }
   }
 }

@@ -3,15 +3,19 @@ package dev.convoy.runtime;
 import dev.convoy.types.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU permit of one task. Used by one thread at a time. */
 public final class TaskContext {
   private static final long TIME_SLICE_NANOS = 2_000_000;
+  private static final long URGENT_CPU_NANOS = 50_000_000;
+  private static final long HEAD_START_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final QueryResources query;
   private final CpuScheduler scheduler;
+  private boolean isUrgent;
   private boolean holdsPermit;
   private long sliceStartNanos;
   private long cpuNanos;
@@ -25,8 +29,16 @@ public final class TaskContext {
     return query;
   }
 
+  /**
+   * Puts this task ahead of other queries for as long as it is small. For a coordinator's tasks,
+   * whose query runs on other nodes.
+   */
+  public void markUrgent() {
+    isUrgent = true;
+  }
+
   public void acquirePermit() {
-    scheduler.acquire(query.getDeadline());
+    scheduler.acquire(getDeadline());
     holdsPermit = true;
     sliceStartNanos = System.nanoTime();
   }
@@ -47,7 +59,7 @@ public final class TaskContext {
     query.checkCancellation();
     if (holdsPermit && System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
       endSlice();
-      if (scheduler.hasEarlierWaiter(query.getDeadline())) {
+      if (scheduler.hasEarlierWaiter(getDeadline())) {
         releasePermit();
         acquirePermit();
       }
@@ -86,6 +98,10 @@ public final class TaskContext {
   /** Returns the time for which this task has held a permit. */
   public long getCpuNanos() {
     return cpuNanos + (holdsPermit ? System.nanoTime() - sliceStartNanos : 0);
+  }
+
+  private long getDeadline() {
+    return query.getDeadline() - (isUrgent && cpuNanos < URGENT_CPU_NANOS ? HEAD_START_NANOS : 0);
   }
 
   private void endSlice() {

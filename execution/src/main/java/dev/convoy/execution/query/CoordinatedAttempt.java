@@ -101,6 +101,7 @@ final class CoordinatedAttempt implements BatchSource {
             request.virtualTables());
     local.getCounters().roundTrips().add(arbiterId.stream().count());
     task = local.getResources().createTask();
+    task.markUrgent();
     for (int nodeId : remoteNodeIds) {
       CompletableFuture<NodeReport> report =
           transport.call(

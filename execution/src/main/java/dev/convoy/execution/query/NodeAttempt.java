@@ -235,6 +235,9 @@ final class NodeAttempt {
           () -> {
             TaskContext task = resources.createTask();
             try {
+              if (placement instanceof Placement.Coordinator) {
+                task.markUrgent();
+              }
               task.acquirePermit();
               body.accept(workerIndex, task);
             } catch (RuntimeException | Error e) {
