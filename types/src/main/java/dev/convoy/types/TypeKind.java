@@ -1,6 +1,5 @@
 package dev.convoy.types;
 
-
 /** A SQL type without its modifiers. UNKNOWN is an untyped literal or parameter before binding. */
 public enum TypeKind {
   BOOLEAN,
