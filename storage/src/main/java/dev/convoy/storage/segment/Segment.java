@@ -34,7 +34,6 @@ public final class Segment implements AutoCloseable {
   private final Consumer<SqlException> corruptionListener;
   private final long decodedByteCount;
   private final int orderOrdinal;
-  private final int clusteringOrdinal;
   private final int[] blockStarts;
   private final ValueSet rowIdRanges;
   private final ColumnHeader[] columns;
@@ -53,7 +52,7 @@ public final class Segment implements AutoCloseable {
     ByteReader header = readHeader();
     decodedByteCount = header.readVarLong();
     orderOrdinal = header.readVarInt();
-    clusteringOrdinal = header.readVarInt();
+    var _ = header.readVarInt(); // The clustering ordinal, which no reader needs.
     blockStarts = new int[header.readLength() + 1];
     for (int block = 1; block < blockStarts.length; block++) {
       blockStarts[block] = header.readVarInt();
@@ -165,11 +164,6 @@ public final class Segment implements AutoCloseable {
   /** See {@link RowLayout#orderOrdinal}. */
   public int getOrderOrdinal() {
     return orderOrdinal;
-  }
-
-  /** See {@link RowLayout#clusteringOrdinal}. */
-  public int getClusteringOrdinal() {
-    return clusteringOrdinal;
   }
 
   /** Returns a superset of the row ids. */
