@@ -36,16 +36,27 @@ Three holes in that argument were found by review before any test ran:
 ## Failure detection
 
 Pinging every exchange peer of every query each 100 ms would be 640 pings a second per node at 64
-workers, about a third of a core at 0.25 ms a message. Only the coordinator probes early (after
-150 ms); workers probe each other once a second, and only for attempts older than a second.
+workers, about a third of a core at 0.25 ms a message. The first version let the coordinator probe
+after 150 ms and workers after a second; on 64 overloaded machines the control loop then took 6% of
+each core. Now the coordinator probes after 300 ms, workers after 3 s, and any frame counts as a
+sign of life.
 
-## Lost stop messages and last frames
+An independent review found two more holes, both since tested: a node paused for a few seconds was
+never told to stop its attempt, and a last frame lost before the receiver's attempt began left it
+waiting.
 
-Attempts first relied on broken connections alone to learn that a peer was gone. Reading the code showed two gaps. A node that
-is silent for 1 to 6 s counts as unreachable and gets no stop message, but keeps its connections, so it waited forever for
-senders that had stopped. And a connection that broke before the receiver's attempt started lost frames unnoticed.
+## Range joins
 
-Three clients ran a query with two repartitions on three nodes, while one node was paused four times for 1.8 s. All answers were
-right, but that node kept 10 attempts and 51 MB. A query with one repartition did not leak: its senders finish without the
-paused node. Repeating the stop message would have closed only the first gap. Instead, slow attempts ask their coordinator and
-senders whether they have ended (`AttemptInquiry`), in one message per peer. The same run then left no attempt.
+A second range, percentiles, DISTINCT and a top-N by another column all use one wavelet matrix,
+built a level at a time for a large batch of searches. A stored matrix with prefix sums would take
+about 3 GB for the frequent lane at a million shipments a day.
+
+A frequent key is split by position buckets (`RangeBuckets`). With a window of constant length both
+ends fall in the same bucket modulo the length, so the outer rows move once. Windows of varying
+length and as-of joins are not split.
+
+Binary searches were 40% of a range worker's profile. For 205,000 searches in groups of 4,096, in
+nanoseconds per search on the development machine and on a cloud machine: one at a time without
+branches 44 and 131; 64 interleaved through arrays 25 and 59 (in use); 4 interleaved in registers
+28 and 43. On the real query the searches still led the profile afterwards, so they are probably
+bound by first-touch cache misses, which that test does not have.
