@@ -68,8 +68,11 @@ on the leader before it sends, waiting does not count against a timeout, and a f
 
 Wait-die with a timeout (the younger gives up after 50 ms, or 1 s in a transaction) failed waiters that
 were in no deadlock. Worse, the server repeated the statement while the transaction kept its earlier locks, so
-a real deadlock would have lasted the whole 10 s of retries. Now a waiter notifies a younger holder, and a transaction
-fails only if it waits for an older one while an older one waits for it.
+a real deadlock would have lasted the whole 10 s of retries. Our second rule failed a transaction that waits for an
+older one while an older one waits for it. That also hits plain wait chains: 1 of 30 `pgbench` transactions failed.
+Now probes follow the wait edges, and only the youngest member of a real cycle fails.
+Its cost: 16 clients updating 2 of 9 rows per statement fell from 50 to 18 commits a second (one run each),
+probably because a real deadlock now takes more retries to find.
 
 Waiters poll, and each poll is a log entry. One row that 16 clients update commits 31 to 89 times a second (106 with one client);
 a queue at the shard's leader is the next step.

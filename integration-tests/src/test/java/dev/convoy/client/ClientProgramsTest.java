@@ -100,8 +100,6 @@ class ClientProgramsTest {
                       "pgbench",
                       "--no-vacuum",
                       "--client=3",
-                      // A chain of lock waits can fail with 40001 without being a deadlock.
-                      "--max-tries=10",
                       "--transactions=10",
                       "--protocol=" + protocol)
                   .getCheckedOutput())

@@ -1,0 +1,46 @@
+package dev.convoy.cluster.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.storage.TransactionId;
+import dev.convoy.transport.Transport;
+import dev.convoy.transport.TransportConfiguration;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class DeadlockBreakerTest {
+  /**
+   * Each row lists the ages of transactions that wait for the next; 1 is the oldest, 0 is no
+   * victim.
+   */
+  @ParameterizedTest
+  @CsvSource({"1 2 1, 2", "1 2 3 1, 3", "3 2 1 3, 3", "4 1 2 1, 2", "1 3 2, 0", "3 2 1, 0"})
+  void failsOnlyTheYoungestMemberOfCycle(String waitChain, long expectedVictim) {
+    List<TransactionId> chain =
+        Pattern.compile(" ")
+            .splitAsStream(waitChain)
+            .map(sequence -> new TransactionId(1, Long.parseLong(sequence)))
+            .toList();
+    try (Transport transport =
+        Transport.start(
+            new TransportConfiguration(
+                1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
+      DeadlockBreaker breaker = new DeadlockBreaker(transport);
+      Set<Long> victims = new HashSet<>();
+      for (int round = 0; round < 10; round++) {
+        for (int i = 0; i + 1 < chain.size(); i++) {
+          if (breaker.reportWait(chain.get(i), chain.get(i + 1))) {
+            victims.add(chain.get(i).sequence());
+          }
+        }
+      }
+      assertThat(victims).isEqualTo(expectedVictim == 0 ? Set.of() : Set.of(expectedVictim));
+    }
+  }
+}
