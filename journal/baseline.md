@@ -25,27 +25,36 @@ both sizes.
 
 ## Times per template
 
-One node on 8 cores, 45 days of 1,000,000 shipments, by `bench/compare_duckdb.py --nodes 1`. Each figure comes from 7 runs that
-alternate with DuckDB 1.5.1, after 5 untimed ones. The two commits were measured once each, one after the other, on a machine with
-a load average near 85, so the CPU times are more reliable than the wall times. Current figures are in `docs/performance.md`.
+One node on 8 cores of an otherwise idle machine, 45 days of 1,000,000 shipments, by
+`bench/compare_duckdb.py --nodes 1 --warm-ups 4 --runs 5` (copied into the baseline's checkout). The two commits ran alternately,
+three times each. A time is the median of the three runs' medians, with their range. Two other clusters ran on other cores during
+the runs of `7855e39` only, which can understate the ratio. `docs/performance.md` has the hardware and the current figures.
 
-| Template | `f7dba46`: median (worst) ms | CPU ms | Against DuckDB | `165c7af`: median (worst) ms | CPU ms | Against DuckDB |
-|---|---|---|---|---|---|---|
-| q01 | 53 (61) | 251 | 3.2 | 26 (35) | 89 | 7.4 |
-| q02 | 386 (524) | 1051 | 0.8 | 73 (107) | 383 | 3.8 |
-| q03 | 67 (109) | 261 | 1.4 | 39 (49) | 127 | 2.6 |
-| q04 | 22 (29) | 64 | 4.4 | 12 (18) | 43 | 8.6 |
-| q05 | 21 (25) | 57 | 1.6 | 10 (12) | 23 | 3.3 |
-| q06 | 30 (34) | 114 | 1.5 | 31 (46) | 99 | 2.2 |
-| q07 | 74 (87) | 290 | 25.8 | 45 (124) | 180 | 50.0 |
-| q08 | 12 (14) | 27 | 1.4 | 7 (10) | 20 | 2.7 |
-| q09 | 17 (22) | 39 | 1.4 | 10 (14) | 21 | 2.4 |
-| q10 | 37 (56) | 114 | 2.1 | 18 (30) | 77 | 4.6 |
-| q11 | 557 (652) | 1826 | 1.8 | 374 (526) | 1514 | 2.3 |
-| q12 | 24 (28) | 60 | 1.5 | 24 (25) | 39 | 2.1 |
-| q13 | 406 (473) | 1157 | 1.4 | 254 (346) | 606 | 2.9 |
-| q14 | 136 (200) | 451 | 0.4 | 46 (60) | 94 | 1.8 |
-| Weighted CPU, geometric mean | | 215 | 1.9 | | 101 | 3.9 |
+| Template | `f7dba46`, ms | CPU ms | `7855e39`, ms | CPU ms | Ratio of the times |
+|---|---|---|---|---|---|
+| q01 | 73 (65-84) | 348 | 45 (41-46) | 162 | 1.61 |
+| q02 | 391 (366-424) | 1,442 | 120 (116-134) | 734 | 3.26 |
+| q03 | 84 (75-84) | 504 | 38 (38-52) | 216 | 2.19 |
+| q04 | 27 (26-33) | 124 | 19 (17-26) | 66 | 1.46 |
+| q05 | 23 (22-27) | 94 | 12 (10-14) | 36 | 1.90 |
+| q06 | 49 (37-52) | 232 | 32 (32-41) | 162 | 1.53 |
+| q07 | 100 (94-151) | 478 | 43 (37-46) | 266 | 2.31 |
+| q08 | 14 (14-14) | 40 | 8 (8-9) | 28 | 1.78 |
+| q09 | 18 (15-20) | 50 | 10 (9-11) | 28 | 1.82 |
+| q10 | 42 (39-43) | 218 | 24 (21-25) | 118 | 1.77 |
+| q11 | 416 (383-429) | 2,968 | 407 (384-491) | 2,922 | 1.02 |
+| q12 | 23 (23-26) | 110 | 16 (13-17) | 72 | 1.46 |
+| q13 | 260 (239-291) | 1,534 | 136 (132-155) | 900 | 1.91 |
+| q14 | 116 (105-153) | 680 | 37 (33-40) | 174 | 3.11 |
+
+| Per run | `f7dba46` | `7855e39` |
+|---|---|---|
+| Speedup over the baseline, geometric mean | | 1.88, 1.78, 1.85 |
+| Speedup over DuckDB 1.5.1, geometric mean | 1.92, 1.85, 1.75 | 3.61, 3.47, 3.56 |
+| Core-seconds per query of the weighted mix | 0.369, 0.340, 0.328 | 0.164, 0.184, 0.172 |
+
+q11 has not improved: its ranges overlap. An earlier single comparison, on a newer processor under a load average near 85, gave
+1.9 times DuckDB for `f7dba46` and 3.9 for `165c7af`.
 
 ## Round trips and the number of outer rows
 

@@ -67,7 +67,7 @@ all 14 templates still give the right answers.
 The floor counts the rows that the chosen plan must touch, and is a rough estimate. Measured in isolated loops: 0.55 ns to test a
 value, 0.35 to update a cached state or gather a value, 3 for an access that misses the caches, and 60 to build and probe a text
 key. Assumed: 0.35 ns to decode a value, 5 to move a row between workers, 15 to sort one, and 3 ms per query. The measured times are
-those of `165c7af` in `baseline.md`.
+those of `165c7af` on the same machine; `docs/performance.md` has the current ones.
 
 | Template | Work | Floor, CPU ms | Measured | Ratio |
 |---|---|---|---|---|
