@@ -161,11 +161,15 @@ public final class ClusterNode implements Cluster {
         TICK,
         () -> {
           if (gateway.hasRegistered()) {
-            replicas.reconcile(topology.getTopology());
+            // Saved first: after a replica is deleted, the topology is this node's only record of
+            // its successors.
+            Topology current = topology.getTopology();
+            directory.saveTopology(current);
+            replicas.reconcile(current);
           } else {
             replicas.openMetadataReplica(topology.getTopology());
+            directory.saveTopology(topology.getTopology());
           }
-          directory.saveTopology(topology.getTopology());
         });
     threads.repeat(
         "membership",

@@ -70,9 +70,9 @@ final class NodeDirectory implements AutoCloseable {
 
   void saveTopology(Topology topology) {
     if (topology.version() > savedTopologyVersion) {
-      savedTopologyVersion = topology.version();
       try {
         DurableFiles.writeFile(directory.resolve("topology"), RecordCodec.encode(topology));
+        savedTopologyVersion = topology.version();
       } catch (IOException e) {
         throw new SqlException(
             SqlState.IO_ERROR,

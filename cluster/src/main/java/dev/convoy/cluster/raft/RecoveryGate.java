@@ -4,7 +4,9 @@ import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -110,7 +112,7 @@ final class RecoveryGate {
     boolean isNewGroup = newest.lastPosition().equals(LogPosition.START);
     Set<Integer> memberIds = isNewGroup ? namedIds : new TreeSet<>(newest.memberIds());
     List<Integer> missingIds =
-        memberIds.stream()
+        listRequiredIds(memberIds, replies).stream()
             .filter(
                 id ->
                     id != localNodeId
@@ -128,6 +130,23 @@ final class RecoveryGate {
       throw new IOException("waiting for the nodes " + missingIds);
     }
     return replies;
+  }
+
+  /**
+   * Returns the nodes that must answer. A member without a log may have deleted it after a
+   * configuration change that only the members it names still know, because the others were down or
+   * lost their disks. So those must answer too.
+   */
+  static Set<Integer> listRequiredIds(Set<Integer> memberIds, Map<Integer, ReplicaStatus> replies) {
+    Set<Integer> requiredIds = new TreeSet<>(memberIds);
+    Deque<Integer> unvisitedIds = new ArrayDeque<>(memberIds);
+    while (!unvisitedIds.isEmpty()) {
+      ReplicaStatus reply = replies.get(unvisitedIds.remove());
+      if (reply != null && reply.lastPosition().equals(LogPosition.START)) {
+        reply.memberIds().stream().filter(requiredIds::add).forEach(unvisitedIds::add);
+      }
+    }
+    return requiredIds;
   }
 
   private void fetchLog(int sourceId, LogPosition entryFloor) throws IOException {

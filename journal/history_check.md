@@ -1,0 +1,53 @@
+# The history check
+
+## Design
+
+A general linearizability checker searches for an order, which is exponential. Convoy exports the order (`commit_version`,
+`snapshot_version`), so the check can be exact and linear if each read shows which writes it saw. Every write therefore leaves a
+fixed number of countable rows. The versions are the system's own claim, so the real-time rules are checked separately, from the
+clients' clock alone. A write with a lost acknowledgement has no known version; it only has to have one that fits all reads.
+
+The table that `INSERT` and `COPY` write has no primary key, which would turn a write applied twice into an error.
+
+## Does it catch faults?
+
+`PlantedFaultTest` alters recorded histories. Four faults were also planted once in the product, in a scratch copy:
+
+| Change | Faults injected | Violations |
+|---|---|---|
+| 5% of snapshots reuse the gateway's previous view | 8 | 2: a missed acknowledged write, a snapshot that went back |
+| A commit record omits 1% of its shards | 8 | 1,252, of which 1,059 of atomicity |
+| 0.2% of received chunks are delivered twice | 8 | 119, of which 108 of exactly-once |
+| No recovery gate for a replica with a non-empty log | 3 | 9,286: about 230 committed versions were lost |
+
+The stale view is the weakest signal, because a busy gateway's previous view is only milliseconds old.
+
+## What it found
+
+The first 155 faults, all shorter than 5 s, found nothing. These appeared later, with more kinds of fault and as the code changed:
+
+| Violation | Cause | Fix |
+|---|---|---|
+| **Committed writes of one shard were lost** (twice); reads and writes then got XX001 | With member B down, the leader A moved the shard from C to D, C deleted its replica, and writes committed on A and D. Then A lost its disk. B's recovery gate needed answers only from its old configuration (A and C), so B led with a stale log. | The gate also waits for the nodes that a member without a log names, and the topology is saved before a replica is deleted. |
+| A transaction read only part of its own writes (4 times) | Its gateway was silent for 2 to 4 s and lost its lease. The shards dropped its writes, and a later prepare made it pending again. | A read checks a fingerprint of the transaction's writes, and gets 40001. |
+| A node never recovered (at least 4 times) | JRaft's snapshot copier throws `ConcurrentModificationException` when staged files are reused, on every retry. | Fixed in our use of the copier. |
+| A node with an empty disk hung in a snapshot copy (once) | The source deleted its replica during the copy; not analysed further. | Not seen again since interrupted copies resume. |
+| Writes failed for 11 s with one node isolated | Another node had come up with a corrupt segment and noticed only then. | Checksums are scrubbed at start. |
+| A read on a healthy node got 08006 | Its 6,000 narrow rows exceeded the 4,096 that were withheld for retries. | 4 MB are withheld. |
+
+Two wrong guesses were the checker's own. A write stall of 18 s was a gap that ran into the next fault, a restart of all nodes.
+A paused node that vanished had been sent SIGHUP with its orphaned process group: run long checks under `setsid`.
+
+## Counts
+
+Clusters of 3, 4, 5 and 10 nodes on one busy machine, with about 60 writes and 30 reads a second:
+
+| Code | Faults | Reads | Commits | Result |
+|---|---|---|---|---|
+| After the fixes of all rows above but the first | 1,222 | 189,691 | 300,349 | The two losses of the first row, both on 5 nodes; no other violation |
+
+Those losses need a replica to move in the second after a node is killed, and then a lost disk. The fix of the gate has unit tests and
+only a short directed run (`--nodes 5 --kinds long_pause,restart_cluster_with_lost_disk`); a run of 1,000 faults on it is still due.
+The longest time without a commit during a fault of one node was typically 2 to 3 s, and 3.5 s at worst outside those two runs.
+
+Not covered: power loss (a killed process keeps its page cache), overlapping faults beyond the listed combinations, TLS between nodes, and the release of memory by failed queries.
