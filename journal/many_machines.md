@@ -54,3 +54,7 @@ target; queueing on slow nodes comes next.
 Convoy's value is the larger one each time. That fits inserts which committed but were never logged, because several drivers had
 been killed in earlier runs on the same data. It would also fit a defect that applies or reads rows twice. The logs were not
 kept, so neither is excluded. The next run at this size should verify answers first, on data whose drivers all exited normally.
+
+A local experiment (3 nodes, size `tiny`, 69f6e1e) shows that the first cause is sufficient. After three runs and two cluster
+restarts, 270 of 270 answers were right. One driver was then killed during a run, and after a further run 11 of 423 differed,
+likewise with higher counts from Convoy. `verify` does not detect an incomplete log, and reports such answers as wrong.
