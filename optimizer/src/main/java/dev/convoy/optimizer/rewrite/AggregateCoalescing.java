@@ -7,7 +7,6 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
-import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.Limit;
@@ -164,15 +163,8 @@ final class AggregateCoalescing {
     }
 
     private PlanNode appendComputed(PlanNode input, Project project) {
-      return Plans.appendColumns(
-          input,
-          project.assignments().stream()
-              .filter(item -> !item.column().equals(item.expression()))
-              .map(
-                  item ->
-                      new Assignment(
-                          item.column(), Expressions.substitute(item.expression(), renames)))
-              .toList());
+      return Plans.appendComputed(
+          input, project, expression -> Expressions.substitute(expression, renames));
     }
 
     private Optional<PlanNode> mergeFilters(

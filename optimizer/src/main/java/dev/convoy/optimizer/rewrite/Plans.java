@@ -172,14 +172,21 @@ final class Plans {
 
   /** Appends the columns that {@code project} computes, as NULL where {@code guard} is not true. */
   static PlanNode appendGuarded(PlanNode input, Project project, Expression guard) {
+    return appendComputed(
+        input, project, expression -> Predicates.createGuarded(guard, expression));
+  }
+
+  /**
+   * Appends the columns that {@code project} computes, with {@code mapper} applied to each
+   * expression.
+   */
+  static PlanNode appendComputed(
+      PlanNode input, Project project, UnaryOperator<Expression> mapper) {
     return appendColumns(
         input,
         project.assignments().stream()
             .filter(item -> !item.column().equals(item.expression()))
-            .map(
-                item ->
-                    new Assignment(
-                        item.column(), Predicates.createGuarded(guard, item.expression())))
+            .map(item -> new Assignment(item.column(), mapper.apply(item.expression())))
             .toList());
   }
 }
