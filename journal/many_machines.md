@@ -8,7 +8,7 @@ has the final figures. Most changes below were deployed together, so their indiv
 | Nodes | Observation | Decision |
 |---|---|---|
 | 12 | The C2 compiler took 12% to 46% of the only core | A lower priority for compiler threads was tried and dropped |
-| 64 | Saturated near 250 queries a minute. Tunnel and TLS took about 22% of CPU, steal 18%, and collections of a small young generation 10%. A stream cost about 0.4 ms and a byte 10 ns | Block-wise packing, dictionaries and shifted columns in exchanges; deferred flushes; a fixed young generation |
+| 64 | Saturated near 250 queries a minute. Tunnel and TLS took about 22% of CPU, steal 18%, and collections of a small young generation 10%. A stream cost about 0.4 ms and a byte 10 ns | Block-wise packing, dictionaries and shifted columns in exchanges; deferred flushes; a young generation of at least 35% of the heap |
 | 32 | One machine was 2.2 times slower than the rest, and saturated | `ReplicaWeights` moves work away from slow nodes |
 
 ## Full size
