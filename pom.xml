@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
   <name>Convoy</name>
   <modules>
+        <module>test-support</module>
     <module>types</module>
     <module>runtime</module>
     <module>parser</module>

@@ -30,5 +30,11 @@
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
     </dependency>
+      <dependency>
+      <groupId>dev.convoy</groupId>
+      <artifactId>convoy-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

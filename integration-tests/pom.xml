@@ -25,5 +25,11 @@
       <artifactId>tpch</artifactId>
       <scope>test</scope>
     </dependency>
+      <dependency>
+      <groupId>dev.convoy</groupId>
+      <artifactId>convoy-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +63,7 @@ class ClusterCommandTest {
               TestCluster.runConvoy(
                       "demo",
                       "--directory=" + directory,
-                      "--port=" + TestCluster.findFreePorts(),
+                      "--port=" + PortRange.reserve().getFirstPort(),
                       "--shipments-per-day=500")
                   .getCheckedOutput())
           .containsPattern(

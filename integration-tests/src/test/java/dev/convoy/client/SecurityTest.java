@@ -9,6 +9,7 @@ import dev.convoy.server.NodePorts;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,7 +35,7 @@ class SecurityTest {
 
   @BeforeAll
   static void startNodes() throws Exception {
-    port = TestCluster.findFreePorts();
+    port = PortRange.reserve().getFirstPort();
     Path peers =
         Files.writeString(
             directory.resolve("peers"),

@@ -2,7 +2,7 @@ package dev.convoy.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,7 +19,7 @@ class FaultHistoryTest {
     List<FaultKind> kinds = FaultKind.listAvailable();
     History history =
         HistoryMain.recordHistory(
-            directory, 3, TestCluster.findFreePorts(), SEED, kinds, kinds.size());
+            directory, 3, PortRange.reserve().getFirstPort(), SEED, kinds, kinds.size());
     List<Violation> violations = HistoryChecker.findViolations(history);
     assertThat(violations)
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))

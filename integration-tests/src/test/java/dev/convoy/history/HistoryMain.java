@@ -3,7 +3,7 @@ package dev.convoy.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,7 +92,7 @@ public final class HistoryMain implements Callable<Integer> {
           recordHistory(
               clusterDirectory,
               nodeCount,
-              firstPort != null ? firstPort : TestCluster.findFreePorts(),
+              firstPort != null ? firstPort : PortRange.reserve().getFirstPort(),
               seed,
               kinds,
               Math.min(faultsPerCluster, faultCount - injectedCount));

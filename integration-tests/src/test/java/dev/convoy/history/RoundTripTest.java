@@ -6,6 +6,7 @@ import dev.convoy.testing.FreightQueries;
 import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import dev.convoy.testsupport.PortRange;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class RoundTripTest {
 
   @BeforeAll
   static void loadData(@TempDir Path directory) throws Exception {
-    int port = TestCluster.findFreePorts();
+    int port = PortRange.reserve().getFirstPort();
     // With several replicas, the choice among them changes the participating nodes between runs.
     cluster =
         new FaultyCluster(directory, NODE_COUNT, port, "--replicas", "1", "--warm-up-rounds", "0");

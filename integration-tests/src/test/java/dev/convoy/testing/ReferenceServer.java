@@ -1,5 +1,6 @@
 package dev.convoy.testing;
 
+import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ public final class ReferenceServer {
   private static @Nullable ReferenceServer shared;
 
   private final Path directory;
-  private final int port = TestCluster.findFreePorts();
+  private final int port = PortRange.reserve().getFirstPort();
 
   private ReferenceServer() throws IOException {
     directory = Files.createTempDirectory("convoy-postgres");

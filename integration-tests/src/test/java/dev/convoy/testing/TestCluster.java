@@ -1,10 +1,9 @@
 package dev.convoy.testing;
 
 import dev.convoy.server.NodePorts;
+import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,8 +12,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class TestCluster implements AutoCloseable {
   public static final Path LAUNCHER = Path.of("../bin/convoy").toAbsolutePath().normalize();
 
-  private static final int PORT_RANGE_SIZE = 64;
-  private static final int MIN_PORT = 20_000;
-  // The kernel's ephemeral ports start above this.
-  private static final int MAX_PORT = 32_000;
-
   private static @Nullable TestCluster shared;
 
   private final Path directory;
-  private final int firstPort = findFreePorts();
+  private final PortRange ports = PortRange.reserve();
 
   /** Starts a cluster. {@code options} are further options of {@code cluster start}. */
   public TestCluster(int nodeCount, int shardCount, String... options) {
@@ -50,7 +42,7 @@ public final class TestCluster implements AutoCloseable {
                 "--shards",
                 "" + shardCount,
                 "--port",
-                "" + firstPort,
+                "" + ports.getFirstPort(),
                 "--memory",
                 "1g",
                 "--cores",
@@ -85,19 +77,6 @@ public final class TestCluster implements AutoCloseable {
         Stream.concat(Stream.of(LAUNCHER.toString()), Stream.of(arguments)).toList());
   }
 
-  /** Returns the first of a range of ports that are free on loopback. */
-  public static int findFreePorts() {
-    while (true) {
-      int port =
-          ThreadLocalRandom.current()
-                  .nextInt(MIN_PORT / PORT_RANGE_SIZE, MAX_PORT / PORT_RANGE_SIZE)
-              * PORT_RANGE_SIZE;
-      if (IntStream.range(port, port + PORT_RANGE_SIZE).allMatch(TestCluster::isFreePort)) {
-        return port;
-      }
-    }
-  }
-
   /** Starts the nodes that are down, and waits until all are up. */
   public void startNodes(String... options) {
     runConvoy(
@@ -117,7 +96,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public int getSqlPort(int nodeId) {
-    return firstPort + (nodeId - 1) * NodePorts.COUNT;
+    return ports.getPort((nodeId - 1) * NodePorts.COUNT);
   }
 
   public int getHttpPort(int nodeId) {
@@ -156,13 +135,6 @@ public final class TestCluster implements AutoCloseable {
   public void close() {
     runConvoy("cluster", "stop", "--directory", directory.toString()).getCheckedOutput();
     CommandResult.run(Map.of(), List.of("rm", "-rf", directory.toString())).getCheckedOutput();
-  }
-
-  private static boolean isFreePort(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    ports.close();
   }
 }

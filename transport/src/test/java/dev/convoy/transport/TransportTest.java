@@ -3,6 +3,7 @@ package dev.convoy.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.testsupport.PortRange;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -68,6 +69,22 @@ class TransportTest {
       }
       assertThat(counters.roundTrips().sum()).isEqualTo(1);
       assertThat(counters.frames().sum()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void releasesItsPortBeforeCloseReturns() {
+    try (PortRange ports = PortRange.reserve()) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort());
+      for (int restartCount = 0; restartCount < 30; restartCount++) {
+        try (Transport caller = start(1, "a");
+            Transport restarted =
+                Transport.start(new TransportConfiguration(2, "a", address, null))) {
+          restarted.registerHandler(ECHO, (_, text) -> CompletableFuture.completedFuture(text));
+          caller.setPeer(2, address);
+          assertThat(caller.call(2, ECHO, new Text("x"), TIMEOUT).join()).isEqualTo(new Text("x"));
+        }
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.ScanRequest;
 import dev.convoy.storage.TableReader;
+import dev.convoy.testsupport.PortRange;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlException;
@@ -21,7 +22,6 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -46,6 +45,7 @@ final class TestCluster implements AutoCloseable {
   private static final List<NodeRole> ALL_ROLES = List.of(NodeRole.DATA, NodeRole.METADATA);
 
   private final Path directory;
+  private final PortRange ports = PortRange.reserve();
   private final int shardCount;
   private final int replicaCount;
   private final Duration replacementDelay;
@@ -233,6 +233,7 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     stop(members.keySet().stream().mapToInt(Integer::intValue).toArray());
+    ports.close();
   }
 
   private NodeDescriptor describeNode(int nodeId) {
@@ -242,27 +243,7 @@ final class TestCluster implements AutoCloseable {
             new NodeDescriptor(
                 nodeId,
                 InetAddress.getLoopbackAddress().getHostAddress(),
-                findFreePort(),
+                ports.getPort(nodeId),
                 ALL_ROLES));
-  }
-
-  /**
-   * Stays below the ephemeral ports, which an outbound connection could take while a node is down.
-   */
-  private int findFreePort() {
-    while (true) {
-      int port = ThreadLocalRandom.current().nextInt(11_500, 12_000);
-      if (descriptors.values().stream().noneMatch(node -> node.port() == port) && isFree(port)) {
-        return port;
-      }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }
