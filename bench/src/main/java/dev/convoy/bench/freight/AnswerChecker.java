@@ -25,16 +25,19 @@ final class AnswerChecker {
   private static final long MAX_REFERENCE_SHIPMENT_COUNT = 50_000_000;
 
   private final DataSet data;
-  private final List<Event.Commit> commits;
-  private final List<Event.Commit> uncertainCommits;
+  private final WriteGenerator generator;
+  private final List<WriteLedger.Entry> commits;
+  private final List<WriteLedger.Entry> uncertainCommits;
   private final Path scratchDirectory;
 
-  AnswerChecker(DataSet data, List<Event.Commit> commits, Path scratchDirectory) {
+  AnswerChecker(DataSet data, WriteLedger ledger, Path scratchDirectory) {
     this.data = data;
-    this.commits =
-        commits.stream().sorted(Comparator.comparingLong(Event.Commit::maxVersion)).toList();
-    this.uncertainCommits =
-        commits.stream().filter(commit -> commit.minVersion() < commit.maxVersion()).toList();
+    generator = new WriteGenerator(data);
+    commits =
+        ledger.getCommits().stream()
+            .sorted(Comparator.comparingLong(WriteLedger.Entry::maxVersion))
+            .toList();
+    uncertainCommits = ledger.listUncertainWrites();
     this.scratchDirectory = scratchDirectory;
   }
 
@@ -92,7 +95,15 @@ final class AnswerChecker {
             + LocalDate.ofEpochDay(lastDay));
     List<String> mismatches = new ArrayList<>();
     try (Reference reference = new Reference(scratchDirectory)) {
-      reference.loadDays(data, firstDay, lastDay);
+      reference.loadDays(
+          data,
+          firstDay,
+          answers.stream()
+              .filter(answer -> answer.template().readsInvoices())
+              .mapToInt(this::getFirstDay)
+              .min()
+              .orElse(lastDay + 1),
+          lastDay);
       int appliedCount = 0;
       for (Event.Answer answer : answers) {
         int visibleCount = appliedCount;
@@ -101,9 +112,16 @@ final class AnswerChecker {
             && commits.get(visibleCount).maxVersion() <= answer.snapshotVersion()) {
           visibleCount++;
         }
-        reference.applyWrites(commits.subList(appliedCount, visibleCount));
+        reference.applyWrites(
+            commits.subList(appliedCount, visibleCount).stream()
+                .map(
+                    commit ->
+                        generator.createWrite(commit.intent().seed(), commit.intent().idBlock()))
+                .iterator());
         appliedCount = visibleCount;
-        String expectedRows = reference.queryRows(answer.template(), answer.parameters());
+        String expectedRows =
+            Event.Answer.abbreviateRows(
+                reference.queryRows(answer.template(), answer.parameters()));
         if (!expectedRows.equals(answer.rows())) {
           mismatches.add(describeMismatch(answer, expectedRows));
         }

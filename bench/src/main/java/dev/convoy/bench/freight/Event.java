@@ -63,10 +63,27 @@ sealed interface Event {
     }
   }
 
-  /** A query's result, as {@link Sql#queryText} formats it. */
+  /**
+   * A query's result, as {@link Sql#queryText} formats it and {@link #abbreviateRows} shortens it.
+   */
   record Answer(
       QueryTemplate template, QueryParameters parameters, long snapshotVersion, String rows)
       implements Event {
+    private static final int MAX_PREFIX_LENGTH = 300;
+
+    /** Replaces the rows after the first few by their checksum, which keeps the logs small. */
+    static String abbreviateRows(String rows) {
+      if (rows.length() <= MAX_PREFIX_LENGTH) {
+        return rows;
+      }
+      int prefixLength = rows.lastIndexOf(';', MAX_PREFIX_LENGTH) + 1;
+      return rows.substring(0, prefixLength)
+          + rows.chars().skip(prefixLength).filter(character -> character == ';').count()
+          + " further rows with checksum "
+          + java.util.UUID.nameUUIDFromBytes(rows.getBytes(java.nio.charset.StandardCharsets.UTF_8))
+          + ";";
+    }
+
     @Override
     public List<Object> getFields() {
       return List.of("answer", template.name(), parameters, snapshotVersion, rows);
@@ -74,13 +91,33 @@ sealed interface Event {
   }
 
   /**
-   * A committed write. Its version is in the inclusive range, which is one value unless the
-   * acknowledgement was lost.
+   * A write, logged before it is sent. The random {@code seed} identifies it.
+   *
+   * @param precedingVersion a version that is below the write's commit version
    */
-  record Commit(long minVersion, long maxVersion, String sql) implements Event {
+  record Intent(long seed, long idBlock, long precedingVersion) implements Event {
     @Override
     public List<Object> getFields() {
-      return List.of("commit", minVersion, maxVersion, sql);
+      return List.of("intent", seed, idBlock, precedingVersion);
+    }
+  }
+
+  /**
+   * A write committed. Its version is in the inclusive range, which is one value unless the
+   * acknowledgement was lost.
+   */
+  record Commit(long seed, long minVersion, long maxVersion) implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("committed", seed, minVersion, maxVersion);
+    }
+  }
+
+  /** A write failed or changed no row. */
+  record Abort(long seed) implements Event {
+    @Override
+    public List<Object> getFields() {
+      return List.of("aborted", seed);
     }
   }
 
@@ -115,7 +152,13 @@ sealed interface Event {
               QueryParameters.parse(fields[2]),
               Long.parseLong(fields[3]),
               fields[4]);
-      case "commit" -> new Commit(Long.parseLong(fields[1]), Long.parseLong(fields[2]), fields[3]);
+      case "intent" ->
+          new Intent(
+              Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3]));
+      case "committed" ->
+          new Commit(
+              Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3]));
+      case "aborted" -> new Abort(Long.parseLong(fields[1]));
       default ->
           throw new IllegalArgumentException("unknown event kind in a run log: " + fields[0]);
     };

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,23 +20,16 @@ import java.util.random.RandomGenerator;
  */
 final class LoadDriver {
   private static final double COLD_FRACTION = 0.1;
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-
-  /**
-   * A write whose acknowledgement was lost counts as aborted once it has stayed invisible in this
-   * many probes.
-   */
-  private static final int MAX_NEGATIVE_PROBE_COUNT = 30;
-
-  private static final int MAX_PROBE_COUNT = 300;
 
   private final DataSet data;
   private final ConnectionPool queryPool;
   private final ConnectionPool writePool;
   private final RunLog log;
+  private final WriteGenerator writes;
+  private final OutcomeResolver resolver;
 
   /** The highest version in any reply. A write that is sent afterwards commits above it. */
-  private final AtomicLong observedVersion = new AtomicLong();
+  private final AtomicLong observedVersion;
 
   /** The System.nanoTime at which the warm-up ends. */
   private final long originTime;
@@ -45,7 +39,11 @@ final class LoadDriver {
       ConnectionPool queryPool,
       ConnectionPool writePool,
       RunLog log,
+      long startVersion,
       Duration warmUp) {
+    observedVersion = new AtomicLong(startVersion);
+    writes = new WriteGenerator(data);
+    resolver = new OutcomeResolver(data, writePool);
     this.data = data;
     this.queryPool = queryPool;
     this.writePool = writePool;
@@ -55,16 +53,19 @@ final class LoadDriver {
 
   /** Returns when every statement has finished. */
   void runSchedule(
-      List<ArrivalSchedule.Arrival> arrivals, WriteGenerator writes, RandomGenerator random)
+      List<ArrivalSchedule.Arrival> arrivals,
+      PrimitiveIterator.OfLong idBlocks,
+      RandomGenerator random)
       throws InterruptedException, ExecutionException {
     List<Future<?>> statements = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (ArrivalSchedule.Arrival arrival : arrivals) {
-        WriteGenerator.Write write =
-            arrival.templates().isEmpty() ? writes.drawWrite(random) : null;
+
         Thread.sleep(Duration.ofNanos((long) (-1e6 * getMillisecondsSince(arrival.seconds()))));
-        if (write != null) {
-          statements.add(executor.submit(() -> executeWrite(arrival.seconds(), write)));
+        if (arrival.templates().isEmpty()) {
+          long seed = random.nextLong();
+          long idBlock = idBlocks.nextLong();
+          statements.add(executor.submit(() -> executeWrite(arrival.seconds(), seed, idBlock)));
         }
         for (QueryTemplate template : arrival.templates()) {
           QueryParameters parameters = QueryParameters.draw(random, data, COLD_FRACTION);
@@ -93,38 +94,49 @@ final class LoadDriver {
           String rows = Sql.queryText(connection, parameters.fillTemplate(template.sql()));
           Event.Timing timing = createTiming(template.name(), arrivalSeconds, connection);
           log.appendEvent(
-              new Event.Answer(template, parameters, timing.counters().snapshotVersion(), rows));
+              new Event.Answer(
+                  template,
+                  parameters,
+                  timing.counters().snapshotVersion(),
+                  Event.Answer.abbreviateRows(rows)));
           return timing;
         });
   }
 
-  private Event.Timing executeWrite(double arrivalSeconds, WriteGenerator.Write write)
+  /** Logs the write before it is sent, and its outcome afterwards. */
+  private Event.Timing executeWrite(double arrivalSeconds, long seed, long idBlock)
       throws InterruptedException {
-    long precedingVersion = observedVersion.get();
+    Event.Intent intent = new Event.Intent(seed, idBlock, observedVersion.get());
+    String sql = writes.createWrite(seed, idBlock).getSql();
     AtomicBoolean isSent = new AtomicBoolean();
+    AtomicBoolean isAcknowledged = new AtomicBoolean();
     Event.Timing result =
         logTiming(
             Event.Timing.WRITE_KIND,
             arrivalSeconds,
             writePool,
             connection -> {
+              log.appendEvent(intent);
               isSent.set(true);
-              long rowCount = Sql.executeStatement(connection, write.sql());
+              long rowCount = Sql.executeStatement(connection, sql);
+              isAcknowledged.set(true);
               Event.Timing timing =
                   createTiming(Event.Timing.WRITE_KIND, arrivalSeconds, connection);
-              if (rowCount > 0) {
-                log.appendEvent(
-                    new Event.Commit(
-                        timing.counters().commitVersion(),
-                        timing.counters().commitVersion(),
-                        write.sql()));
-              }
+              long version = timing.counters().commitVersion();
+              log.appendEvent(
+                  rowCount > 0 ? new Event.Commit(seed, version, version) : new Event.Abort(seed));
               return timing;
             });
-    // Class 08 is a lost connection or an unknown outcome, and 57P a node that shuts down. Other
-    // errors mean an abort.
-    if (isSent.get() && (result.error().startsWith("08") || result.error().startsWith("57P"))) {
-      resolveOutcome(write, precedingVersion);
+    if (isSent.get() && !result.error().isEmpty()) {
+      // Class 08 is a lost connection or an unknown outcome, and 57P01 a node that shuts down.
+      // Other errors mean an abort.
+      if (isAcknowledged.get()
+          || result.error().startsWith("08")
+          || result.error().startsWith("57P01")) {
+        resolver.resolveOutcome(intent).ifPresent(log::appendEvent);
+      } else {
+        log.appendEvent(new Event.Abort(seed));
+      }
     }
     return result;
   }
@@ -176,42 +188,5 @@ final class LoadDriver {
       log.appendEvent(new Event.Resend(arrivalSeconds));
       return pool.runOperation(query);
     }
-  }
-
-  /** Finds out whether a write committed, and between which versions, by looking for its effect. */
-  private void resolveOutcome(WriteGenerator.Write write, long precedingVersion)
-      throws InterruptedException {
-    record Probe(boolean isVisible, long snapshotVersion) {}
-    long invisibleVersion = precedingVersion;
-    int negativeCount = 0;
-    String lastError = "";
-    for (int probeCount = 0; probeCount < MAX_PROBE_COUNT; probeCount++) {
-      try {
-        Probe probe =
-            writePool.runOperation(
-                connection ->
-                    new Probe(
-                        Sql.queryLong(connection, write.probeSql()) > 0,
-                        StatementCounters.read(connection).snapshotVersion()));
-        if (probe.isVisible()) {
-          log.appendEvent(
-              new Event.Commit(
-                  Math.min(invisibleVersion + 1, probe.snapshotVersion()),
-                  probe.snapshotVersion(),
-                  write.sql()));
-          return;
-        }
-        invisibleVersion = probe.snapshotVersion();
-        if (++negativeCount == MAX_NEGATIVE_PROBE_COUNT) {
-          return;
-        }
-      } catch (SQLException failure) {
-        lastError = failure.toString();
-      }
-      Thread.sleep(PROBE_INTERVAL);
-    }
-    System.err.println(
-        "the outcome of a write stays unknown, so later answers cannot be checked: " + lastError);
-    log.appendEvent(new Event.Commit(invisibleVersion + 1, Long.MAX_VALUE, write.sql()));
   }
 }

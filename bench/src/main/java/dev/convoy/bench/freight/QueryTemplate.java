@@ -62,6 +62,10 @@ record QueryTemplate(
         readResource("reference/" + name + ".sql").orElse(sql));
   }
 
+  boolean readsInvoices() {
+    return sql.contains(FreightTable.INVOICES.getName());
+  }
+
   static Optional<String> readResource(String path) {
     try (InputStream input = QueryTemplate.class.getResourceAsStream(path)) {
       return input == null

@@ -11,9 +11,14 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An embedded DuckDB with some days of base data, in a temporary directory. */
@@ -33,19 +38,23 @@ final class Reference implements AutoCloseable {
   }
 
   /**
-   * Loads the shipments from {@code firstDay} through {@code lastDay} with their invoices, and the
-   * other tables whole.
+   * Loads the shipments from {@code firstDay} through {@code lastDay}, the invoices of those from
+   * {@code firstInvoicedDay} on, and the other tables whole.
    */
-  void loadDays(DataSet data, int firstDay, int lastDay)
+  void loadDays(DataSet data, int firstDay, int firstInvoicedDay, int lastDay)
       throws SQLException, ExecutionException, InterruptedException {
     for (String sql : FreightTable.readSchema(false)) {
       // Key indexes would take most of the time and memory.
       Sql.executeStatement(
           connection, sql.replaceAll(",\\s*PRIMARY KEY \\(.*\\)| PRIMARY KEY", ""));
     }
+    Sql.executeStatement(
+        connection,
+        "CREATE TABLE updates (shipment_id bigint, delivered_at timestamp); CREATE TABLE deletions (invoice_id bigint)");
     List<Chunk> chunks = new ArrayList<>(Chunk.createDimensions(data));
     chunks.addAll(Chunk.createFacts(data, FreightTable.SHIPMENTS, firstDay, lastDay, CHUNK_SIZE));
-    chunks.addAll(Chunk.createFacts(data, FreightTable.INVOICES, firstDay, lastDay, CHUNK_SIZE));
+    chunks.addAll(
+        Chunk.createFacts(data, FreightTable.INVOICES, firstInvoicedDay, lastDay, CHUNK_SIZE));
     ParallelTasks.runAll(
         Math.min(MAX_LOAD_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
         chunks.stream().<Callable<?>>map(chunk -> () -> loadChunk(data, chunk)).toList());
@@ -56,24 +65,72 @@ final class Reference implements AutoCloseable {
     try (OutputStream output = Files.newOutputStream(file);
         Connection loader = DriverManager.getConnection(url)) {
       chunk.writeCsv(data, output);
-      return Sql.executeStatement(
-          loader,
-          "COPY "
-              + chunk.table().getName()
-              + " FROM '"
-              + file.toString().replace("'", "''")
-              + "' (FORMAT csv, HEADER false, AUTO_DETECT false)");
+      return copyFile(loader, chunk.table().getName(), file);
     } finally {
       Files.delete(file);
     }
   }
 
-  void applyWrites(List<Event.Commit> commits) throws SQLException {
-    Sql.executeStatement(connection, "BEGIN");
-    for (Event.Commit commit : commits) {
-      Sql.executeStatement(connection, commit.sql());
+  private static long copyFile(Connection loader, String table, Path file) throws SQLException {
+    return Sql.executeStatement(
+        loader,
+        "COPY "
+            + table
+            + " FROM '"
+            + file.toString().replace("'", "''")
+            + "' (FORMAT csv, HEADER false, AUTO_DETECT false)");
+  }
+
+  /**
+   * Applies {@code writes}, which are in commit order, with one statement of each kind. Only the
+   * order of the updates of one shipment matters.
+   */
+  void applyWrites(Iterator<Write> writes) throws SQLException, IOException {
+    Map<FreightTable, StringBuilder> insertedRows = new EnumMap<>(FreightTable.class);
+    TreeMap<Long, String> deliveries = new TreeMap<>();
+    StringBuilder deletedIds = new StringBuilder();
+    while (writes.hasNext()) {
+      switch (writes.next()) {
+        case Write.Insert insert ->
+            insertedRows
+                .computeIfAbsent(insert.table(), _ -> new StringBuilder())
+                .append(insert.csv());
+        case Write.Update update -> deliveries.put(update.shipmentId(), update.deliveredAt());
+        case Write.Delete delete -> deletedIds.append(delete.invoiceId()).append('\n');
+      }
     }
-    Sql.executeStatement(connection, "COMMIT");
+    for (Map.Entry<FreightTable, StringBuilder> entry : insertedRows.entrySet()) {
+      copyRows(entry.getKey().getName(), entry.getValue());
+    }
+    if (!deliveries.isEmpty()) {
+      copyRows(
+          "updates",
+          deliveries.entrySet().stream()
+              .map(entry -> entry.getKey() + "," + entry.getValue() + "\n")
+              .collect(Collectors.joining()));
+      Sql.executeStatement(
+          connection,
+          "UPDATE shipments s SET delivered_at = u.delivered_at, status = 'delivered' FROM updates u WHERE s.shipment_id = u.shipment_id AND s.shipment_id >= "
+              + deliveries.firstKey()
+              + "; DELETE FROM updates");
+    }
+    if (!deletedIds.isEmpty()) {
+      copyRows("deletions", deletedIds);
+      Sql.executeStatement(
+          connection,
+          "DELETE FROM invoices WHERE invoice_id IN (SELECT invoice_id FROM deletions); DELETE FROM deletions");
+    }
+  }
+
+  private void copyRows(String table, CharSequence csv) throws IOException, SQLException {
+    copyFile(
+        connection,
+        table,
+        Files.writeString(directory.resolve("writes.csv").toAbsolutePath(), csv));
+  }
+
+  Connection getConnection() {
+    return connection;
   }
 
   String queryRows(QueryTemplate template, QueryParameters parameters) throws SQLException {

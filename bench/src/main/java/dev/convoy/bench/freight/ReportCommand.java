@@ -23,8 +23,9 @@ public final class ReportCommand implements Callable<Integer> {
     Map<String, List<Event>> runs = new TreeMap<>();
     for (Path log : RunLog.listLogs(resultsDirectory)) {
       List<Event> events = RunLog.readEvents(log);
-      runs.computeIfAbsent(((Event.Start) events.getFirst()).name(), _ -> new ArrayList<>())
-          .addAll(events);
+      for (Event.Start start : Event.selectKind(events, Event.Start.class)) {
+        runs.computeIfAbsent(start.name(), _ -> new ArrayList<>()).addAll(events);
+      }
     }
     if (runs.isEmpty()) {
       throw new IllegalArgumentException("--results " + resultsDirectory + " holds no run log");

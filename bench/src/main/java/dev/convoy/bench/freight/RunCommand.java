@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -143,11 +144,22 @@ public final class RunCommand implements Callable<Integer> {
                 Stream.concat(Stream.of("convoy.enable_cache = " + cache), settings.stream())
                     .toList());
         ConnectionPool writePool = createPool(writeConnectionCount, List.of())) {
-      WriteGenerator writes =
-          new WriteGenerator(
-              start.data(),
-              part,
-              writePool.runOperation(connection -> findMaxUsedId(connection, start.data())));
+      // Resolving what a killed driver left bounds those versions below the snapshots of this run.
+      List<Event> earlierOutcomes =
+          new OutcomeResolver(start.data(), writePool)
+              .resolveAll(
+                  new WriteLedger(
+                          RunLog.readAllEvents(dataOptions.getResultsDirectory(), start.data()))
+                      .getUnresolvedWrites());
+      long firstBlock =
+          WriteGenerator.getFirstBlock(
+              part, writePool.runOperation(connection -> findMaxUsedId(connection, start.data())));
+      long startVersion =
+          writePool.runOperation(
+              connection -> {
+                Sql.queryLong(connection, "SELECT count(*) FROM carriers");
+                return StatementCounters.read(connection).snapshotVersion();
+              });
       // Each run draws new parameters, so that none is answered from what an earlier run left in a
       // cache.
       SplittableRandom random = new SplittableRandom(new java.security.SecureRandom().nextLong());
@@ -167,8 +179,18 @@ public final class RunCommand implements Callable<Integer> {
                 + durationSeconds
                 + " s, logging to "
                 + log.getPath());
-        new LoadDriver(start.data(), queryPool, writePool, log, Duration.ofSeconds(warmUpSeconds))
-            .runSchedule(arrivals, writes, random);
+        earlierOutcomes.forEach(log::appendEvent);
+        new LoadDriver(
+                start.data(),
+                queryPool,
+                writePool,
+                log,
+                startVersion,
+                Duration.ofSeconds(warmUpSeconds))
+            .runSchedule(
+                arrivals,
+                LongStream.iterate(firstBlock, block -> block + part.count()).iterator(),
+                random);
         return log.getPath();
       }
     }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ final class RunLog implements AutoCloseable {
     return path;
   }
 
-  /** Flushes at once, so that the writes of an interrupted run can still be replayed. */
+  /** Flushes at once, so that the event survives a kill of the driver. */
   synchronized void appendEvent(Event event) {
     try {
       writer.write(
@@ -65,10 +66,26 @@ final class RunLog implements AutoCloseable {
     }
   }
 
+  /** Ignores a last line without its terminator, which a killed driver can leave. */
   static List<Event> readEvents(Path log) throws IOException {
-    try (Stream<String> lines = Files.lines(log)) {
-      return lines.map(Event::parse).toList();
+    String text = Files.readString(log);
+    return text.substring(0, text.lastIndexOf('\n') + 1).lines().map(Event::parse).toList();
+  }
+
+  /** Returns the events of all logs in {@code directory}, which must be runs on {@code data}. */
+  static List<Event> readAllEvents(Path directory, DataSet data) throws IOException {
+    List<Event> events = new ArrayList<>();
+    for (Path log : listLogs(directory)) {
+      List<Event> logEvents = readEvents(log);
+      for (Event.Start start : Event.selectKind(logEvents, Event.Start.class)) {
+        if (!start.data().equals(data)) {
+          throw new IllegalArgumentException(
+              log + " is a run on " + start.data() + ", but the options say " + data);
+        }
+      }
+      events.addAll(logEvents);
     }
+    return events;
   }
 
   /**

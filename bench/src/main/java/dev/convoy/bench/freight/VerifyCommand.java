@@ -2,7 +2,6 @@ package dev.convoy.bench.freight;
 
 import dev.convoy.bench.ConnectionOptions;
 import dev.convoy.bench.Sql;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +13,8 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,11 +24,15 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     description =
-        "Checks the logged answers against DuckDB, which replays the logged writes. Exits with 1 if one is wrong.")
+        "Checks the cluster's inserted rows against the logs, and the logged answers against DuckDB, which replays the logged writes. Exits with 1 if something is wrong, and with 3 if the logs are incomplete.")
 public final class VerifyCommand implements Callable<Integer> {
   private static final int MAX_SMALL_SHIPMENTS_PER_DAY = 10_000;
   private static final int DEFAULT_SAMPLE_SIZE = 10;
+  private static final int DEFAULT_RECENT_DAY_COUNT = 3;
   private static final int DEFAULT_LIVE_COUNT = 3;
+  private static final int INCOMPLETE_LOG_STATUS = 3;
+  private static final int PROBE_CONNECTION_COUNT = 8;
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(5);
   private static final int MAX_LISTED_MISMATCH_COUNT = 20;
 
   @Mixin private ConnectionOptions cluster = new ConnectionOptions();
@@ -54,41 +59,68 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--scratch", description = "The directory for the reference's temporary files.")
   private Path scratchDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--recent-days",
+      description =
+          "Checks only answers about this many last days, which share one reference. Default: all up to 10000 shipments a day, else 3.")
+  private @Nullable Integer recentDayCount;
+
+  @Option(
+      names = "--older",
+      description =
+          "Also checks this many random answers about days before --recent-days. Each can need a reference of its own.")
+  private int olderCount = 2;
+
+  @Option(
+      names = "--offline",
+      description =
+          "Does not connect to the cluster, so neither audits its rows nor resolves unknown outcomes.")
+  private boolean isOffline;
+
   @Override
   public Integer call() throws Exception {
     DataSet data = dataOptions.getDataSet();
     List<QueryTemplate> templates = QueryTemplate.selectByPrefixes(templatePrefixes);
-    List<Event> events = readEvents(data);
+    List<Event> events =
+        new ArrayList<>(RunLog.readAllEvents(dataOptions.getResultsDirectory(), data));
+    boolean isLive = liveCount != null || events.isEmpty();
+    if (olderCount < 0 || (isLive && isOffline)) {
+      throw new IllegalArgumentException(
+          "--older must not be negative, and --offline needs logs in --results and excludes --live");
+    }
+    List<String> defects = List.of();
+    if (!isOffline) {
+      WriteAudit.Result audit = auditWrites(data, events);
+      defects = audit.defects();
+      printMismatches(defects);
+      System.out.println(
+          "audited "
+              + audit.insertCount()
+              + " committed inserts and the count of loaded shipments: "
+              + defects.size()
+              + " wrong");
+      if (audit.unloggedBlockCount() > 0) {
+        System.out.println(
+            "INCOMPLETE LOGS: the cluster holds "
+                + audit.unloggedBlockCount()
+                + " inserts that no log in "
+                + dataOptions.getResultsDirectory()
+                + " mentions. Stop all drivers and copy every log since the load there, or load again. No answer was checked.");
+        return defects.isEmpty() ? INCOMPLETE_LOG_STATUS : 1;
+      }
+    }
     List<Event.Answer> answers =
-        liveCount != null || events.isEmpty()
+        isLive
             ? executeQueries(
                 data, templates, Objects.requireNonNullElse(liveCount, DEFAULT_LIVE_COUNT))
             : Event.selectKind(events, Event.Answer.class).stream()
                 .filter(answer -> templates.contains(answer.template()))
                 .toList();
-    AnswerChecker checker =
-        new AnswerChecker(data, Event.selectKind(events, Event.Commit.class), scratchDirectory);
-    List<Event.Answer> checkable =
-        new ArrayList<>(answers.stream().filter(checker::canCheck).toList());
-    Collections.shuffle(checkable);
-    int limit =
-        Objects.requireNonNullElse(
-            sampleSize,
-            data.shipmentsPerDay() <= MAX_SMALL_SHIPMENTS_PER_DAY
-                ? Integer.MAX_VALUE
-                : DEFAULT_SAMPLE_SIZE);
-    List<Event.Answer> sample =
-        templates.stream()
-            .flatMap(
-                template ->
-                    checkable.stream()
-                        .filter(answer -> answer.template().equals(template))
-                        .limit(limit))
-            .toList();
+    AnswerChecker checker = new AnswerChecker(data, new WriteLedger(events), scratchDirectory);
+    List<Event.Answer> checkable = answers.stream().filter(checker::canCheck).toList();
+    List<Event.Answer> sample = isLive ? checkable : drawSample(data, templates, checkable);
     List<String> mismatches = checker.findMismatches(sample);
-    mismatches.stream()
-        .limit(MAX_LISTED_MISMATCH_COUNT)
-        .forEach(mismatch -> System.out.println("WRONG: " + mismatch));
+    printMismatches(mismatches);
     System.out.println(
         "checked "
             + sample.size()
@@ -97,7 +129,9 @@ public final class VerifyCommand implements Callable<Integer> {
             + " answers ("
             + (sample.size() == checkable.size()
                 ? "every answer"
-                : "a random sample of up to " + limit + " per template")
+                : "a random sample of "
+                    + sample.stream().map(Event.Answer::template).distinct().count()
+                    + " templates")
             + (checkable.size() < answers.size()
                 ? ", without "
                     + (answers.size() - checkable.size())
@@ -106,21 +140,56 @@ public final class VerifyCommand implements Callable<Integer> {
             + "): "
             + mismatches.size()
             + " wrong");
-    return mismatches.isEmpty() && !sample.isEmpty() ? 0 : 1;
+    return defects.isEmpty() && mismatches.isEmpty() && !sample.isEmpty() ? 0 : 1;
   }
 
-  private List<Event> readEvents(DataSet data) throws IOException {
-    List<Event> events = new ArrayList<>();
-    for (Path log : RunLog.listLogs(dataOptions.getResultsDirectory())) {
-      List<Event> logEvents = RunLog.readEvents(log);
-      DataSet loggedData = ((Event.Start) logEvents.getFirst()).data();
-      if (!loggedData.equals(data)) {
-        throw new IllegalArgumentException(
-            log + " is a run on " + loggedData + ", but the options say " + data);
-      }
-      events.addAll(logEvents);
+  private static void printMismatches(List<String> mismatches) {
+    mismatches.stream()
+        .limit(MAX_LISTED_MISMATCH_COUNT)
+        .forEach(mismatch -> System.out.println("WRONG: " + mismatch));
+  }
+
+  /**
+   * Adds the outcomes that the logs lack to {@code events}, and compares the cluster's rows with
+   * them.
+   */
+  private WriteAudit.Result auditWrites(DataSet data, List<Event> events)
+      throws SQLException, ExecutionException, InterruptedException {
+    try (ConnectionPool pool =
+        new ConnectionPool(cluster, 0, PROBE_CONNECTION_COUNT, List.of(), AUDIT_TIMEOUT)) {
+      events.addAll(
+          new OutcomeResolver(data, pool)
+              .resolveAll(new WriteLedger(events).getUnresolvedWrites()));
+      return pool.runOperation(
+          connection -> WriteAudit.auditCluster(connection, data, new WriteLedger(events)));
     }
-    return events;
+  }
+
+  private List<Event.Answer> drawSample(
+      DataSet data, List<QueryTemplate> templates, List<Event.Answer> answers) {
+    boolean isSmall = data.shipmentsPerDay() <= MAX_SMALL_SHIPMENTS_PER_DAY;
+    int limit =
+        Objects.requireNonNullElse(sampleSize, isSmall ? Integer.MAX_VALUE : DEFAULT_SAMPLE_SIZE);
+    int lastOlderDay =
+        DataSet.LAST_DAY
+            - Objects.requireNonNullElse(
+                recentDayCount, isSmall ? data.dayCount() : DEFAULT_RECENT_DAY_COUNT);
+    List<Event.Answer> shuffled = new ArrayList<>(answers);
+    Collections.shuffle(shuffled);
+    return Stream.concat(
+            templates.stream()
+                .flatMap(
+                    template ->
+                        shuffled.stream()
+                            .filter(
+                                answer ->
+                                    answer.template().equals(template)
+                                        && answer.parameters().day() > lastOlderDay)
+                            .limit(limit)),
+            shuffled.stream()
+                .filter(answer -> answer.parameters().day() <= lastOlderDay)
+                .limit(olderCount))
+        .toList();
   }
 
   /** Runs the templates while no driver writes, so their snapshots include every logged write. */
@@ -139,7 +208,8 @@ public final class VerifyCommand implements Callable<Integer> {
                   template,
                   parameters,
                   Long.MAX_VALUE - 1,
-                  Sql.queryText(connection, parameters.fillTemplate(template.sql()))));
+                  Event.Answer.abbreviateRows(
+                      Sql.queryText(connection, parameters.fillTemplate(template.sql())))));
           times.append(String.format(Locale.ROOT, " %9.1f", (System.nanoTime() - startTime) / 1e6));
         }
         System.out.printf("%-30s%s ms%n", template.name(), times);

@@ -1,41 +1,51 @@
 package dev.convoy.bench.freight;
 
 import java.time.LocalDate;
-import java.util.Arrays;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 
-/** Draws the write statements of one driver: 70% inserts, 25% updates and 5% deletes. */
+/**
+ * Generates the write statements: 70% inserts, 25% updates and 5% deletes. A write is a function of
+ * a seed and an id block, so a log needs only those.
+ */
 final class WriteGenerator {
   /** No write touches a shipment or invoice that is more days older than the last day. */
   static final int RECENT_DAY_COUNT = 7;
 
   private static final int MEAN_INSERT_ROW_COUNT = 20;
-  private static final int ID_BLOCK_SIZE = 2 * MEAN_INSERT_ROW_COUNT;
 
-  /** A statement, and a query whose value is positive once the statement has taken effect. */
-  record Write(String sql, String probeSql) {}
+  /** An insert takes its shipment ids, or half its invoice ids, from one block of this size. */
+  static final int ID_BLOCK_SIZE = 2 * MEAN_INSERT_ROW_COUNT;
+
+  private static final DateTimeFormatter TIMESTAMP_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
 
   private final DataSet data;
   private final RowGenerator rows;
-  private final DriverPart part;
 
-  /** Each insert takes its ids from one block; the blocks alternate between the drivers. */
-  private long nextBlock;
-
-  /** New shipments get ids above {@code maxUsedId}, and new invoices ids above twice that. */
-  WriteGenerator(DataSet data, DriverPart part, long maxUsedId) {
+  WriteGenerator(DataSet data) {
     this.data = data;
-    this.part = part;
     rows = new RowGenerator(data);
-    nextBlock = (maxUsedId / ID_BLOCK_SIZE / part.count() + 1) * part.count() + part.index();
   }
 
-  Write drawWrite(RandomGenerator random) {
+  /**
+   * Returns the first block above {@code maxUsedId} of a driver. The blocks alternate between the
+   * drivers.
+   */
+  static long getFirstBlock(DriverPart part, long maxUsedId) {
+    return (maxUsedId / ID_BLOCK_SIZE / part.count() + 1) * part.count() + part.index();
+  }
+
+  Write createWrite(long seed, long idBlock) {
+    RandomGenerator random = new SplittableRandom(seed);
     double choice = random.nextDouble();
     if (choice < 0.7) {
-      return drawInsert(random, choice < 0.35 ? FreightTable.SHIPMENTS : FreightTable.INVOICES);
+      return drawInsert(
+          random,
+          choice < 0.35 ? FreightTable.SHIPMENTS : FreightTable.INVOICES,
+          idBlock * ID_BLOCK_SIZE);
     }
     return choice < 0.95 ? drawUpdate(random) : drawDelete(random);
   }
@@ -45,9 +55,7 @@ final class WriteGenerator {
         data.getFirstId(DataSet.LAST_DAY - dayCount + 1), data.getShipmentCount() + 1);
   }
 
-  private Write drawInsert(RandomGenerator random, FreightTable table) {
-    long firstId = nextBlock * ID_BLOCK_SIZE;
-    nextBlock += part.count();
+  private Write drawInsert(RandomGenerator random, FreightTable table, long firstId) {
     int rowCount = random.nextInt(MEAN_INSERT_ROW_COUNT / 2, MEAN_INSERT_ROW_COUNT * 3 / 2 + 1);
     CsvBuffer csv = new CsvBuffer();
     String lastKey = "";
@@ -61,45 +69,16 @@ final class WriteGenerator {
         lastKey = "shipment_id = " + shipmentId + " AND invoice_id = " + 2 * id;
       }
     }
-    return new Write(
-        "INSERT INTO "
-            + table.getName()
-            + " VALUES "
-            + csv.toString()
-                .lines()
-                .map(WriteGenerator::formatRow)
-                .collect(Collectors.joining(", ")),
-        "SELECT count(*) FROM " + table.getName() + " WHERE " + lastKey);
-  }
-
-  private static String formatRow(String csvLine) {
-    return Arrays.stream(csvLine.split(",", -1))
-        .map(
-            field ->
-                field.isEmpty()
-                    ? "NULL"
-                    : field
-                            .chars()
-                            .allMatch(character -> character == '.' || Character.isDigit(character))
-                        ? field
-                        : "'" + field + "'")
-        .collect(Collectors.joining(", ", "(", ")"));
+    return new Write.Insert(table, csv.toString(), lastKey);
   }
 
   private Write drawUpdate(RandomGenerator random) {
-    String key = "shipment_id = " + drawShipmentId(random, 3);
-    String delivery =
-        "delivered_at = TIMESTAMP '"
-            + LocalDate.ofEpochDay(DataSet.LAST_DAY)
-                .atStartOfDay()
-                .plusNanos(1000 * random.nextLong(86_400_000_000L))
-                .format(
-                    java.time.format.DateTimeFormatter.ofPattern(
-                        "uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT))
-            + "'";
-    return new Write(
-        "UPDATE shipments SET " + delivery + ", status = 'delivered' WHERE " + key,
-        "SELECT count(*) FROM shipments WHERE " + key + " AND " + delivery);
+    return new Write.Update(
+        drawShipmentId(random, 3),
+        LocalDate.ofEpochDay(DataSet.LAST_DAY)
+            .atStartOfDay()
+            .plusNanos(1000 * random.nextLong(86_400_000_000L))
+            .format(TIMESTAMP_FORMAT));
   }
 
   private Write drawDelete(RandomGenerator random) {
@@ -110,12 +89,7 @@ final class WriteGenerator {
       shipmentId = drawShipmentId(random, RECENT_DAY_COUNT);
       rows.writeRows(FreightTable.INVOICES, shipmentId, csv);
     }
-    String key =
-        "shipment_id = "
-            + shipmentId
-            + " AND invoice_id = "
-            + (csv.getByteCount() == 0 ? "0" : csv.toString().split(",", 2)[0]);
-    return new Write(
-        "DELETE FROM invoices WHERE " + key, "SELECT 1 - count(*) FROM invoices WHERE " + key);
+    return new Write.Delete(
+        shipmentId, csv.getByteCount() == 0 ? 0 : Long.parseLong(csv.toString().split(",", 2)[0]));
   }
 }

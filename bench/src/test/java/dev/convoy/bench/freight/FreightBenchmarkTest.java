@@ -4,17 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.convoy.bench.Sql;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,26 +90,51 @@ class FreightBenchmarkTest {
     assertThat(new Report(events).meetsTarget()).isFalse();
   }
 
+  private static final WriteGenerator WRITES = new WriteGenerator(DATA);
+
+  /** Returns the log of {@code count} writes whose seeds and commit versions count from 1. */
+  private static List<Event> createCommits(int count) {
+    long firstBlock = WriteGenerator.getFirstBlock(DriverPart.WHOLE, DATA.getShipmentCount());
+    return LongStream.rangeClosed(1, count)
+        .boxed()
+        .<Event>flatMap(
+            version ->
+                Stream.of(
+                    new Event.Intent(version, firstBlock + version, version - 1),
+                    new Event.Commit(version, version, version)))
+        .toList();
+  }
+
+  private static Write createWrite(Event.Intent intent) {
+    return WRITES.createWrite(intent.seed(), intent.idBlock());
+  }
+
+  /** Loads all days, and executes the SQL of the logged writes one by one. */
+  private static Reference createDatabase(Path directory, List<Event> events) throws Exception {
+    Reference database = new Reference(directory);
+    database.loadDays(DATA, DATA.getFirstDay(), DATA.getFirstDay(), DataSet.LAST_DAY);
+    for (Event.Intent intent : Event.selectKind(events, Event.Intent.class)) {
+      Sql.executeStatement(database.getConnection(), createWrite(intent).getSql());
+    }
+    return database;
+  }
+
   @Test
   void checksAnswersAtTheirSnapshotsWithOnlyTheDaysTheyRead(@TempDir Path directory)
       throws Exception {
-    SplittableRandom random = new SplittableRandom(1);
-    WriteGenerator writes = new WriteGenerator(DATA, DriverPart.WHOLE, DATA.getShipmentCount());
-    List<Event.Commit> commits =
-        LongStream.rangeClosed(1, 200)
-            .mapToObj(version -> new Event.Commit(version, version, writes.drawWrite(random).sql()))
-            .toList();
     List<Event.Answer> answers = new ArrayList<>();
-    try (Reference whole = new Reference(directory)) {
-      whole.loadDays(DATA, DATA.getFirstDay(), DataSet.LAST_DAY);
-      whole.applyWrites(commits.subList(0, 100));
+    try (Reference whole = createDatabase(directory, createCommits(100))) {
       QueryParameters parameters = new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1);
       for (QueryTemplate template : QueryTemplate.ALL) {
         answers.add(
-            new Event.Answer(template, parameters, 100, whole.queryRows(template, parameters)));
+            new Event.Answer(
+                template,
+                parameters,
+                100,
+                Event.Answer.abbreviateRows(whole.queryRows(template, parameters))));
       }
     }
-    AnswerChecker checker = new AnswerChecker(DATA, commits, directory);
+    AnswerChecker checker = new AnswerChecker(DATA, new WriteLedger(createCommits(200)), directory);
     for (Event.Answer answer : answers) {
       assertThat(checker.findMismatches(List.of(answer))).isEmpty();
     }
@@ -113,5 +143,66 @@ class FreightBenchmarkTest {
             checker.findMismatches(
                 List.of(new Event.Answer(first.template(), first.parameters(), 200, first.rows()))))
         .hasSize(1);
+  }
+
+  @Test
+  void skipsAnswersAfterWriteWithoutOutcome(@TempDir Path directory) {
+    List<Event> events = new ArrayList<>(createCommits(10));
+    events.removeLast();
+    QueryParameters parameters = new QueryParameters(DataSet.LAST_DAY, "1.1", "DE", "north", 1);
+    LongFunction<Event.Answer> answerAt =
+        version -> new Event.Answer(QueryTemplate.ALL.getFirst(), parameters, version, "");
+    AnswerChecker unresolved = new AnswerChecker(DATA, new WriteLedger(events), directory);
+    assertThat(LongStream.of(9, 10, 15).mapToObj(answerAt).map(unresolved::canCheck))
+        .containsExactly(true, false, false);
+    events.add(new Event.Commit(10, 10, 15));
+    AnswerChecker resolved = new AnswerChecker(DATA, new WriteLedger(events), directory);
+    assertThat(LongStream.of(9, 10, 15).mapToObj(answerAt).map(resolved::canCheck))
+        .containsExactly(true, false, true);
+  }
+
+  @Test
+  void ignoresTruncatedLastLine(@TempDir Path directory) throws IOException {
+    Path log = Files.writeString(directory.resolve("log"), "intent\t1\t2\t3\ncommitted\t1\t4");
+    assertThat(RunLog.readEvents(log)).containsExactly(new Event.Intent(1, 2, 3));
+  }
+
+  @Test
+  void separatesIncompleteLogsFromWrongRows(@TempDir Path directory) throws Exception {
+    List<Event> events = createCommits(20);
+    Event.Intent insert =
+        Event.selectKind(events, Event.Intent.class).stream()
+            .filter(intent -> createWrite(intent) instanceof Write.Insert)
+            .findFirst()
+            .orElseThrow();
+    List<Event> withoutInsert =
+        events.stream().filter(event -> !event.getFields().get(1).equals(insert.seed())).toList();
+    try (Reference database = createDatabase(directory, withoutInsert)) {
+      Connection connection = database.getConnection();
+      assertThat(WriteAudit.auditCluster(connection, DATA, new WriteLedger(events)).defects())
+          .singleElement()
+          .asString()
+          .endsWith("which are missing");
+
+      Sql.executeStatement(connection, createWrite(insert).getSql());
+      WriteAudit.Result complete =
+          WriteAudit.auditCluster(connection, DATA, new WriteLedger(events));
+      assertThat(complete).isEqualTo(new WriteAudit.Result(complete.insertCount(), List.of(), 0));
+      assertThat(WriteAudit.auditCluster(connection, DATA, new WriteLedger(withoutInsert)))
+          .isEqualTo(new WriteAudit.Result(complete.insertCount() - 1, List.of(), 1));
+      List<Event> aborted =
+          Stream.concat(withoutInsert.stream(), Stream.of(insert, new Event.Abort(insert.seed())))
+              .toList();
+      assertThat(WriteAudit.auditCluster(connection, DATA, new WriteLedger(aborted)).defects())
+          .singleElement()
+          .asString()
+          .contains("logged as aborted");
+
+      Sql.executeStatement(connection, createWrite(insert).getSql());
+      assertThat(WriteAudit.auditCluster(connection, DATA, new WriteLedger(events)).defects())
+          .singleElement()
+          .asString()
+          .contains("has duplicates");
+    }
   }
 }
