@@ -19,7 +19,7 @@ class FaultHistoryTest {
     List<FaultKind> kinds = FaultKind.listAvailable();
     History history =
         HistoryMain.recordHistory(
-            directory, 3, PortRange.reserve().getFirstPort(), SEED, kinds, kinds.size());
+            directory, 3, PortRange.reserve().getFirstPort(), false, SEED, kinds, kinds.size());
     List<Violation> violations = HistoryChecker.findViolations(history);
     assertThat(violations)
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))

@@ -2,14 +2,19 @@ package dev.convoy.history;
 
 import dev.convoy.bench.ConnectionOptions;
 import dev.convoy.server.NodePorts;
+import dev.convoy.server.security.CredentialsGenerator;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.TestCluster;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +27,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 
 /**
@@ -38,17 +45,26 @@ final class FaultyCluster implements AutoCloseable {
   private final int nodeCount;
   private final int firstPort;
   private final List<String> nodeOptions;
-  private final PartitionProxy proxy = new PartitionProxy();
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
+  private final PartitionProxy proxy = new PartitionProxy(processes);
+
+  /** Null without TLS. */
+  private final @Nullable CredentialsGenerator credentials;
+
   private final Thread shutdownHook =
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
-  FaultyCluster(Path directory, int nodeCount, int firstPort, String... nodeOptions)
-      throws IOException {
+  FaultyCluster(
+      Path directory, int nodeCount, int firstPort, boolean usesTls, String... nodeOptions)
+      throws IOException, InterruptedException, GeneralSecurityException {
     this.nodeOptions = List.of(nodeOptions);
     this.directory = Files.createDirectories(directory);
     this.nodeCount = nodeCount;
     this.firstPort = firstPort;
+    credentials = usesTls ? new CredentialsGenerator(directory.resolve("credentials")) : null;
+    if (credentials != null) {
+      credentials.createCredentials(List.of("127.0.0.1", PartitionProxy.ADDRESS.getHostAddress()));
+    }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     for (int nodeId : getNodeIds()) {
       setClockOffset(nodeId, Duration.ZERO);
@@ -78,12 +94,22 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   ConnectionOptions createConnectionOptions() {
-    return CommandLine.populateCommand(
-        new ConnectionOptions(),
-        "--hosts",
-        getNodeIds().stream()
-            .map(nodeId -> "127.0.0.1:" + getPorts(nodeId).sqlPort())
-            .collect(Collectors.joining(",")));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--hosts",
+                getNodeIds().stream()
+                    .map(nodeId -> "127.0.0.1:" + getPorts(nodeId).sqlPort())
+                    .collect(Collectors.joining(","))));
+    if (credentials != null) {
+      arguments.addAll(
+          List.of(
+              "--password-file",
+              credentials.getPasswordFile().toString(),
+              "--ssl-root-cert",
+              credentials.getAuthorityCertificate().toString()));
+    }
+    return CommandLine.populateCommand(new ConnectionOptions(), arguments.toArray(String[]::new));
   }
 
   void startNode(int nodeId) throws IOException {
@@ -116,6 +142,9 @@ final class FaultyCluster implements AutoCloseable {
             "--cores",
             "2");
     builder.command().addAll(nodeOptions);
+    if (credentials != null) {
+      builder.command().addAll(List.of("--credentials", credentials.getNodeDirectory().toString()));
+    }
     builder.environment().putAll(TestCluster.getLauncherEnvironment());
     findClockLibrary()
         .ifPresent(
@@ -282,9 +311,24 @@ final class FaultyCluster implements AutoCloseable {
     try {
       HttpURLConnection request =
           (HttpURLConnection)
-              URI.create("http://127.0.0.1:" + getPorts(nodeId).getHttpPort() + "/health")
+              URI.create(
+                      (credentials == null ? "http" : "https")
+                          + "://127.0.0.1:"
+                          + getPorts(nodeId).getHttpPort()
+                          + "/health")
                   .toURL()
                   .openConnection(java.net.Proxy.NO_PROXY);
+      if (credentials != null) {
+        ((HttpsURLConnection) request)
+            .setSSLSocketFactory(
+                ((JdkSslContext)
+                        SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .trustManager(credentials.getAuthorityCertificate().toFile())
+                            .build())
+                    .context()
+                    .getSocketFactory());
+      }
       request.setConnectTimeout(HEALTH_TIMEOUT_MILLISECONDS);
       request.setReadTimeout(HEALTH_TIMEOUT_MILLISECONDS);
       int status = request.getResponseCode();

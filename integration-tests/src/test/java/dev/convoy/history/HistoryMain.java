@@ -47,6 +47,12 @@ public final class HistoryMain implements Callable<Integer> {
   @Option(names = "--nodes", description = "The node count of a local cluster, at least 3.")
   private int nodeCount = 3;
 
+  @Option(
+      names = "--tls",
+      description =
+          "Gives local clusters credentials. It omits clock jumps, which would invalidate new certificates.")
+  private boolean usesTls;
+
   @Option(names = "--seed", description = "The first seed.")
   private long firstSeed = 1;
 
@@ -70,18 +76,7 @@ public final class HistoryMain implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (durationSeconds > 0) {
-      History history = new History();
-      Set<Integer> nodeIds =
-          IntStream.rangeClosed(1, externalCluster.getHostCount())
-              .boxed()
-              .collect(Collectors.toSet());
-      try (Workload workload = new Workload(externalCluster, history, firstSeed)) {
-        history.faults.add(
-            new History.Fault("external faults", System.nanoTime(), Long.MAX_VALUE, nodeIds));
-        Thread.sleep(Duration.ofSeconds(durationSeconds));
-        workload.finishRun();
-      }
-      return reportViolations("external cluster", history) == 0 ? 0 : 1;
+      return checkExternalCluster() ? 0 : 1;
     }
     int injectedCount = 0;
     int violationCount = 0;
@@ -93,8 +88,11 @@ public final class HistoryMain implements Callable<Integer> {
               clusterDirectory,
               nodeCount,
               firstPort != null ? firstPort : PortRange.reserve().getFirstPort(),
+              usesTls,
               seed,
-              kinds,
+              usesTls
+                  ? kinds.stream().filter(kind -> kind != FaultKind.CLOCK_JUMP).toList()
+                  : kinds,
               Math.min(faultsPerCluster, faultCount - injectedCount));
       int newViolationCount = reportViolations(clusterDirectory.toString(), history);
       if (newViolationCount == 0) {
@@ -105,6 +103,35 @@ public final class HistoryMain implements Callable<Integer> {
       System.out.println("total: " + injectedCount + " faults, " + violationCount + " violations");
     }
     return violationCount == 0 ? 0 : 1;
+  }
+
+  /**
+   * Returns whether the history has no violation. Errors are expected, since the faults are not
+   * known.
+   */
+  private boolean checkExternalCluster() throws Exception {
+    History history = new History();
+    Set<Integer> nodeIds =
+        IntStream.rangeClosed(1, externalCluster.getHostCount())
+            .boxed()
+            .collect(Collectors.toSet());
+    try (Workload workload = new Workload(externalCluster, history, firstSeed)) {
+      history.faults.add(
+          new History.Fault("external faults", System.nanoTime(), Long.MAX_VALUE, nodeIds));
+      System.out.println(
+          "the clients run for "
+              + durationSeconds
+              + " s from "
+              + history.formatTime(System.nanoTime())
+              + "; inject the faults now");
+      Thread.sleep(Duration.ofSeconds(durationSeconds));
+      workload.finishRun(FaultInjector.RECOVERY_TIMEOUT);
+    }
+    int violationCount = reportViolations("external cluster", history);
+    System.out.println(HistorySummary.formatOutages(history));
+    System.out.println(
+        violationCount == 0 ? "PASSED" : "FAILED: " + violationCount + " violations");
+    return violationCount == 0;
   }
 
   private static int reportViolations(String label, History history) {
@@ -118,18 +145,20 @@ public final class HistoryMain implements Callable<Integer> {
       Path clusterDirectory,
       int nodeCount,
       int firstPort,
+      boolean usesTls,
       long seed,
       List<FaultKind> kinds,
       int faultCount)
       throws Exception {
     History history = new History();
-    try (FaultyCluster cluster = new FaultyCluster(clusterDirectory, nodeCount, firstPort)) {
+    try (FaultyCluster cluster =
+        new FaultyCluster(clusterDirectory, nodeCount, firstPort, usesTls)) {
       assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
           .as("the nodes that did not start; see the logs in %s", clusterDirectory)
           .isEmpty();
       try (Workload workload = new Workload(cluster.createConnectionOptions(), history, seed)) {
         if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
-          workload.finishRun();
+          workload.finishRun(Duration.ZERO);
         }
       }
     }

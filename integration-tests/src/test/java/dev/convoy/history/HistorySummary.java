@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 final class HistorySummary {
   private static final int MAX_LISTED_VIOLATION_COUNT = 4;
 
+  private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
+
   private HistorySummary() {}
 
   static String formatSummary(History history, List<Violation> violations) {
@@ -53,21 +55,39 @@ final class HistorySummary {
     return String.join("\n", lines);
   }
 
+  /**
+   * Lists the periods without a commit, which show the operator that external faults had an effect.
+   */
+  static String formatOutages(History history) {
+    long[] times = listCommitTimes(history);
+    return IntStream.range(1, times.length)
+        .filter(index -> times[index] - times[index - 1] >= MIN_OUTAGE.toNanos())
+        .mapToObj(
+            index ->
+                Duration.ofNanos(times[index] - times[index - 1]).toMillis()
+                    + " ms from "
+                    + history.formatTime(times[index - 1]))
+        .collect(Collectors.joining(", ", "periods without a multi-shard commit: [", "]"));
+  }
+
+  private static long[] listCommitTimes(History history) {
+    return history.writes.stream()
+        .filter(
+            write ->
+                write.outcome() == History.Outcome.COMMITTED
+                    && WriteKind.fromWriteId(write.writeId()) == WriteKind.INSERT)
+        .mapToLong(write -> write.span().endTime())
+        .sorted()
+        .toArray();
+  }
+
   private static <T, K extends Comparable<K>> Map<K, Long> countBy(
       Collection<T> items, Function<T, K> key) {
     return items.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
   }
 
   private static Duration findLongestWriteGap(History history, History.Fault fault) {
-    long[] times =
-        history.writes.stream()
-            .filter(
-                write ->
-                    write.outcome() == History.Outcome.COMMITTED
-                        && WriteKind.fromWriteId(write.writeId()) == WriteKind.INSERT)
-            .mapToLong(write -> write.span().endTime())
-            .sorted()
-            .toArray();
+    long[] times = listCommitTimes(history);
     long nextFaultTime =
         history.faults.stream()
             .mapToLong(History.Fault::startTime)

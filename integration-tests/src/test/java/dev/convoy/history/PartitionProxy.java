@@ -1,17 +1,15 @@
 package dev.convoy.history;
 
-import dev.convoy.types.io.ByteReader;
-import dev.convoy.types.io.RecordCodec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,19 +28,16 @@ final class PartitionProxy implements AutoCloseable {
   static final InetAddress ADDRESS = InetAddress.ofLiteral("127.0.0.2");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** The bytes of a frame between its length and its payload. */
-  private static final int FRAME_HEADER_SIZE = 13;
-
-  /**
-   * The leading fields of a connection's first frame. The codec identifies a record by its simple
-   * name.
-   */
-  public record Hello(int protocolVersion, String clusterName, int senderId) {}
-
+  private final Map<Integer, Process> processes;
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private volatile Duration delay = Duration.ZERO;
   private volatile BiPredicate<Integer, Integer> isBlocked = (_, _) -> false;
+
+  /** {@code processes} is a live view of the nodes by id. */
+  PartitionProxy(Map<Integer, Process> processes) {
+    this.processes = processes;
+  }
 
   /** Starts forwarding to the cluster port of a node. */
   void addNode(int nodeId, int port) throws IOException {
@@ -79,20 +74,11 @@ final class PartitionProxy implements AutoCloseable {
     sockets.addAll(List.of(caller, callee));
     try (caller;
         callee) {
-      byte[] length = caller.getInputStream().readNBytes(Integer.BYTES);
-      byte[] hello = caller.getInputStream().readNBytes(new ByteReader(length).readInt());
-      int callerId =
-          RecordCodec.read(
-                  new ByteReader(Arrays.copyOfRange(hello, FRAME_HEADER_SIZE, hello.length)),
-                  Hello.class)
-              .senderId();
+      int callerId = SocketOwner.findOwner(caller, processes);
       waitForLink(callerId, calleeId);
       callee.connect(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port));
       caller.setTcpNoDelay(true);
       callee.setTcpNoDelay(true);
-      callee
-          .getOutputStream()
-          .write(ByteBuffer.allocate(Integer.BYTES + hello.length).put(length).put(hello).array());
       var _ = executor.submit(() -> copyBytes(callee, calleeId, caller, callerId));
       return copyBytes(caller, callerId, callee, calleeId);
     } finally {

@@ -41,7 +41,7 @@ class PlantedFaultTest {
       while (recorded.writes.size() < 200 && System.nanoTime() < deadline) {
         Thread.sleep(100);
       }
-      workload.finishRun();
+      workload.finishRun(Duration.ZERO);
     }
     finalRead = List.copyOf(recorded.reads).getLast();
     insert =

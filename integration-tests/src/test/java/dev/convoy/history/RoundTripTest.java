@@ -47,7 +47,8 @@ final class RoundTripTest {
     int port = PortRange.reserve().getFirstPort();
     // With several replicas, the choice among them changes the participating nodes between runs.
     cluster =
-        new FaultyCluster(directory, NODE_COUNT, port, "--replicas", "1", "--warm-up-rounds", "0");
+        new FaultyCluster(
+            directory, NODE_COUNT, port, false, "--replicas", "1", "--warm-up-rounds", "0");
     assertThat(cluster.waitUntilUp(Duration.ofMinutes(3))).isEmpty();
     TestCluster.runConvoy(
             "bench",

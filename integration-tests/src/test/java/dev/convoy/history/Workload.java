@@ -94,19 +94,18 @@ final class Workload implements AutoCloseable {
   }
 
   /**
-   * Stops the clients, checks that no row is locked, and reads every write through every node. No
-   * fault may be active.
+   * Stops the clients, checks that no row is locked, and reads every write through every node.
+   * Failed statements are repeated until {@code recoveryTimeout} has passed.
    */
-  void finishRun() throws InterruptedException, ExecutionException {
+  void finishRun(Duration recoveryTimeout) throws InterruptedException, ExecutionException {
     isRunning = false;
     for (Future<?> client : clients) {
       client.get();
     }
+    long deadline = System.nanoTime() + recoveryTimeout.toNanos();
     for (int nodeId = 1; nodeId <= cluster.getHostCount(); nodeId++) {
-      try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
-        if (!client.ensureConnected()
-            || (nodeId == 1 && !client.executeAll(WorkloadSql.createLockProbes()))
-            || !client.executeRead(0, getLastReadId())) {
+      while (!executeFinalStatements(nodeId)) {
+        if (System.nanoTime() - deadline >= 0) {
           history.violations.add(
               new Violation(
                   Promise.RECOVERY,
@@ -114,8 +113,18 @@ final class Workload implements AutoCloseable {
                       + nodeId
                       + ": "
                       + List.copyOf(history.failures).getLast()));
+          break;
         }
+        Thread.sleep(RECONNECT_DELAY);
       }
+    }
+  }
+
+  private boolean executeFinalStatements(int nodeId) {
+    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
+      return client.ensureConnected()
+          && (nodeId != 1 || client.executeAll(WorkloadSql.createLockProbes()))
+          && client.executeRead(0, getLastReadId());
     }
   }
 
