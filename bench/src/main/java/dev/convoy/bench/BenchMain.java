@@ -3,6 +3,7 @@ package dev.convoy.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.bench.freight.LoadCommand;
+import dev.convoy.bench.freight.QuestionsCommand;
 import dev.convoy.bench.freight.ReportCommand;
 import dev.convoy.bench.freight.RunCommand;
 import dev.convoy.bench.freight.VerifyCommand;
@@ -26,7 +27,13 @@ public final class BenchMain {
       name = "freight",
       description =
           "Correlated dashboard queries over shipments and invoices, with concurrent writes.",
-      subcommands = {LoadCommand.class, RunCommand.class, VerifyCommand.class, ReportCommand.class})
+      subcommands = {
+        LoadCommand.class,
+        RunCommand.class,
+        VerifyCommand.class,
+        QuestionsCommand.class,
+        ReportCommand.class
+      })
   static final class Freight {}
 
   private BenchMain() {}

@@ -57,13 +57,26 @@ public final class ConnectionOptions {
    * socketTimeout}, unless it is zero.
    */
   public Connection openConnection(int hostIndex, Duration socketTimeout) throws SQLException {
+    return openConnection(hostIndex, socketTimeout, "simple");
+  }
+
+  /**
+   * Connects with the extended protocol, by which a statement with a fetch size reads its rows in
+   * parts.
+   */
+  public Connection openStreamingConnection(int hostIndex) throws SQLException {
+    return openConnection(hostIndex, Duration.ZERO, "extended");
+  }
+
+  private Connection openConnection(int hostIndex, Duration socketTimeout, String queryMode)
+      throws SQLException {
     String host = hosts.get(Math.floorMod(hostIndex, hosts.size()));
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty(
         "sslmode",
         Objects.requireNonNullElse(sslMode, rootCertificate == null ? "prefer" : "verify-full"));
-    properties.setProperty("preferQueryMode", "simple");
+    properties.setProperty("preferQueryMode", queryMode);
     properties.setProperty("connectTimeout", Integer.toString(CONNECT_TIMEOUT_SECONDS));
     properties.setProperty("loginTimeout", Integer.toString(3 * CONNECT_TIMEOUT_SECONDS));
     properties.setProperty("socketTimeout", Long.toString(socketTimeout.toSeconds()));

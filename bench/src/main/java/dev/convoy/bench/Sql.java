@@ -28,12 +28,18 @@ public final class Sql {
       StringBuilder text = new StringBuilder();
       int columnCount = rows.getMetaData().getColumnCount();
       while (rows.next()) {
-        for (int column = 1; column <= columnCount; column++) {
-          text.append(Objects.requireNonNullElse(rows.getString(column), "NULL"))
-              .append(column < columnCount ? '|' : ';');
-        }
+        appendRow(rows, columnCount, text);
       }
       return text.toString();
+    }
+  }
+
+  /** Appends the current row in the format of {@link #queryText}. */
+  public static void appendRow(ResultSet rows, int columnCount, StringBuilder text)
+      throws SQLException {
+    for (int column = 1; column <= columnCount; column++) {
+      text.append(Objects.requireNonNullElse(rows.getString(column), "NULL"))
+          .append(column < columnCount ? '|' : ';');
     }
   }
 

@@ -3,6 +3,7 @@ package dev.convoy.bench.freight;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.stream.LongStream;
 
 /**
@@ -34,12 +35,23 @@ record Chunk(FreightTable table, long firstId, long endId) {
 
   /** Writes the rows as CSV and returns the byte count. */
   long writeCsv(DataSet data, OutputStream output) throws IOException {
+    boolean isFact = table == FreightTable.SHIPMENTS || table == FreightTable.INVOICES;
+    return writeCsv(
+        data,
+        table,
+        isFact ? data.listSampledIds(firstId, endId) : LongStream.range(firstId, endId),
+        output);
+  }
+
+  /** Writes the rows of {@code table} for {@code ids} as CSV and returns the byte count. */
+  static long writeCsv(DataSet data, FreightTable table, LongStream ids, OutputStream output)
+      throws IOException {
     RowGenerator generator = new RowGenerator(data);
     CsvBuffer buffer = new CsvBuffer();
     long byteCount = 0;
-    for (long id = firstId; id < endId; id++) {
-      generator.writeRows(table, id, buffer);
-      if (buffer.getByteCount() >= BUFFER_BYTE_COUNT || id == endId - 1) {
+    for (PrimitiveIterator.OfLong remaining = ids.iterator(); remaining.hasNext(); ) {
+      generator.writeRows(table, remaining.nextLong(), buffer);
+      if (buffer.getByteCount() >= BUFFER_BYTE_COUNT || !remaining.hasNext()) {
         output.write(buffer.getBytes(), 0, buffer.getByteCount());
         byteCount += buffer.getByteCount();
         buffer.clear();

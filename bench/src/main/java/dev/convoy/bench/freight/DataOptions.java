@@ -38,6 +38,12 @@ final class DataOptions {
   @Option(names = "--seed", description = "The seed of the data.")
   private long seed = 1;
 
+  @Option(
+      names = "--one-in",
+      paramLabel = "N",
+      description = "Keeps one shipment in N: what one of N shards holds.")
+  private int samplingInterval = 1;
+
   @Option(names = "--results", description = "The directory of the run logs.")
   private Path resultsDirectory = Path.of(RunLog.DEFAULT_DIRECTORY);
 
@@ -45,7 +51,8 @@ final class DataOptions {
     return new DataSet(
         Objects.requireNonNullElse(dayCount, size.dayCount),
         Objects.requireNonNullElse(shipmentsPerDay, size.shipmentsPerDay),
-        seed);
+        seed,
+        samplingInterval);
   }
 
   Path getResultsDirectory() {

@@ -19,7 +19,8 @@ sealed interface Event {
           data.shipmentsPerDay(),
           data.seed(),
           queriesPerMinute,
-          durationSeconds);
+          durationSeconds,
+          data.samplingInterval());
     }
   }
 
@@ -130,7 +131,8 @@ sealed interface Event {
               new DataSet(
                   Integer.parseInt(fields[2]),
                   Integer.parseInt(fields[3]),
-                  Long.parseLong(fields[4])),
+                  Long.parseLong(fields[4]),
+                  fields.length > 7 ? Integer.parseInt(fields[7]) : 1),
               Double.parseDouble(fields[5]),
               Integer.parseInt(fields[6]));
       case "timing" ->

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -61,11 +62,26 @@ final class Reference implements AutoCloseable {
   }
 
   private long loadChunk(DataSet data, Chunk chunk) throws IOException, SQLException {
-    Path file = Files.createTempFile(directory, chunk.table().getName(), ".csv").toAbsolutePath();
+    return loadCsv(chunk.table(), output -> chunk.writeCsv(data, output));
+  }
+
+  /** Adds the shipments with {@code ids}, without their invoices. */
+  void loadShipments(DataSet data, long[] ids) throws IOException, SQLException {
+    loadCsv(
+        FreightTable.SHIPMENTS,
+        output -> Chunk.writeCsv(data, FreightTable.SHIPMENTS, Arrays.stream(ids), output));
+  }
+
+  private interface CsvWriter {
+    void writeCsv(OutputStream output) throws IOException;
+  }
+
+  private long loadCsv(FreightTable table, CsvWriter writer) throws IOException, SQLException {
+    Path file = Files.createTempFile(directory, table.getName(), ".csv").toAbsolutePath();
     try (OutputStream output = Files.newOutputStream(file);
         Connection loader = DriverManager.getConnection(url)) {
-      chunk.writeCsv(data, output);
-      return copyFile(loader, chunk.table().getName(), file);
+      writer.writeCsv(output);
+      return copyFile(loader, table.getName(), file);
     } finally {
       Files.delete(file);
     }
@@ -134,7 +150,11 @@ final class Reference implements AutoCloseable {
   }
 
   String queryRows(QueryTemplate template, QueryParameters parameters) throws SQLException {
-    return Sql.queryText(connection, parameters.fillTemplate(template.referenceSql()));
+    return queryRows(parameters.fillTemplate(template.referenceSql()));
+  }
+
+  String queryRows(String sql) throws SQLException {
+    return Sql.queryText(connection, sql);
   }
 
   @Override

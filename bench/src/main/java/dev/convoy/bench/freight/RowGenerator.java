@@ -132,11 +132,11 @@ final class RowGenerator {
     return (int) Math.min(DataSet.LAST_DAY, data.getFirstDay() + (id - 1) / data.shipmentsPerDay());
   }
 
-  private int drawLane(long id) {
+  int drawLane(long id) {
     return drawUniform(id, 10) < 0.4 ? 1 : 1 + lanes.getRank(drawUniform(id, 11));
   }
 
-  private int drawCustomer(long id) {
+  int drawCustomer(long id) {
     return customers.getRank(drawUniform(id, 16));
   }
 
@@ -149,6 +149,24 @@ final class RowGenerator {
                 * (0.5 + drawUniform(id, 18) * 0.6 + drawUniform(id, 20) * 0.4));
   }
 
+  /** Each lane has 40 carriers; on every third lane they change every ten days. */
+  long drawContract(long id, int laneId) {
+    long period = laneId % 3 == 0 ? Math.floorDiv(getShipDay(id) - CONTRACT_EPOCH_DAY, 10) : 0;
+    return (period * 1_000_000 + laneId) * 64 + contracts.getRank(drawUniform(id, 13));
+  }
+
+  static int getCarrier(long contractId) {
+    return 1 + Math.floorMod(mixBits(contractId), DataSet.CARRIER_COUNT);
+  }
+
+  boolean isCancelled(long id) {
+    return drawUniform(id, 12) < 0.01;
+  }
+
+  boolean isLate(long id, int laneId, long contractId) {
+    return drawUniform(id, 14) < getLateFraction(getCarrier(contractId), laneId, contractId);
+  }
+
   private void writeShipment(long id, CsvBuffer output) {
     int day = getShipDay(id);
     long shippedAt =
@@ -158,15 +176,13 @@ final class RowGenerator {
                 * CsvBuffer.MILLISECONDS_PER_DAY
                 / data.shipmentsPerDay();
     int laneId = drawLane(id);
-    // Each lane has 40 carriers; on every third lane they change every ten days.
-    long period = laneId % 3 == 0 ? Math.floorDiv(day - CONTRACT_EPOCH_DAY, 10) : 0;
-    long contractId = (period * 1_000_000 + laneId) * 64 + contracts.getRank(drawUniform(id, 13));
-    boolean isCancelled = drawUniform(id, 12) < 0.01;
-    int carrierId = 1 + Math.floorMod(mixBits(contractId), DataSet.CARRIER_COUNT);
+    long contractId = drawContract(id, laneId);
+    boolean isCancelled = isCancelled(id);
+    int carrierId = getCarrier(contractId);
     long promisedAt =
         (Math.floorDiv(shippedAt, MILLISECONDS_PER_HOUR) + 24 + drawInteger(laneId, 6, 96))
             * MILLISECONDS_PER_HOUR;
-    boolean isLate = drawUniform(id, 14) < getLateFraction(carrierId, laneId, contractId);
+    boolean isLate = isLate(id, laneId, contractId);
     long arrivalAt = promisedAt + (isLate ? 60_000L : -60_000L) * (1 + drawInteger(id, 15, 1200));
     boolean isDelivered = !isCancelled && arrivalAt < END_MILLISECONDS;
     output.writeInteger(id);

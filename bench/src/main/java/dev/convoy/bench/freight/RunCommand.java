@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
     description =
         "Sends the query mix and writes in an open loop, once for each cache setting and rate. Exits with 1 if a statement failed.")
 public final class RunCommand implements Callable<Integer> {
-  private enum CacheSetting {
+  enum CacheSetting {
     OFF,
     ON
   }
@@ -215,7 +215,8 @@ public final class RunCommand implements Callable<Integer> {
                 + data.getFirstId(DataSet.LAST_DAY)
                 + " AND "
                 + data.getShipmentCount())
-        != data.shipmentsPerDay()) {
+        != data.listSampledIds(data.getFirstId(DataSet.LAST_DAY), data.getShipmentCount() + 1)
+            .count()) {
       throw new IllegalArgumentException(
           "the tables do not hold "
               + data
