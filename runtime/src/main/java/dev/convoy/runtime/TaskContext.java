@@ -95,6 +95,16 @@ public final class TaskContext {
     }
   }
 
+  /** Runs {@code action}, which blocks its thread, while other tasks may use the permit. */
+  public void runWithoutPermit(Runnable action) {
+    boolean heldPermit = holdsPermit;
+    releasePermit();
+    action.run();
+    if (heldPermit) {
+      acquirePermit();
+    }
+  }
+
   /** Returns the time for which this task has held a permit. */
   public long getCpuNanos() {
     return cpuNanos + (holdsPermit ? System.nanoTime() - sliceStartNanos : 0);

@@ -75,9 +75,7 @@ abstract sealed class BlockFilter {
     }
 
     boolean matchesSegment(Segment segment) {
-      ColumnHeader column = segment.getColumn(reader.getStoredOrdinal());
-      return (!column.hasNulls() || codes.containsNull())
-          && codes.containsAll(column.minimum(), column.maximum());
+      return segment.getColumn(reader.getStoredOrdinal()).isWithin(codes);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.convoy.storage;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.segment.ColumnFormat;
+import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.DigitPattern;
 import dev.convoy.storage.segment.Segment;
@@ -24,6 +25,8 @@ final class KeyHint {
   /** With more keys, 1% false positives per key would rule out too few segments. */
   static final int MAX_BLOOM_KEY_COUNT = 128;
 
+  private static final int MIN_VALUES_PER_KEY = 1024;
+
   private final int columnIndex;
   private final FlatVector keys;
   private final long @Nullable [] hashes;
@@ -44,6 +47,13 @@ final class KeyHint {
 
   int getColumnIndex() {
     return columnIndex;
+  }
+
+  /** Returns whether the keys are few among the possible values of {@code column}. */
+  boolean isSelective(ColumnHeader column) {
+    return Long.compareUnsigned(
+            column.maximum() - column.minimum(), (long) MIN_VALUES_PER_KEY * keys.getRowCount())
+        >= 0;
   }
 
   boolean mayMatch(Segment segment, int storedOrdinal) {

@@ -252,7 +252,7 @@ final class ReplicaState {
   }
 
   /** Starts a scan without blocking commands. */
-  BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, Runnable yieldPoint) {
+  BatchSource startScan(ReadSnapshot snapshot, ScanRequest request, ScanTask task) {
     TransactionId own = snapshot.transaction();
     WriteStamp firstOwnStamp =
         own == null ? null : OwnWritesScan.findFirstStamp(snapshot, transactions.get(own));
@@ -275,7 +275,7 @@ final class ReplicaState {
             "snapshot too old: version " + snapshot.version() + " is below the horizon " + horizon);
       }
       if (resolvedVersion == initialResolvedVersion) {
-        BatchSource scan = new TableScan(filter, visibility, contents, yieldPoint);
+        BatchSource scan = new TableScan(filter, visibility, contents, task);
         return firstOwnStamp == null ? scan : new OwnWritesScan(scan, firstOwnStamp);
       }
       contents.pin().close();

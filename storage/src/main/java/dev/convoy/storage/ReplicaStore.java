@@ -76,7 +76,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** The caller ensures that this replica has applied every prepare that {@code snapshot} sees. */
   public TableReader createReader(ReadSnapshot snapshot) {
-    return (request, yieldPoint) -> state.startScan(snapshot, request, yieldPoint);
+    return (request, task) -> state.startScan(snapshot, request, task);
   }
 
   public long getResolvedVersion() {

@@ -78,6 +78,14 @@ final class ScanFilter {
     residuals.add(new Residual(conjunct, columns));
   }
 
+  /** Returns whether the values of a column are needed even if all are in its value set. */
+  boolean decodesColumn(int columnIndex) {
+    Column column = request.columns().get(columnIndex);
+    return columnIndex < request.outputCount()
+        || residuals.stream().anyMatch(residual -> residual.columns.contains(column))
+        || request.keyFilters().stream().anyMatch(keyFilter -> keyFilter.column().equals(column));
+  }
+
   /** See {@link KeyHint}. */
   void addKeyHint(int columnIndex, FlatVector keys) {
     keyHints.add(new KeyHint(columnIndex, keys));

@@ -19,11 +19,11 @@ record SegmentPart(
     StoredSegment stored,
     ScanFilter filter,
     Visibility visibility,
-    Runnable yieldPoint,
+    ScanTask task,
     SplittableScan.PartKey key)
     implements SplittableScan.Part {
-  SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility, Runnable yieldPoint) {
-    this(stored, filter, visibility, yieldPoint, createKey(stored, filter, visibility));
+  SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility, ScanTask task) {
+    this(stored, filter, visibility, task, createKey(stored, filter, visibility));
   }
 
   private static SplittableScan.PartKey createKey(
@@ -100,6 +100,6 @@ record SegmentPart(
         partFilter,
         visibility,
         new StoredTable.Contents(List.of(stored), new Batch(0), () -> {}),
-        yieldPoint);
+        task);
   }
 }

@@ -41,7 +41,6 @@ final class SegmentScanner {
   private final List<BlockFilter> pureFilters = new ArrayList<>();
   private final List<BlockFilter> orderedFilters = new ArrayList<>();
   private final List<BlockFilter> pureFiltersByCost = new ArrayList<>();
-  private int matchingBlockCount;
 
   SegmentScanner(ScanFilter filter, Visibility visibility) {
     this.filter = filter;
@@ -95,33 +94,12 @@ final class SegmentScanner {
     return visibility.seesInsert().test(candidate.stamp());
   }
 
-  /**
-   * Prefetches the columns that will probably be read entirely: in a search for keys only the key
-   * columns, until a second block matches.
-   */
-  void prefetchSegment(Segment segment) {
-    if (filter.getKeyHints().isEmpty()) {
-      prefetchAllColumns(segment);
-    } else {
-      filter
-          .getKeyHints()
-          .forEach(
-              hint -> segment.prefetchColumn(readers[hint.getColumnIndex()].getStoredOrdinal()));
-    }
-  }
-
-  private void prefetchAllColumns(Segment segment) {
-    for (ColumnReader reader : readers) {
-      segment.prefetchColumn(reader.getStoredOrdinal());
-    }
-  }
-
   /** Moves to {@code next}, a candidate. */
   void openSegment(StoredSegment next) {
     Segment segment = next.segment();
     segment.recordScan();
     stored = next;
-    matchingBlockCount = 0;
+
     for (ColumnReader reader : readers) {
       reader.open(segment);
     }
@@ -208,9 +186,7 @@ final class SegmentScanner {
     if (selection.getRowCount() == 0) {
       return;
     }
-    if (++matchingBlockCount == 2) {
-      prefetchAllColumns(current.segment());
-    }
+
     // Deleted rows are removed late, because whole blocks decode fastest, but before they can raise
     // an error.
     removeDeletedRows(current, block, selection);

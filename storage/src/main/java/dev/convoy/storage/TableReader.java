@@ -7,10 +7,8 @@ public interface TableReader {
   /**
    * Starts a scan, which pins its segments until it is closed. Raises 72000 if the snapshot is
    * below the horizon; the scan raises XX001 instead of returning a corrupt block.
-   *
-   * @param yieldPoint run once per block, also while no row matches; it may block or throw
    */
-  BatchSource scan(ScanRequest request, Runnable yieldPoint);
+  BatchSource scan(ScanRequest request, ScanTask task);
 
   default BatchSource scan(ScanRequest request) {
     return scan(request, () -> {});

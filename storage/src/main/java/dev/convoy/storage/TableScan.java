@@ -20,18 +20,22 @@ final class TableScan implements SplittableScan {
   // The matches of several blocks are combined until a batch has this many rows.
   private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
-  private static final int PREFETCHED_SEGMENT_COUNT = 8;
+  // The limits of the candidates that are being read from disk while the current one is scanned.
+  private static final int MAX_PREFETCHED_SEGMENT_COUNT = 64;
+  private static final int MAX_PREFETCHED_ROW_COUNT = 1 << 20;
 
   private final ScanFilter filter;
   private final Visibility visibility;
   private final StoredTable.Contents contents;
-  private final Runnable yieldPoint;
+  private final ScanTask task;
   private final SegmentScanner scanner;
+  private final ScanPrefetcher prefetcher;
   private final int[] outputIndexes;
   private final RowSelection blockSelection = new RowSelection();
   private final RowSelection batchSelection = new RowSelection();
   private final Queue<StoredSegment> candidates = new ArrayDeque<>();
   private List<StoredSegment> segments;
+  private int candidateRowCount;
   private int nextSegment;
   private int nextBlock;
   private int blockCount;
@@ -39,16 +43,14 @@ final class TableScan implements SplittableScan {
   private boolean isClosed;
 
   TableScan(
-      ScanFilter filter,
-      Visibility visibility,
-      StoredTable.Contents contents,
-      Runnable yieldPoint) {
+      ScanFilter filter, Visibility visibility, StoredTable.Contents contents, ScanTask task) {
     this.filter = filter;
     this.visibility = visibility;
     this.contents = contents;
     segments = contents.segments();
-    this.yieldPoint = yieldPoint;
+    this.task = task;
     scanner = new SegmentScanner(filter, visibility);
+    prefetcher = new ScanPrefetcher(filter, task);
     outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
   }
 
@@ -82,7 +84,7 @@ final class TableScan implements SplittableScan {
       if (stored.segment().getRowCount() < minRowCount) {
         remaining.add(stored);
       } else if (scanner.isCandidate(stored)) {
-        parts.add(new SegmentPart(stored, filter, visibility, yieldPoint));
+        parts.add(new SegmentPart(stored, filter, visibility, task));
       }
     }
     segments = remaining;
@@ -119,8 +121,11 @@ final class TableScan implements SplittableScan {
       } else if (nextBlock == blockCount) {
         return;
       } else if (scanner.mayMatchBlock(nextBlock++)) {
-        yieldPoint.run();
+        task.checkpoint();
         scanner.selectRows(nextBlock - 1, blockSelection);
+        if (blockSelection.getRowCount() > 0 && prefetcher.recordMatchingBlock()) {
+          candidates.forEach(candidate -> prefetcher.prefetchSegment(candidate.segment()));
+        }
       }
     }
   }
@@ -130,6 +135,8 @@ final class TableScan implements SplittableScan {
       return false;
     }
     StoredSegment stored = candidates.remove();
+    candidateRowCount -= stored.segment().getRowCount();
+    prefetcher.awaitSegment(stored.segment());
     scanner.openSegment(stored);
     nextBlock = 0;
     blockCount = stored.segment().getBlockCount();
@@ -138,10 +145,13 @@ final class TableScan implements SplittableScan {
 
   /** Tops up {@code candidates}, and returns whether there is one. */
   private boolean findCandidates() {
-    while (candidates.size() < PREFETCHED_SEGMENT_COUNT && nextSegment < segments.size()) {
+    while (candidates.size() < MAX_PREFETCHED_SEGMENT_COUNT
+        && candidateRowCount < MAX_PREFETCHED_ROW_COUNT
+        && nextSegment < segments.size()) {
       StoredSegment stored = segments.get(nextSegment++);
       if (scanner.isCandidate(stored)) {
-        scanner.prefetchSegment(stored.segment());
+        prefetcher.prefetchSegment(stored.segment());
+        candidateRowCount += stored.segment().getRowCount();
         candidates.add(stored);
       }
     }

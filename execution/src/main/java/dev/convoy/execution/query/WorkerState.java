@@ -49,6 +49,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.ScanTask;
 import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -291,6 +292,18 @@ final class WorkerState {
             scan.filter(),
             keyFilters,
             context.getEvaluationContext()),
-        context::checkpoint);
+        new OperatorScanTask(context.getTask()));
+  }
+
+  private record OperatorScanTask(TaskContext task) implements ScanTask {
+    @Override
+    public void checkpoint() {
+      task.checkpoint();
+    }
+
+    @Override
+    public void awaitDisk(Runnable read) {
+      task.runWithoutPermit(read);
+    }
   }
 }

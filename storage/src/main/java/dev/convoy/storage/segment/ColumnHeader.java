@@ -26,6 +26,11 @@ public record ColumnHeader(
     int bloomPageCount) {
   static final int DIRECTORY_ENTRY_BYTES = 28;
 
+  /** Returns whether the code of every row is in {@code codes}. */
+  public boolean isWithin(ValueSet codes) {
+    return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
+  }
+
   void write(ByteWriter output) {
     output.writeByte(format.ordinal());
     output.writeVarLong(minimum);

@@ -13,8 +13,8 @@ import java.lang.invoke.MethodHandle;
 final class PagePrefetcher {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
-  // A multiple of every page size in use.
-  private static final int ALIGNMENT = 1 << 16;
+  private static final int MADV_POPULATE_READ = 22;
+  private static final int PAGE_BYTES = readPageSize();
   private static final MethodHandle MADVISE =
       Linker.nativeLinker()
           .downcallHandle(
@@ -24,13 +24,36 @@ final class PagePrefetcher {
 
   private PagePrefetcher() {}
 
+  private static int readPageSize() {
+    MethodHandle getPageSize =
+        Linker.nativeLinker()
+            .downcallHandle(
+                Linker.nativeLinker().defaultLookup().findOrThrow("getpagesize"),
+                FunctionDescriptor.of(ValueLayout.JAVA_INT));
+    try {
+      return (int) getPageSize.invokeExact();
+    } catch (Throwable e) {
+      throw new IllegalStateException("getpagesize failed", e);
+    }
+  }
+
+  /** Returns the bytes of {@code mapping} from the page of {@code start} to before {@code end}. */
+  static MemorySegment slicePages(MemorySegment mapping, int start, int end) {
+    long alignedStart = start & -PAGE_BYTES;
+    return mapping.asSlice(alignedStart, end - alignedStart);
+  }
+
+  /** Starts reading {@code pages}. */
+  static void prefetch(MemorySegment pages) {
+    advise(pages, MADV_WILLNEED);
+  }
+
   /**
-   * Prefetches the bytes from {@code start} to {@code end} of a mapping that starts at a page
-   * boundary.
+   * Reads and maps {@code pages}. It does nothing before Linux 5.14 or on other systems, and
+   * ignores read errors: the access that follows then waits, or reports them.
    */
-  static void prefetch(MemorySegment mapping, int start, int end) {
-    long alignedStart = start & -ALIGNMENT;
-    advise(mapping.asSlice(alignedStart, end - alignedStart), MADV_WILLNEED);
+  static void load(MemorySegment pages) {
+    advise(pages, MADV_POPULATE_READ);
   }
 
   /**

@@ -40,6 +40,8 @@ public final class Segment implements AutoCloseable {
   private volatile boolean isSynced;
   // One bit per column, modulo 64. A race only repeats or omits a prefetch.
   private volatile long prefetchedColumns;
+  // Those of them whose read may not have finished.
+  private volatile long pendingColumns;
   private volatile long prefetchResetNanos = System.nanoTime();
 
   private Segment(
@@ -186,10 +188,35 @@ public final class Segment implements AutoCloseable {
     }
     if ((prefetched & (1L << storedOrdinal)) == 0) {
       prefetchedColumns = prefetched | (1L << storedOrdinal);
-      ColumnHeader column = columns[storedOrdinal];
-      PagePrefetcher.prefetch(
-          mapping, column.offset(), column.directory().offset() + column.directory().length());
+      pendingColumns = pendingColumns | (1L << storedOrdinal);
+      PagePrefetcher.prefetch(getColumnPages(storedOrdinal));
     }
+  }
+
+  /** Returns whether the read that {@link #prefetchColumn} started is unfinished. */
+  public boolean isColumnPending(int storedOrdinal) {
+    long pending = pendingColumns;
+    if ((pending & (1L << storedOrdinal)) == 0) {
+      return false;
+    }
+    if (!getColumnPages(storedOrdinal).isLoaded()) {
+      return true;
+    }
+    pendingColumns = pending & ~(1L << storedOrdinal);
+    return false;
+  }
+
+  /** Waits until a column has been read from disk. */
+  public void loadColumn(int storedOrdinal) {
+    PagePrefetcher.load(getColumnPages(storedOrdinal));
+  }
+
+  private MemorySegment getColumnPages(int storedOrdinal) {
+    ColumnHeader column = columns[storedOrdinal];
+    return PagePrefetcher.slicePages(
+        mapping,
+        column.offset(),
+        column.directory().offset() + column.directory().length() + Integer.BYTES);
   }
 
   public byte[] readDistinctSketch(int ordinal) {
