@@ -161,8 +161,7 @@ public final class ClusterNode implements Cluster {
         TICK,
         () -> {
           if (gateway.hasRegistered()) {
-            // Saved first: after a replica is deleted, the topology is this node's only record of
-            // its successors.
+            // Saved first, as a second record of the successors of a deleted replica.
             Topology current = topology.getTopology();
             directory.saveTopology(current);
             replicas.reconcile(current);

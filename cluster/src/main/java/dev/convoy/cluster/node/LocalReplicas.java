@@ -68,8 +68,9 @@ final class LocalReplicas {
           || (!replicas.containsKey(groupId) && !host.hasFiles(groupId))) {
         continue;
       }
-      if (hasLeftGroup(groupId, topology)) {
-        deleteReplica(groupId);
+      Optional<ReplicaStatus> leader = findLeaderWithoutThisNode(groupId, topology);
+      if (leader.isPresent()) {
+        deleteReplica(groupId, leader.get().getVoters());
       } else {
         openReplica(groupId);
         isReconciled = false;
@@ -107,12 +108,13 @@ final class LocalReplicas {
   }
 
   /** The topology can be ahead of the group, so only the group's leader can confirm a removal. */
-  private boolean hasLeftGroup(int groupId, Topology topology) {
+  private Optional<ReplicaStatus> findLeaderWithoutThisNode(int groupId, Topology topology) {
     return host.pollReplicas(groupId, topology.getGroup(groupId).listHostIds()).values().stream()
-        .anyMatch(
+        .filter(
             status ->
                 status.phase() == ReplicaStatus.Phase.STABLE_LEADER
-                    && !status.memberIds().contains(localNodeId));
+                    && !status.memberIds().contains(localNodeId))
+        .findFirst();
   }
 
   private void openReplica(int groupId) {
@@ -131,7 +133,7 @@ final class LocalReplicas {
     }
   }
 
-  private void deleteReplica(int groupId) {
+  private void deleteReplica(int groupId, ReplicaStatus.Voters successors) {
     LOG.info(
         "Deleting the replica of {}, which has moved to another node",
         RaftHost.getGroupName(groupId));
@@ -142,6 +144,7 @@ final class LocalReplicas {
       shardService.removeReplica(groupId);
     }
     try {
+      host.saveSuccessors(groupId, successors);
       host.deleteReplica(groupId);
     } catch (IOException e) {
       throw new SqlException(

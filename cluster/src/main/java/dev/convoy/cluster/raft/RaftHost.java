@@ -2,6 +2,9 @@ package dev.convoy.cluster.raft;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicas on one node. It routes their requests, and owns the directory that holds them. */
 public final class RaftHost implements AutoCloseable {
@@ -103,7 +107,30 @@ public final class RaftHost implements AutoCloseable {
     return replica;
   }
 
-  /** Stops the replica of {@code groupId} and deletes its files. It must not be a member. */
+  /**
+   * Durably records the committed configuration of {@code groupId} that no longer has this node. A
+   * stale member that polls this node learns it in place of the deleted log.
+   */
+  public void saveSuccessors(int groupId, ReplicaStatus.Voters successors) throws IOException {
+    DurableFiles.writeFile(getSuccessorsFile(groupId), RecordCodec.encode(successors));
+  }
+
+  ReplicaStatus.@Nullable Voters findSuccessors(int groupId) {
+    Path file = getSuccessorsFile(groupId);
+    try {
+      return Files.notExists(file)
+          ? null
+          : DurableFiles.readFile(file)
+              .map(bytes -> RecordCodec.decode(bytes, ReplicaStatus.Voters.class))
+              .orElse(null);
+    } catch (IOException e) {
+      throw new SqlException(SqlState.IO_ERROR, "cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Stops the replica of {@code groupId} and deletes its files. Call after {@link #saveSuccessors}.
+   */
   public void deleteReplica(int groupId) throws IOException {
     Replica<?> replica = replicas.get(groupId);
     if (replica != null) {
@@ -191,7 +218,11 @@ public final class RaftHost implements AutoCloseable {
   private ReplicaStatus getStatus(int groupId) {
     if (!replicas.containsKey(groupId) && !hasFiles(groupId)) {
       return new ReplicaStatus(
-          ReplicaStatus.Phase.ABSENT, 0, LogPosition.START, membership.listMemberIds(groupId));
+          ReplicaStatus.Phase.ABSENT,
+          0,
+          LogPosition.START,
+          membership.listMemberIds(groupId),
+          findSuccessors(groupId));
     }
     return getReplica(groupId).getStatus();
   }
@@ -207,6 +238,10 @@ public final class RaftHost implements AutoCloseable {
 
   private Path getGroupDirectory(int groupId) {
     return directory.resolve(getGroupName(groupId));
+  }
+
+  private Path getSuccessorsFile(int groupId) {
+    return directory.resolve(getGroupName(groupId) + ".successors");
   }
 
   private Path getTrashDirectory() {

@@ -83,16 +83,21 @@ final class RecoveryGate {
     disk.getVotes().forbidVotesThrough(disk.getLastPosition().term(), host.getLocalNodeId());
   }
 
-  /** Polls everyone whom any reply names, until the newest configuration has answered. */
+  /**
+   * Polls everyone whom any reply names, until the newest configuration and the topology's members
+   * have answered.
+   */
   private Map<Integer, ReplicaStatus> pollMembers() throws IOException {
     int localNodeId = host.getLocalNodeId();
     List<Integer> knownIds = host.getMembership().listMemberIds(groupId);
-    ReplicaStatus newest =
+    ReplicaStatus.Voters newest =
         new ReplicaStatus(
-            Phase.RECOVERING,
-            0,
-            disk.getLastPosition(),
-            PeerIds.listMembers(disk.getLastConfiguration()));
+                Phase.RECOVERING,
+                0,
+                disk.getLastPosition(),
+                PeerIds.listMembers(disk.getLastConfiguration()),
+                host.findSuccessors(groupId))
+            .getNewestVoters();
     Map<Integer, ReplicaStatus> replies = new HashMap<>();
     Set<Integer> namedIds = new TreeSet<>(knownIds);
     namedIds.addAll(newest.memberIds());
@@ -105,14 +110,20 @@ final class RecoveryGate {
               .toList();
       replies.putAll(host.pollReplicas(groupId, nodeIds));
       for (ReplicaStatus reply : replies.values()) {
+        ReplicaStatus.Voters voters = reply.getNewestVoters();
         namedIds.addAll(reply.memberIds());
-        newest = newest.lastPosition().isBefore(reply.lastPosition()) ? reply : newest;
+        namedIds.addAll(voters.memberIds());
+        newest = newest.position().isBefore(voters.position()) ? voters : newest;
       }
     }
-    boolean isNewGroup = newest.lastPosition().equals(LogPosition.START);
+    boolean isNewGroup = newest.position().equals(LogPosition.START);
     Set<Integer> memberIds = isNewGroup ? namedIds : new TreeSet<>(newest.memberIds());
+    // The topology can know of a move that no reply does: its source may be retired, or have an old
+    // disk.
+    Set<Integer> possibleIds = new TreeSet<>(memberIds);
+    possibleIds.addAll(knownIds);
     List<Integer> missingIds =
-        listRequiredIds(memberIds, replies).stream()
+        listRequiredIds(possibleIds, replies).stream()
             .filter(
                 id ->
                     id != localNodeId

@@ -100,7 +100,8 @@ public final class Replica<S extends ReplicatedState> {
         getPhase(current.running()),
         Math.max(current.disk().getVotes().getTerm(), position.term()),
         position,
-        memberIds);
+        memberIds,
+        host.findSuccessors(groupId));
   }
 
   private Phase getPhase(@Nullable RunningReplica<S> running) {

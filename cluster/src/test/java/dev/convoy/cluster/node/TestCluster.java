@@ -7,6 +7,12 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.placement.ReplicaSet;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.ScanRequest;
@@ -28,12 +34,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 
@@ -49,6 +57,7 @@ final class TestCluster implements AutoCloseable {
   private final int shardCount;
   private final int replicaCount;
   private final Duration replacementDelay;
+  private final IntFunction<List<NodeRole>> rolesOfNode;
   private final Map<Integer, NodeDescriptor> descriptors = new TreeMap<>();
   private final List<NodeDescriptor> initialNodes;
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
@@ -61,6 +70,17 @@ final class TestCluster implements AutoCloseable {
 
   TestCluster(
       Path directory, int nodeCount, int shardCount, int replicaCount, Duration replacementDelay) {
+    this(directory, nodeCount, shardCount, replicaCount, replacementDelay, _ -> ALL_ROLES);
+  }
+
+  TestCluster(
+      Path directory,
+      int nodeCount,
+      int shardCount,
+      int replicaCount,
+      Duration replacementDelay,
+      IntFunction<List<NodeRole>> rolesOfNode) {
+    this.rolesOfNode = rolesOfNode;
     this.directory = directory;
     this.shardCount = shardCount;
     this.replicaCount = replicaCount;
@@ -112,6 +132,33 @@ final class TestCluster implements AutoCloseable {
     List<Member> stopping = IntStream.of(nodeIds).mapToObj(members::remove).toList();
     stopping.forEach(member -> member.transport().close());
     stopping.forEach(member -> member.node().close());
+  }
+
+  /**
+   * Moves a group to {@code targetIds} through node 1, as a repair would, and waits until the move
+   * is complete.
+   */
+  void moveGroup(int groupId, List<Integer> targetIds) {
+    MetadataClient metadata =
+        new MetadataClient(
+            new LeaderClient(members.get(1).transport(), _ -> List.copyOf(members.keySet())));
+    waitUntil(
+        "group " + groupId + " is on the nodes " + targetIds,
+        () -> {
+          Topology topology =
+              Objects.requireNonNull(
+                  metadata.read(new ViewUpdate.Request(0, 0, 0)).join().topology());
+          ReplicaSet group = topology.getGroup(groupId);
+          if (!group.targetNodeIds().equals(targetIds)) {
+            metadata
+                .execute(
+                    new MetadataCommand.ReplaceTopology(
+                        topology.version(),
+                        topology.withGroup(groupId, new ReplicaSet(group.nodeIds(), targetIds))))
+                .join();
+          }
+          return group.nodeIds().equals(targetIds);
+        });
   }
 
   /** Cuts all connections between {@code nodeId} and the other running nodes. */
@@ -244,6 +291,6 @@ final class TestCluster implements AutoCloseable {
                 nodeId,
                 InetAddress.getLoopbackAddress().getHostAddress(),
                 ports.getPort(nodeId),
-                ALL_ROLES));
+                rolesOfNode.apply(nodeId)));
   }
 }

@@ -11,7 +11,8 @@ class RequiredRepliesTest {
   private static final Set<Integer> OLD_MEMBER_IDS = Set.of(1, 2, 3);
 
   private static ReplicaStatus createAbsentReply(Integer... memberIds) {
-    return new ReplicaStatus(ReplicaStatus.Phase.ABSENT, 0, LogPosition.START, List.of(memberIds));
+    return new ReplicaStatus(
+        ReplicaStatus.Phase.ABSENT, 0, LogPosition.START, List.of(memberIds), null);
   }
 
   @Test
@@ -29,7 +30,7 @@ class RequiredRepliesTest {
   void ignoresTheNodesThatOnlyAnOlderLogOrANonMemberNames() {
     ReplicaStatus olderLog =
         new ReplicaStatus(
-            ReplicaStatus.Phase.RECOVERING, 1, new LogPosition(1, 1), List.of(1, 2, 4));
+            ReplicaStatus.Phase.RECOVERING, 1, new LogPosition(1, 1), List.of(1, 2, 4), null);
     assertThat(
             RecoveryGate.listRequiredIds(
                 OLD_MEMBER_IDS, Map.of(1, olderLog, 4, createAbsentReply(1, 2, 6))))

@@ -1,0 +1,155 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.NodeRole;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.RaftHost;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A group moves while a member is down, and the member that stayed then loses its disk. Only the
+ * receiver of the move has the acknowledged writes, so the others must wait for it.
+ */
+final class MovedGroupRecoveryTest {
+  private static final long OBSERVATION_MILLIS = 4000;
+
+  /** It has the role that the tested group does not need. */
+  private static final int GATEWAY_ID = 1;
+
+  private static final int FORGETFUL_ID = 2;
+  private static final int LAGGING_ID = 3;
+  private static final int SOURCE_ID = 4;
+
+  /** What happens to the node that the replica has left. */
+  enum SourceFate {
+    RESTARTED,
+    REMOVED,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_TOPOLOGY
+  }
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "DATA, 3, 1, RESTARTED, true",
+    "DATA, 3, 2, RESTARTED, false",
+    "DATA, 3, 1, REMOVED, true",
+    "DATA, 3, 1, OLD_DISK, false",
+    "DATA, 3, 1, EMPTY_DISK, true",
+    "DATA, 5, 2, OLD_DISK, true",
+    "METADATA, 3, 1, RESTARTED, true",
+    "METADATA, 3, 2, RESTARTED, false",
+    "METADATA, 3, 1, CORRUPT_TOPOLOGY, true"
+  })
+  void waitsForTheReceiverOfAMove(
+      NodeRole role, int memberCount, int moveCount, SourceFate sourceFate, boolean isDiskEmpty)
+      throws Exception {
+    boolean isShard = role == NodeRole.DATA;
+    int groupId = isShard ? 0 : Topology.METADATA_GROUP_ID;
+    NodeRole gatewayRole = isShard ? NodeRole.METADATA : NodeRole.DATA;
+    // Of five members, two are forgetful and two lag.
+    int[] forgetfulIds = memberCount == 3 ? new int[] {FORGETFUL_ID} : new int[] {FORGETFUL_ID, 5};
+    int[] laggingIds = memberCount == 3 ? new int[] {LAGGING_ID} : new int[] {LAGGING_ID, 6};
+    int[] stayingIds =
+        IntStream.concat(IntStream.of(forgetfulIds), IntStream.of(laggingIds)).toArray();
+    int[] receiverIds =
+        IntStream.range(0, moveCount).map(index -> memberCount + 2 + index).toArray();
+    try (TestCluster cluster =
+        new TestCluster(
+            directory,
+            memberCount + 1,
+            1,
+            isShard ? memberCount : 1,
+            Duration.ofHours(1),
+            nodeId -> List.of(nodeId == GATEWAY_ID ? gatewayRole : role))) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(GATEWAY_ID, 0, 10);
+      int[] backedUpIds =
+          IntStream.concat(IntStream.of(forgetfulIds), IntStream.of(SOURCE_ID)).toArray();
+      cluster.stop(backedUpIds);
+      for (int nodeId : backedUpIds) {
+        cluster.backUpDisk(nodeId);
+      }
+      cluster.start(backedUpIds);
+      cluster.start(receiverIds);
+      cluster.waitUntilUp();
+
+      cluster.stop(laggingIds);
+      int sourceId = SOURCE_ID;
+      for (int receiverId : receiverIds) {
+        cluster.moveGroup(
+            groupId,
+            IntStream.concat(IntStream.of(stayingIds), IntStream.of(receiverId)).boxed().toList());
+        Path replica =
+            cluster
+                .getDirectory(sourceId)
+                .resolve("replicas")
+                .resolve(RaftHost.getGroupName(groupId));
+        TestCluster.waitUntil(
+            "node " + sourceId + " has deleted its replica", () -> !Files.exists(replica));
+        sourceId = receiverId;
+      }
+      int holderId = sourceId;
+      accounts.commitInsert(GATEWAY_ID, 10, 100);
+      if (sourceFate == SourceFate.REMOVED) {
+        cluster.getNode(GATEWAY_ID).removeNode(SOURCE_ID);
+        TestCluster.waitUntil(
+            "the source is removed",
+            () ->
+                cluster.getNode(GATEWAY_ID).getStatus().nodes().stream()
+                    .noneMatch(status -> status.node().nodeId() == SOURCE_ID));
+      }
+
+      cluster.stop(
+          IntStream.concat(IntStream.of(backedUpIds), IntStream.of(GATEWAY_ID, holderId))
+              .toArray());
+      for (int nodeId : forgetfulIds) {
+        if (isDiskEmpty) {
+          cluster.eraseDisk(nodeId);
+        } else {
+          cluster.restoreDisk(nodeId);
+        }
+      }
+      switch (sourceFate) {
+        case EMPTY_DISK -> cluster.eraseDisk(SOURCE_ID);
+        case OLD_DISK -> cluster.restoreDisk(SOURCE_ID);
+        case CORRUPT_TOPOLOGY ->
+            Files.writeString(cluster.getDirectory(SOURCE_ID).resolve("topology"), "damage");
+        case RESTARTED, REMOVED -> {}
+      }
+      // The earlier receiver knows the last topology, and would soon tell the others.
+      int[] earlierReceiverIds = Arrays.copyOf(receiverIds, moveCount - 1);
+      cluster.stop(earlierReceiverIds);
+      if (isShard) {
+        cluster.start(GATEWAY_ID);
+      }
+      if (sourceFate != SourceFate.REMOVED) {
+        cluster.start(SOURCE_ID);
+      }
+      cluster.start(stayingIds);
+      Thread.sleep(OBSERVATION_MILLIS);
+      assertThat(IntStream.of(stayingIds).mapToObj(nodeId -> cluster.getNode(nodeId).getState()))
+          .containsOnly(NodeState.RECOVERING);
+
+      cluster.start(holderId);
+      if (!isShard) {
+        cluster.start(GATEWAY_ID);
+      }
+      cluster.waitUntilUp();
+      accounts.commitInsert(GATEWAY_ID, 100, 110);
+      assertThat(accounts.read(GATEWAY_ID)).hasSize(110);
+    }
+  }
+}
