@@ -62,6 +62,37 @@ final class ExpressionTest {
     assertThat(String.join("\n", failures)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-7",
+        "'+03'",
+        "5.5",
+        "0",
+        "'+03:00'",
+        "'CET'",
+        "'EST'",
+        "'europe/oslo'",
+        "'GMT-05:30'"
+      })
+  void readsTimeZoneSettingAsReferenceDoes(String value) throws SQLException {
+    for (Connection connection : List.of(reference, convoy)) {
+      new SqlClient(connection).execute("SET TIME ZONE " + value);
+    }
+    assertThat(
+            compareAnswers(
+                "SELECT current_setting('TimeZone'), timestamptz '2026-07-01 12:00+00'::text, timestamptz '2026-01-01 12:00+0530'::text"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Infinity", "NaN"})
+  void refusesNumericValuesThatAreNotFinite(String value) {
+    assertThat(
+            QueryOutcome.execute(convoy, "SELECT '" + value + "'::float8::numeric").getSqlState())
+        .isEqualTo("0A000");
+  }
+
   /** If some rows fail, checks the others together, and one failing row per SQLSTATE. */
   private static Optional<String> findFailure(String expression) {
     String sql = "SELECT id, " + expression + " FROM expression_samples";

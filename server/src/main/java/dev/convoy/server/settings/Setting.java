@@ -4,7 +4,6 @@ import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.TimeZones;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +34,7 @@ public enum Setting {
   TRANSACTION_ISOLATION("transaction_isolation", "read committed", Setting::normalizeIsolation),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", Setting::normalizeBoolean),
   APPLICATION_NAME("application_name", "", value -> value),
-  TIME_ZONE("TimeZone", "UTC", Setting::normalizeTimeZone),
+  TIME_ZONE("TimeZone", "UTC", TimeZones::normalizeSessionZone),
   CLIENT_ENCODING("client_encoding", "UTF8", onlyMatching("UTF8", "utf-?8|unicode|sql_ascii")),
   DATE_STYLE("DateStyle", "ISO, MDY", onlyMatching("ISO, MDY", "iso(, ?mdy)?|mdy")),
   INTERVAL_STYLE("IntervalStyle", "postgres", onlyMatching("postgres", "postgres")),
@@ -159,13 +158,5 @@ public enum Setting {
       throw SqlException.createUnsupported("isolation level SERIALIZABLE");
     }
     return oneOf("read uncommitted", "read committed", "repeatable read").apply(value);
-  }
-
-  private static String normalizeTimeZone(String value) {
-    var _ = TimeZones.resolveZone(value);
-    return ZoneId.getAvailableZoneIds().stream()
-        .filter(value::equalsIgnoreCase)
-        .findFirst()
-        .orElse(value);
   }
 }

@@ -12,6 +12,6 @@ public record EvaluationContext(
   public static final EvaluationContext DEFAULT = new EvaluationContext("UTC", 0, 0);
 
   public ZoneId getZone() {
-    return TimeZones.resolveZone(timeZone);
+    return TimeZones.resolveSessionZone(timeZone);
   }
 }
