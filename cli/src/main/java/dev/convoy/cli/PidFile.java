@@ -14,7 +14,7 @@ import java.util.OptionalLong;
  * A file with a process id, which that process keeps locked. A reused id is therefore never
  * mistaken for the node.
  */
-record PidFile(Path path) {
+public record PidFile(Path path) {
   /** Writes this process's id. The lock lasts until the result is closed or the process ends. */
   Closeable acquire() throws IOException {
     FileChannel channel =
@@ -29,7 +29,7 @@ record PidFile(Path path) {
   }
 
   /** Returns the id if its process is running. */
-  OptionalLong findRunningPid() throws IOException {
+  public OptionalLong findRunningPid() throws IOException {
     if (!Files.exists(path)) {
       return OptionalLong.empty();
     }

@@ -25,6 +25,7 @@ public final class TestCluster implements AutoCloseable {
   private static @Nullable TestCluster shared;
 
   private final Path directory;
+
   private final PortRange ports = PortRange.reserve();
 
   /** Starts a cluster. {@code options} are further options of {@code cluster start}. */
@@ -48,6 +49,7 @@ public final class TestCluster implements AutoCloseable {
                 "--cores",
                 "2"));
     arguments.addAll(List.of(options));
+    DeadNodeReporter.watchDirectory(directory);
     startNodes(arguments.toArray(String[]::new));
   }
 
@@ -133,6 +135,8 @@ public final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    DeadNodeReporter.unwatchDirectory(directory);
+
     runConvoy("cluster", "stop", "--directory", directory.toString()).getCheckedOutput();
     CommandResult.run(Map.of(), List.of("rm", "-rf", directory.toString())).getCheckedOutput();
     ports.close();
