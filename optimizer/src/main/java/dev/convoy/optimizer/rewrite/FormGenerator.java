@@ -227,15 +227,16 @@ final class FormGenerator {
             ? lifted.plan()
             : new PredicatePushdown(context, false)
                 .rewrite(Plans.createFilter(lifted.plan(), keys));
+    conjuncts.addAll(0, Expressions.getConjuncts(apply.guard()));
+    // An outer row that fails a conjunct on outer columns has no match, so it needs no binding.
+    Expression guard =
+        Expressions.createConjunction(
+            Correlation.classify(conjuncts, properties.getOutputColumns(right)).outerConjuncts());
     Domain domain =
-        Domain.createForBindings(
-            outerRows, apply.guard(), properties.getFreeColumns(right), context);
+        Domain.createForBindings(outerRows, guard, properties.getFreeColumns(right), context);
     Domain.Bound inner = new DomainPushdown(context, domain).push(right);
-    conjuncts.addAll(
-        0,
-        Plans.concatenate(
-            Expressions.getConjuncts(apply.guard()),
-            domain.createMatch(domain.getExpressions(), inner.bindings())));
+    conjuncts.addAll(0, domain.createMatch(domain.getExpressions(), inner.bindings()));
+
     return new Form(
         Form.DOMAIN,
         createJoin(

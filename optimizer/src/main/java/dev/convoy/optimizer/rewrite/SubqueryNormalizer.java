@@ -46,7 +46,8 @@ final class SubqueryNormalizer {
             plan,
             node ->
                 switch (node) {
-                  case Apply apply -> simplifyApply(apply);
+                  case Apply apply ->
+                      simplifyApply(OuterConditions.filterOuterRows(apply, context));
                   case Filter filter -> threshold.rewrite(filter);
 
                   default -> node;

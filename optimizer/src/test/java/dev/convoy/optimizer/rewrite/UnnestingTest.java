@@ -53,6 +53,16 @@ final class UnnestingTest {
   }
 
   @Test
+  void filtersOuterRowsByConditionOfSubqueryThatReadsOnlyThem() {
+    RewrittenPlan plan =
+        rewriteQuery(
+            """
+        SELECT 1 FROM shipments s WHERE EXISTS (
+          SELECT FROM invoices i WHERE i.shipment_id = s.shipment_id AND s.lane_id % 2 = 1 LIMIT 1 OFFSET 1)""");
+    assertThat(plan.listScanFilters()).contains("(lane_id % 2) = 1");
+  }
+
+  @Test
   void keepsFailingEqualityInJoinCondition() {
     RewrittenPlan plan =
         rewriteQuery(
