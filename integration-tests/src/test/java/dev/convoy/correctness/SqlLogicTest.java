@@ -38,7 +38,12 @@ final class SqlLogicTest {
   }
 
   static Stream<Arguments> listRuns() {
-    return Stream.of("subquery_traps", "reported_faults", "range_correlation", "binding")
+    return Stream.of(
+            "subquery_traps",
+            "reported_faults",
+            "range_correlation",
+            "binding",
+            "subquery_edge_cases")
         .flatMap(
             name ->
                 Stream.concat(

@@ -1,7 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.WindowDefinition;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.SortKey;
 import java.util.HashMap;
 import java.util.List;
@@ -16,8 +16,11 @@ final class Block {
   /** The set-returning calls in GROUP BY, which are expanded below the aggregation. */
   final SetCalls groupingSetCalls;
 
-  /** The plan of each FROM item that is not a join, by its name. */
-  final Map<String, PlanNode> sourcePlans = new HashMap<>();
+  /**
+   * For each FROM item that is not a join, by its name, a value that is NULL only where an outer
+   * join supplies no row.
+   */
+  final Map<String, Expression> rowPresence = new HashMap<>();
 
   Clause clause = Clause.FROM;
 

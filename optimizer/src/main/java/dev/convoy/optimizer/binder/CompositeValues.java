@@ -8,7 +8,6 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
@@ -88,18 +87,14 @@ final class CompositeValues {
     if (!hasOuterJoin(fields)) {
       return Constant.TRUE;
     }
-    PlanNode source =
+    Expression presence =
         requireNonNull(context.owners.get(fields.getFirst()))
-            .sourcePlans
+            .rowPresence
             .get(star.qualifier().getLast());
-    return fields.stream()
-        .filter(
-            field -> source != null && context.properties.getNonNullColumns(source).contains(field))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                SqlException.createUnsupported(
-                    "count of whole rows above an outer join, for a table without a NOT NULL column,"));
+    if (presence == null) {
+      throw SqlException.createUnsupported("a whole-row reference to a join above an outer join");
+    }
+    return presence;
   }
 
   private boolean hasOuterJoin(List<Expression> fields) {

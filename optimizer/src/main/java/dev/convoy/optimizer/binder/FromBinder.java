@@ -100,13 +100,31 @@ final class FromBinder {
         (alias == null ? relation : relation.renameColumns(alias.name(), alias.columnNames()))
             .projectValues(context);
     String name = alias == null ? defaultName : alias.name();
-    if (name != null) {
-      scope.block().sourcePlans.put(name, projected.plan());
-    }
+    PlanNode plan = name == null ? projected.plan() : registerPresence(name, projected);
     return new Source(
-        projected.plan(),
+        plan,
         Namespace.createTable(name, projected.names(), projected.getColumns()),
         projected.order());
+  }
+
+  /**
+   * Returns the plan of {@code source}, with a constant column if an outer join may extend it and
+   * all its columns are nullable.
+   */
+  private PlanNode registerPresence(String name, Relation source) {
+    Block block = scope.block();
+    if (!block.hasOuterJoin) {
+      block.rowPresence.put(name, Constant.TRUE);
+      return source.plan();
+    }
+    Expression presence =
+        source.values().stream()
+            .filter(context.properties.getNonNullColumns(source.plan())::contains)
+            .findFirst()
+            .orElse(Constant.TRUE);
+    PlanBuilder builder = new PlanBuilder(context, source.plan());
+    block.rowPresence.put(name, builder.computeColumns(List.of(presence)).getFirst());
+    return builder.getPlan();
   }
 
   private Relation bindTable(QualifiedName name) {
