@@ -24,6 +24,7 @@ final class CompactionPlanner {
   private static final int MAX_INPUT_COUNT = 64;
   // A segment is small while it has less than this share of either limit.
   private static final double SMALL_FILL = 0.33;
+  static final int SMALL_ROW_COUNT = (int) (SMALL_FILL * MAX_MERGED_ROW_COUNT);
   // A segment is rewritten when one row in this many can be dropped.
   private static final int ROWS_PER_COLLECTABLE_ROW = 50;
   private static final int MIN_COLLECTABLE_ROW_COUNT = 64;

@@ -13,21 +13,30 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One segment of a scan. */
-record SegmentPart(
-    StoredSegment stored,
-    ScanFilter filter,
-    Visibility visibility,
-    ScanTask task,
-    SplittableScan.PartKey key)
-    implements SplittableScan.Part {
+final class SegmentPart implements SplittableScan.Part {
+  private final StoredSegment stored;
+  private final ScanFilter filter;
+  private final Visibility visibility;
+  private final ScanTask task;
+  private SplittableScan.@Nullable PartKey key;
+
   SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility, ScanTask task) {
-    this(stored, filter, visibility, task, createKey(stored, filter, visibility));
+    this.stored = stored;
+    this.filter = filter;
+    this.visibility = visibility;
+    this.task = task;
   }
 
-  private static SplittableScan.PartKey createKey(
-      StoredSegment stored, ScanFilter filter, Visibility visibility) {
+  @Override
+  public SplittableScan.PartKey getKey() {
+    key = key == null ? createKey() : key;
+    return key;
+  }
+
+  private SplittableScan.PartKey createKey() {
     Segment segment = stored.segment();
     int[] storedOrdinals = filter.getStoredOrdinals();
     Map<Integer, ValueSet> valueSets = new HashMap<>();
@@ -64,12 +73,10 @@ record SegmentPart(
             .filter(i -> visibility.seesDelete().test(marks.stamps()[i]))
             .map(i -> marks.positions()[i])
             .toArray();
-    boolean hasLaterRows =
-        segment.getColumn(StoredTable.getVersionOrdinal(filter.getRequest().table())).maximum()
-            > visibility.version();
+
     return new SplittableScan.PartKey(
         segment.getInstanceId(),
-        hasLaterRows ? visibility.version() : WriteStamp.PENDING,
+        hasLaterRows() ? visibility.version() : WriteStamp.PENDING,
         IntBuffer.wrap(deletedPositions),
         valueSets,
         residuals);
@@ -81,7 +88,44 @@ record SegmentPart(
   }
 
   @Override
-  public BatchSource open(boolean appliesKeyFilters) {
+  public long getSegmentId() {
+    return stored.id();
+  }
+
+  @Override
+  public String getSegmentChecksum() {
+    return stored.checksum();
+  }
+
+  @Override
+  public boolean hasDeleteMarks() {
+    return stored.marks().positions().length > 0;
+  }
+
+  @Override
+  public boolean hasLaterRows() {
+    return stored
+            .segment()
+            .getColumn(StoredTable.getVersionOrdinal(filter.getRequest().table()))
+            .maximum()
+        > visibility.version();
+  }
+
+  @Override
+  public boolean isTransient() {
+    return stored.stamp().getVersion() == WriteStamp.MERGED.getVersion()
+        && getStoredRowCount() < CompactionPlanner.SMALL_ROW_COUNT;
+  }
+
+  @Override
+  public BatchSource openDeletedRows() {
+    TableScan scan = open(false);
+    scan.selectDeletedRows();
+    return scan;
+  }
+
+  @Override
+  public TableScan open(boolean appliesKeyFilters) {
     ScanRequest request = filter.getRequest();
     ScanFilter partFilter =
         appliesKeyFilters || request.keyFilters().isEmpty()

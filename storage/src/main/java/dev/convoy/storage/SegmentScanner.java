@@ -34,6 +34,7 @@ final class SegmentScanner {
   private final List<BlockFilter.Conjunct> conjuncts = new ArrayList<>();
   private int[] scratch = new int[0];
   private int filteredBlockCount;
+  private boolean selectsDeletedRows;
 
   private @Nullable StoredSegment stored;
   // The filters that the current segment needs: those that may run in any order on any row, and the
@@ -159,6 +160,11 @@ final class SegmentScanner {
         : entries;
   }
 
+  /** Makes {@link #selectRows} select the deleted rows instead of the visible ones. */
+  void selectDeletedRows() {
+    selectsDeletedRows = true;
+  }
+
   /** Returns false only if the statistics of {@code block} show that no row matches. */
   boolean mayMatchBlock(int block) {
     for (BlockFilter pureFilter : pureFilters) {
@@ -173,6 +179,12 @@ final class SegmentScanner {
   void selectRows(int block, RowSelection selection) {
     StoredSegment current = requireNonNull(stored);
     selection.selectBlock(block, current.segment().getBlockRowCount(block));
+    if (selectsDeletedRows) {
+      selection.retainRows(scratch, findDeletedRows(current, block));
+      applyFilters(pureFiltersByCost, block, selection);
+      applyFilters(orderedFilters, block, selection);
+      return;
+    }
     List<BlockFilter> filters = pureFiltersByCost;
     if (filters.size() > 1 && ++filteredBlockCount % MEASUREMENT_INTERVAL == 0) {
       BlockFilter measured =
@@ -189,7 +201,10 @@ final class SegmentScanner {
 
     // Deleted rows are removed late, because whole blocks decode fastest, but before they can raise
     // an error.
-    removeDeletedRows(current, block, selection);
+    int deletedCount = findDeletedRows(current, block);
+    if (deletedCount > 0) {
+      selection.removeRows(scratch, deletedCount);
+    }
     applyFilters(orderedFilters, block, selection);
   }
 
@@ -199,7 +214,8 @@ final class SegmentScanner {
     }
   }
 
-  private void removeDeletedRows(StoredSegment current, int block, RowSelection selection) {
+  /** Writes the deleted rows of {@code block} to {@code scratch}, and returns their count. */
+  private int findDeletedRows(StoredSegment current, int block) {
     DeleteMarks marks = current.marks();
     int blockStart = current.segment().getBlockStart(block);
     int end = marks.findFirstIndex(current.segment().getBlockStart(block + 1));
@@ -209,9 +225,7 @@ final class SegmentScanner {
         scratch[count++] = marks.positions()[i] - blockStart;
       }
     }
-    if (count > 0) {
-      selection.removeRows(scratch, count);
-    }
+    return count;
   }
 
   /** Returns the output columns of {@code selection}, valid until the next call of any method. */

@@ -16,19 +16,39 @@ public interface SplittableScan extends BatchSource {
      * matters in this segment. In one process, and if the filter does not depend on the evaluation
      * context, parts with equal keys have the same rows.
      */
-    PartKey key();
+    PartKey getKey();
+
+    /** Returns the segment's id, which is equal on all replicas of the shard. */
+    long getSegmentId();
+
+    String getSegmentChecksum();
 
     int getStoredRowCount();
+
+    /** Returns whether any row has a delete mark, visible or not. */
+    boolean hasDeleteMarks();
+
+    /** Returns whether the segment holds rows that were inserted after the snapshot. */
+    boolean hasLaterRows();
+
+    /**
+     * Returns whether compaction wrote the segment, and will merge it again because it has few
+     * rows.
+     */
+    boolean isTransient();
 
     /**
      * Reads the rows. Only without the request's key filters are they exactly those that the key
      * identifies.
      */
     BatchSource open(boolean appliesKeyFilters);
+
+    /** Reads the rows that {@code open(false)} omits only because they are deleted. */
+    BatchSource openDeletedRows();
   }
 
   /**
-   * See {@link Part#key}. Columns are identified by their ordinal.
+   * See {@link Part#getKey}. Columns are identified by their ordinal.
    *
    * @param version the snapshot's version if the segment has later rows, else the largest long
    */
@@ -37,7 +57,21 @@ public interface SplittableScan extends BatchSource {
       long version,
       IntBuffer deletedPositions,
       Map<Integer, ValueSet> valueSets,
-      List<Expression> residuals) {}
+      List<Expression> residuals) {
+    private static final int FIXED_BYTES = 256;
+
+    /** Returns the key of the same segment and filter, with all rows visible. */
+    public PartKey removeVisibility() {
+      return new PartKey(
+          segmentInstanceId, WriteStamp.PENDING, IntBuffer.allocate(0), valueSets, residuals);
+    }
+
+    public long estimateBytes() {
+      return FIXED_BYTES
+          + (long) Integer.BYTES * deletedPositions.capacity()
+          + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum();
+    }
+  }
 
   /**
    * Removes the segments with at least {@code minRowCount} rows from this unread scan, and returns

@@ -76,6 +76,11 @@ final class TableScan implements SplittableScan {
     return new Batch(segment.getRowCount(), vectors);
   }
 
+  /** Makes this unread scan return the segments' deleted rows instead of their visible ones. */
+  void selectDeletedRows() {
+    scanner.selectDeletedRows();
+  }
+
   @Override
   public List<Part> detachParts(int minRowCount) {
     List<Part> parts = new ArrayList<>();

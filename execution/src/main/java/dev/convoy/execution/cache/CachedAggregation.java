@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.AggregateOperator;
-import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -17,9 +16,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.SplittableScan;
-import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -43,12 +40,11 @@ public final class CachedAggregation {
   private static final int MIN_SEGMENT_ROW_COUNT = 1 << 13;
   // Merging a group costs about as much as aggregating four rows, so this halves the work.
   private static final int MIN_ROWS_PER_GROUP = 8;
-  private static final int PART_KEY_BYTES = 256;
 
   private final Aggregate aggregate;
   private final Scan scan;
   private final List<PlanNode> operators;
-  private final AggregateCache cache;
+  private final NodeCache cache;
   private final OperatorContext context;
   private final AggregateFingerprint fingerprint;
   private final List<Supplier<BatchSource>> entries = new ArrayList<>();
@@ -58,13 +54,7 @@ public final class CachedAggregation {
 
   private record EntryKey(AggregateFingerprint fingerprint, List<SplittableScan.PartKey> parts) {
     long estimateBytes() {
-      return parts.stream()
-          .mapToLong(
-              part ->
-                  PART_KEY_BYTES
-                      + 4L * part.deletedPositions().capacity()
-                      + part.valueSets().values().stream().mapToLong(ValueSet::getByteCount).sum())
-          .sum();
+      return parts.stream().mapToLong(SplittableScan.PartKey::estimateBytes).sum();
     }
   }
 
@@ -72,7 +62,7 @@ public final class CachedAggregation {
       Aggregate aggregate,
       Scan scan,
       List<PlanNode> operators,
-      AggregateCache cache,
+      NodeCache cache,
       OperatorContext context) {
     this.aggregate = aggregate;
     this.scan = scan;
@@ -90,7 +80,7 @@ public final class CachedAggregation {
   public static @Nullable BatchSource tryCreate(
       Aggregate aggregate,
       Function<Scan, List<Supplier<BatchSource>>> shardScans,
-      AggregateCache cache,
+      NodeCache cache,
       OperatorContext context) {
     List<PlanNode> operators = new ArrayList<>();
     PlanNode node = aggregate.input();
@@ -148,7 +138,7 @@ public final class CachedAggregation {
     Map<Boolean, List<SplittableScan.Part>> byDeletes =
         parts.stream()
             .collect(
-                Collectors.partitioningBy(part -> part.key().deletedPositions().capacity() > 0));
+                Collectors.partitioningBy(part -> part.getKey().deletedPositions().capacity() > 0));
     List<SplittableScan.Part> stable = requireNonNull(byDeletes.get(false));
     List<SplittableScan.Part> changing = requireNonNull(byDeletes.get(true));
     if (hasManyGroups) {
@@ -193,7 +183,7 @@ public final class CachedAggregation {
   }
 
   private EntryKey createKey(List<SplittableScan.Part> parts) {
-    return new EntryKey(fingerprint, parts.stream().map(SplittableScan.Part::key).toList());
+    return new EntryKey(fingerprint, parts.stream().map(SplittableScan.Part::getKey).toList());
   }
 
   private BatchSource readPart(SplittableScan.Part part) {
@@ -215,19 +205,19 @@ public final class CachedAggregation {
   private BatchSource readEntry(
       List<SplittableScan.Part> parts, Supplier<BatchSource> computation, long maxGroupCount) {
     EntryKey key = createKey(parts);
-    List<Batch> cached = cache.findBatches(key);
+    RecordedRows cached = cache.findRows(key);
     if (cached != null) {
-      return Concatenation.of(cached.stream().<BatchSource>map(BatchSlicer::new).toList());
+      return cached.openReader(aggregate.getOutputColumns());
     }
     return new RecordingSource(
         computation.get(),
         context.createReservation(),
         cache.getMaxEntryBytes(),
-        (batches, groupCount, byteCount) -> {
+        (rows, groupCount) -> {
           if (groupCount > maxGroupCount) {
             cache.markManyGroups(fingerprint);
-          } else if (batches != null && !hasFilteredPart) {
-            cache.putBatches(key, batches, byteCount + key.estimateBytes());
+          } else if (rows != null && !hasFilteredPart) {
+            cache.putRows(key, key.estimateBytes(), rows);
           }
         });
   }

@@ -1,27 +1,27 @@
 package dev.convoy.execution.cache;
 
 import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.io.BatchCodec;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Passes batches through and keeps copies, which it hands over if the input ends within a size
- * limit.
- */
+/** Passes batches through and records them, as long as they fit in a size limit. */
 final class RecordingSource implements BatchSource {
-  /** Receives all rows of the input, or null if they exceeded the limit. */
+  /** Is called when the input ends. {@code rows} is null if they exceeded the limit. */
   interface Listener {
-    void acceptRecording(@Nullable List<Batch> batches, long rowCount, long byteCount);
+    void acceptRecording(@Nullable RecordedRows rows, long rowCount);
   }
 
   private final BatchSource input;
   private final MemoryReservation reservation;
   private final long maxBytes;
   private final Listener listener;
-  private @Nullable List<Batch> copies = new ArrayList<>();
+  private final ByteWriter encoded = new ByteWriter();
+  private @Nullable List<byte[]> batches = new ArrayList<>();
   private long rowCount;
   private long byteCount;
   private boolean isEnded;
@@ -40,15 +40,21 @@ final class RecordingSource implements BatchSource {
     if (batch == null) {
       if (!isEnded) {
         isEnded = true;
-        listener.acceptRecording(copies, rowCount, byteCount);
+        listener.acceptRecording(batches == null ? null : new RecordedRows(batches), rowCount);
+        reservation.close();
       }
       return null;
     }
     rowCount += batch.getRowCount();
-    if (copies != null) {
-      copies.add(batch.copy());
-      byteCount += copies.getLast().getRetainedBytes();
-      copies = byteCount <= maxBytes && reservation.tryResize(byteCount) ? copies : null;
+    if (batches != null) {
+      encoded.clear();
+      BatchCodec.write(batch, encoded);
+      batches.add(encoded.toByteArray());
+      byteCount += RecordedRows.getByteCount(batches.getLast());
+      if (byteCount > maxBytes || !reservation.tryResize(byteCount)) {
+        batches = null;
+        reservation.close();
+      }
     }
     return batch;
   }
@@ -56,7 +62,7 @@ final class RecordingSource implements BatchSource {
   @Override
   public void close() {
     isEnded = true;
-    copies = null;
+    batches = null;
     reservation.close();
     input.close();
   }

@@ -15,6 +15,11 @@ public record WorkerLayout(
   /** A worker and the shards that it reads. */
   public record Worker(int nodeId, List<Integer> shardIds) {}
 
+  /** Returns the same workers under another coordinator. */
+  public WorkerLayout withCoordinator(int nodeId) {
+    return new WorkerLayout(workers, nodeId, shardCount, rotation);
+  }
+
   public int getCoordinatorIndex() {
     return workers.size();
   }

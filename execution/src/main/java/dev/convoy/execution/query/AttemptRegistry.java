@@ -1,6 +1,6 @@
 package dev.convoy.execution.query;
 
-import dev.convoy.execution.cache.AggregateCache;
+import dev.convoy.execution.cache.NodeCache;
 import dev.convoy.execution.exchange.StreamMessage;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
@@ -35,7 +35,7 @@ final class AttemptRegistry {
   private final Transport transport;
   private final NodeResources resources;
   private final ShardOpener shardOpener;
-  private final AggregateCache cache;
+  private final NodeCache cache;
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
 
@@ -45,7 +45,7 @@ final class AttemptRegistry {
     this.transport = transport;
     this.resources = resources;
     this.shardOpener = shardOpener;
-    cache = new AggregateCache(resources.getCacheBytes());
+    cache = new NodeCache(resources.getCacheBytes());
     transport.registerReceiver(
         StreamMessage.ENDPOINT,
         (peerId, message) ->
@@ -87,6 +87,10 @@ final class AttemptRegistry {
                 });
     attempt.startTasks(readTokens, shardOpener);
     return attempt;
+  }
+
+  NodeCache getCache() {
+    return cache;
   }
 
   long getStartedCount() {

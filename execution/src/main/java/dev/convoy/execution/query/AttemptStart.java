@@ -1,10 +1,12 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.cache.PieceDirective;
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.function.EvaluationContext;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -18,6 +20,7 @@ record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> 
   /** The part that is equal for all nodes, and is encoded once. */
   record Program(
       PlanNode root,
+      List<PieceDirective> directives,
       WorkerLayout layout,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,

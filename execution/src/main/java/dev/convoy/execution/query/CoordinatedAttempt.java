@@ -2,9 +2,12 @@ package dev.convoy.execution.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.execution.cache.CachePlan;
+import dev.convoy.execution.cache.SubplanCache;
 import dev.convoy.execution.exchange.Fragment;
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
@@ -40,13 +43,16 @@ final class CoordinatedAttempt implements BatchSource {
   private final Transport transport;
   private final ReplicaSelector selector;
   private final OptionalInt arbiterId;
-  private final WorkerLayout layout;
+  // Counts as load, even if similar workers run the attempt because they hold cached results.
+  private final WorkerLayout assignedLayout;
+  private final CachePlan plan;
   private final NodeAttempt local;
   private final TaskContext task;
   private final long roundTripBound;
   private final Map<Integer, CompletableFuture<NodeReport>> remoteReports = new HashMap<>();
   private final Set<Integer> suspectNodeIds = ConcurrentHashMap.newKeySet();
   private @Nullable BatchSource root;
+  private boolean isComplete;
   private boolean isClosed;
 
   CoordinatedAttempt(
@@ -54,11 +60,13 @@ final class CoordinatedAttempt implements BatchSource {
       Map<Integer, Integer> suspicions,
       Transport transport,
       ReplicaSelector selector,
-      AttemptRegistry registry) {
+      AttemptRegistry registry,
+      @Nullable SubplanCache subplanCache,
+      TaskContext waiter) {
     this.transport = transport;
     this.selector = selector;
-    List<Fragment> fragments = Fragment.collectFragments(request.plan().root());
-    List<Integer> shardIds = getShardIds(request, fragments);
+    List<Fragment> plannedFragments = Fragment.collectFragments(request.plan().root());
+    List<Integer> shardIds = getShardIds(request, plannedFragments);
     arbiterId = selector.findArbiterId(request, shardIds);
     // The number of exchanges stands in for the cost of the query.
     OptionalInt position =
@@ -70,8 +78,26 @@ final class CoordinatedAttempt implements BatchSource {
                     arbiterId.getAsInt(),
                     attemptId,
                     request.replicaNodeIds().apply(0).size(),
-                    fragments.size());
-    layout = selector.assignWorkers(request, shardIds, suspicions, position);
+                    plannedFragments.size());
+    assignedLayout = selector.assignWorkers(request, shardIds, suspicions, position);
+    TrafficCounters cacheCounters = new TrafficCounters();
+    try {
+      plan =
+          subplanCache == null
+              ? CachePlan.createUncached(request.plan().root(), assignedLayout)
+              : subplanCache.preparePlan(
+                  request,
+                  assignedLayout,
+                  holders -> selector.canReplaceWorkers(request, assignedLayout, holders),
+                  cacheCounters,
+                  waiter);
+    } catch (RuntimeException | Error e) {
+      releaseWorkers();
+      throw e;
+    }
+    WorkerLayout layout = plan.layout();
+    List<Fragment> fragments = Fragment.collectFragments(plan.root());
+    long preparationRoundTripCount = arbiterId.stream().count() + cacheCounters.roundTrips().sum();
     Set<Integer> remoteNodeIds = new TreeSet<>();
     fragments.forEach(
         fragment ->
@@ -79,13 +105,14 @@ final class CoordinatedAttempt implements BatchSource {
                 .forEach(remoteNodeIds::add));
     remoteNodeIds.remove(transport.getLocalNodeId());
     roundTripBound =
-        arbiterId.stream().count()
+        preparationRoundTripCount
             + remoteNodeIds.size()
             + fragments.stream().mapToLong(fragment -> fragment.getStreamCount(layout)).sum();
 
     AttemptStart.Program program =
         new AttemptStart.Program(
-            request.plan().root(),
+            plan.root(),
+            plan.directives(),
             layout,
             request.evaluationContext(),
             request.memoryLimitBytes(),
@@ -97,9 +124,11 @@ final class CoordinatedAttempt implements BatchSource {
         registry.start(
             attemptId,
             program,
-            getReadTokens(request, transport.getLocalNodeId()),
+            fragments.isEmpty()
+                ? Map.of()
+                : request.getReadTokens(layout, transport.getLocalNodeId()),
             request.virtualTables());
-    local.getCounters().roundTrips().add(arbiterId.stream().count());
+    local.getCounters().roundTrips().add(preparationRoundTripCount);
     task = local.getResources().createTask();
     task.markUrgent();
     for (int nodeId : remoteNodeIds) {
@@ -107,7 +136,7 @@ final class CoordinatedAttempt implements BatchSource {
           transport.call(
               nodeId,
               AttemptStart.ENDPOINT,
-              new AttemptStart(attemptId, encodedProgram, getReadTokens(request, nodeId)),
+              new AttemptStart(attemptId, encodedProgram, request.getReadTokens(layout, nodeId)),
               null,
               local.getCounters());
       remoteReports.put(nodeId, report);
@@ -122,7 +151,9 @@ final class CoordinatedAttempt implements BatchSource {
       if (root == null) {
         root = local.createRoot(task);
       }
-      return root.readBatch();
+      Batch batch = root.readBatch();
+      isComplete = batch == null;
+      return batch;
     } catch (RuntimeException | Error e) {
       local.fail(e);
       NodeReport.Failure failure = requireNonNull(local.getFailure());
@@ -162,6 +193,10 @@ final class CoordinatedAttempt implements BatchSource {
                     .toList());
   }
 
+  CachePlan getPlan() {
+    return plan;
+  }
+
   long getRoundTripBound() {
     return roundTripBound;
   }
@@ -180,8 +215,8 @@ final class CoordinatedAttempt implements BatchSource {
       }
     } finally {
       local.release();
-      selector.releaseWorkers(layout);
-      arbiterId.ifPresent(nodeId -> selector.getArbiter().releasePosition(nodeId, attemptId));
+      releaseWorkers();
+      plan.listener().finishExecution(isComplete && !hasFailed);
       Runnable stopNodes =
           () ->
               forEachUnreportedNode(
@@ -194,6 +229,11 @@ final class CoordinatedAttempt implements BatchSource {
         STOP_DELAY.execute(stopNodes);
       }
     }
+  }
+
+  private void releaseWorkers() {
+    selector.releaseWorkers(assignedLayout);
+    arbiterId.ifPresent(nodeId -> selector.getArbiter().releasePosition(nodeId, attemptId));
   }
 
   private void forEachUnreportedNode(IntConsumer action) {
@@ -218,18 +258,6 @@ final class CoordinatedAttempt implements BatchSource {
       suspectNodeIds.add(nodeId);
       local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
     }
-  }
-
-  private Map<Integer, byte[]> getReadTokens(QueryRequest request, int nodeId) {
-    Map<Integer, byte[]> tokens = new HashMap<>();
-    for (WorkerLayout.Worker worker : layout.workers()) {
-      if (worker.nodeId() == nodeId) {
-        worker
-            .shardIds()
-            .forEach(shardId -> tokens.put(shardId, request.readTokens().apply(shardId)));
-      }
-    }
-    return tokens;
   }
 
   private static List<Integer> getShardIds(QueryRequest request, List<Fragment> fragments) {

@@ -1,6 +1,6 @@
 package dev.convoy.execution.query;
 
-import dev.convoy.execution.cache.AggregateCache;
+import dev.convoy.execution.cache.NodeCache;
 import dev.convoy.execution.exchange.Fragment;
 import dev.convoy.execution.exchange.NodeExchanges;
 import dev.convoy.execution.exchange.StreamMessage;
@@ -13,7 +13,6 @@ import dev.convoy.plan.node.With;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.storage.TableReader;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
@@ -59,7 +58,7 @@ final class NodeAttempt {
       Function<TableDescriptor, Batch> virtualTables,
       Transport transport,
       NodeResources node,
-      AggregateCache cache) {
+      NodeCache cache) {
     this.attemptId = attemptId;
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
@@ -196,7 +195,7 @@ final class NodeAttempt {
         .values()
         .forEach(
             shard -> {
-              var _ = shard.thenAccept(NodeAttempt::closeShard);
+              var _ = shard.thenAccept(ShardOpener::closeShard);
             });
     resources.close();
     PlanProfiler profiler = state.profiler();
@@ -263,16 +262,6 @@ final class NodeAttempt {
 
   private WorkerState getWorker(int workerIndex) {
     return workers.computeIfAbsent(workerIndex, index -> new WorkerState(state, index));
-  }
-
-  private static void closeShard(TableReader reader) {
-    try {
-      if (reader instanceof AutoCloseable closeable) {
-        closeable.close();
-      }
-    } catch (Exception e) {
-      LOGGER.warn("Cannot close a shard reader", e);
-    }
   }
 
   private static void collectSpools(PlanNode plan, Map<Integer, With> definitions) {

@@ -1,6 +1,8 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.cache.SubplanCache;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Transport;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,7 @@ public final class QueryCoordinator implements AutoCloseable {
   private final NodeResources resources;
   private final AttemptRegistry registry;
   private final ReplicaSelector selector;
+  private final SubplanCache subplanCache;
   private final AdmissionQueue admissionQueue;
   private final Set<CoordinatedAttempt> attempts = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
@@ -34,6 +37,7 @@ public final class QueryCoordinator implements AutoCloseable {
     this.resources = resources;
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources);
+    subplanCache = new SubplanCache(transport, resources, shardOpener, registry.getCache());
     admissionQueue = new AdmissionQueue(Math.max(MIN_SLOT_COUNT, resources.getCoreCount()));
     var _ =
         timer.scheduleWithFixedDelay(
@@ -67,6 +71,11 @@ public final class QueryCoordinator implements AutoCloseable {
     return registry.getStartedCount();
   }
 
+  /** Returns the size of the cached rows on this node. */
+  public long getCachedBytes() {
+    return registry.getCache().getUsedBytes();
+  }
+
   public int getWaitingQueryCount() {
     return admissionQueue.getWaitingCount();
   }
@@ -96,9 +105,21 @@ public final class QueryCoordinator implements AutoCloseable {
     return selector;
   }
 
-  CoordinatedAttempt startAttempt(QueryRequest request, Map<Integer, Integer> suspicions) {
+  /**
+   * {@code waiter} makes the waits before the start cancellable. Only a first attempt uses cached
+   * subplans.
+   */
+  CoordinatedAttempt startAttempt(
+      QueryRequest request, Map<Integer, Integer> suspicions, boolean isFirst, TaskContext waiter) {
     CoordinatedAttempt attempt =
-        new CoordinatedAttempt(request, suspicions, transport, selector, registry);
+        new CoordinatedAttempt(
+            request,
+            suspicions,
+            transport,
+            selector,
+            registry,
+            isFirst ? subplanCache : null,
+            waiter);
     attempts.add(attempt);
     var _ = attempt.collectReports().thenRun(() -> attempts.remove(attempt));
     return attempt;

@@ -134,7 +134,8 @@ public final class QueryExecution implements BatchSource {
 
   private void runAttempt(Map<Integer, Integer> suspicions) {
     attemptCount++;
-    CoordinatedAttempt current = coordinator.startAttempt(request, suspicions);
+    CoordinatedAttempt current =
+        coordinator.startAttempt(request, suspicions, attemptCount == 1, waiter);
     attempt = current;
     waiter.checkpoint();
     for (long byteCount = 0; byteCount < WITHHELD_BYTE_COUNT; ) {
@@ -166,17 +167,15 @@ public final class QueryExecution implements BatchSource {
     CoordinatedAttempt last = attempt;
     attempt = null;
     if (last == null) {
-      statistics.complete(summarize(List.of(), 0));
+      statistics.complete(summarize(List.of(), null));
       return;
     }
     last.close();
     var _ =
-        last.collectReports()
-            .thenAccept(
-                reports -> statistics.complete(summarize(reports, last.getRoundTripBound())));
+        last.collectReports().thenAccept(reports -> statistics.complete(summarize(reports, last)));
   }
 
-  private QueryStatistics summarize(List<NodeReport> reports, long roundTripBound) {
+  private QueryStatistics summarize(List<NodeReport> reports, @Nullable CoordinatedAttempt last) {
     List<OperatorProfile> profiles =
         reports.stream()
             .map(NodeReport::profiles)
@@ -188,11 +187,13 @@ public final class QueryExecution implements BatchSource {
             .orElse(List.of());
     return new QueryStatistics(
         reports.stream().mapToLong(NodeReport::roundTripCount).sum(),
-        roundTripBound,
+        last == null ? 0 : last.getRoundTripBound(),
         attemptCount,
+        last == null ? 0 : last.getPlan().getHitCount(),
         reports.stream().mapToLong(NodeReport::frameCount).sum(),
         reports.stream().mapToLong(NodeReport::networkBytes).sum(),
-        reports.stream().mapToLong(NodeReport::cpuNanos).sum(),
+        reports.stream().mapToLong(NodeReport::cpuNanos).sum()
+            + (last == null ? 0 : last.getPlan().checkCpuNanos()),
         reports.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0),
         reports.stream().mapToLong(NodeReport::peakMemoryBytes).max().orElse(0),
         reports.stream().mapToLong(NodeReport::spilledBytes).sum(),

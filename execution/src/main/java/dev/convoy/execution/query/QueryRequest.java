@@ -1,25 +1,30 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /**
  * A query to run.
  *
+ * @param costMillis the estimated duration of {@code plan}
  * @param replicaNodeIds the nodes that hold a shard, in placement order
  * @param readTokens what a replica of a shard needs to read the snapshot
  * @param virtualTables all rows and columns of a virtual table
  * @param memoryLimitBytes the memory of the query on one node, past which operators spill
- * @param isCacheEnabled whether to use cached partial aggregates; a profiled query never does
+ * @param isCacheEnabled whether to use cached results; a profiled query never does
  * @param isProfiled whether to measure each operator
  */
 public record QueryRequest(
     PhysicalPlan plan,
+    double costMillis,
     int shardCount,
     IntFunction<List<Integer>> replicaNodeIds,
     IntFunction<byte[]> readTokens,
@@ -27,4 +32,15 @@ public record QueryRequest(
     EvaluationContext evaluationContext,
     long memoryLimitBytes,
     boolean isCacheEnabled,
-    boolean isProfiled) {}
+    boolean isProfiled) {
+  /** Returns the read tokens of the shards that {@code layout} assigns to one node, by shard. */
+  public Map<Integer, byte[]> getReadTokens(WorkerLayout layout, int nodeId) {
+    Map<Integer, byte[]> tokens = new HashMap<>();
+    for (WorkerLayout.Worker worker : layout.workers()) {
+      if (worker.nodeId() == nodeId) {
+        worker.shardIds().forEach(shardId -> tokens.put(shardId, readTokens.apply(shardId)));
+      }
+    }
+    return tokens;
+  }
+}

@@ -14,6 +14,7 @@ public record QueryStatistics(
     long roundTripCount,
     long roundTripBound,
     int attemptCount,
+    int cachedSubplanCount,
     long frameCount,
     long networkBytes,
     long cpuNanos,
@@ -22,5 +23,5 @@ public record QueryStatistics(
     long spilledBytes,
     List<OperatorProfile> profiles) {
   public static final QueryStatistics EMPTY =
-      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 }

@@ -10,10 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -84,6 +86,26 @@ final class ReplicaSelector {
         localId,
         request.shardCount(),
         ThreadLocalRandom.current().nextInt(Math.max(1, workers.size())));
+  }
+
+  /**
+   * Returns whether {@code replacement} may run a query instead of {@code assigned}: its nodes
+   * still hold their shards, and those that were not assigned are neither suspect nor overloaded.
+   */
+  boolean canReplaceWorkers(QueryRequest request, WorkerLayout assigned, WorkerLayout replacement) {
+    Set<Integer> assignedNodeIds =
+        assigned.workers().stream().map(WorkerLayout.Worker::nodeId).collect(Collectors.toSet());
+    return replacement.workers().stream()
+        .allMatch(
+            worker ->
+                worker.shardIds().stream()
+                        .allMatch(
+                            shardId ->
+                                request.replicaNodeIds().apply(shardId).contains(worker.nodeId()))
+                    && (assignedNodeIds.contains(worker.nodeId())
+                        || (transport.isReachable(worker.nodeId())
+                            && getPenalty(worker.nodeId(), Map.of()) == 0
+                            && !weights.isOverloaded(worker.nodeId()))));
   }
 
   PositionArbiter getArbiter() {

@@ -23,6 +23,7 @@ final class ReplicaWeights {
   // A node keeps some queries, so that its code stays compiled and its recovery is noticed.
   private static final double MIN_LOG_WEIGHT = -4;
   private static final double MAX_LOG_WEIGHT = 0.3;
+  private static final double OVERLOADED_LOG_WEIGHT = -3;
 
   private final Map<Integer, Double> logWeights = new ConcurrentHashMap<>();
 
@@ -38,6 +39,11 @@ final class ReplicaWeights {
                     RETENTION * logWeights.getOrDefault(nodeId, 0.0) - GAIN * (load - median) / 100,
                     MIN_LOG_WEIGHT,
                     MAX_LOG_WEIGHT)));
+  }
+
+  /** Returns whether a node has been much busier than the rest for several reports. */
+  boolean isOverloaded(int nodeId) {
+    return logWeights.getOrDefault(nodeId, 0.0) < OVERLOADED_LOG_WEIGHT;
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.convoy.execution.query;
 
 import dev.convoy.storage.TableReader;
+import org.slf4j.LoggerFactory;
 
 /** Gives access to the replicas on the local node. */
 public interface ShardOpener {
@@ -9,4 +10,15 @@ public interface ShardOpener {
    * the replica has caught up.
    */
   TableReader openShard(int shardId, byte[] readToken);
+
+  /** Closes a reader from {@link #openShard}, and logs any failure. */
+  static void closeShard(TableReader reader) {
+    try {
+      if (reader instanceof AutoCloseable closeable) {
+        closeable.close();
+      }
+    } catch (Exception e) {
+      LoggerFactory.getLogger(ShardOpener.class).warn("Cannot close a shard reader", e);
+    }
+  }
 }

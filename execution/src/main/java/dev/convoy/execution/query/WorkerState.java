@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.AggregateOperator;
-import dev.convoy.execution.cache.AggregateCache;
 import dev.convoy.execution.cache.CachedAggregation;
+import dev.convoy.execution.cache.NodeCache;
+import dev.convoy.execution.cache.PieceDirective;
 import dev.convoy.execution.exchange.NodeExchanges;
 import dev.convoy.execution.join.HashJoinOperator;
 import dev.convoy.execution.operator.BatchSlicer;
@@ -81,7 +82,7 @@ final class WorkerState {
       Map<Integer, CompletableFuture<TableReader>> shards,
       Function<TableDescriptor, Batch> virtualTables,
       Map<Object, CompletableFuture<Object>> values,
-      @Nullable AggregateCache cache,
+      @Nullable NodeCache cache,
       @Nullable PlanProfiler profiler) {}
 
   private final NodeState node;
@@ -118,7 +119,25 @@ final class WorkerState {
         task, node.program().evaluationContext(), node.values(), runtimeFilters);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private BatchSource createOperator(PlanNode plan, OperatorContext context) {
+    for (PieceDirective directive : node.program().directives()) {
+      if (directive.node() == plan) {
+        return monitor(
+            plan,
+            directive.openOperator(
+                () -> translateNode(plan, context),
+                workerIndex,
+                node.program().layout(),
+                requireNonNull(node.cache()),
+                context),
+            context);
+      }
+    }
+    return translateNode(plan, context);
+  }
+
+  private BatchSource translateNode(PlanNode plan, OperatorContext context) {
     EvaluationContext evaluation = context.getEvaluationContext();
     BatchSource operator =
         switch (plan) {
@@ -196,7 +215,7 @@ final class WorkerState {
   }
 
   private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
-    AggregateCache cache = node.cache();
+    NodeCache cache = node.cache();
     BatchSource cached =
         cache == null
             ? null
@@ -295,15 +314,4 @@ final class WorkerState {
         new OperatorScanTask(context.getTask()));
   }
 
-  private record OperatorScanTask(TaskContext task) implements ScanTask {
-    @Override
-    public void checkpoint() {
-      task.checkpoint();
-    }
-
-    @Override
-    public void awaitDisk(Runnable read) {
-      task.runWithoutPermit(read);
-    }
-  }
 }

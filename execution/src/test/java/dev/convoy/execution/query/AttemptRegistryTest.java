@@ -127,6 +127,7 @@ class AttemptRegistryTest {
             .toList();
     return new AttemptStart.Program(
         root,
+        List.of(),
         new WorkerLayout(workers, 0, 1, 0),
         EvaluationContext.DEFAULT,
         16 << 20,

@@ -168,6 +168,7 @@ public record QueryRunner(StatementContext context) {
             .execute(
                 new QueryRequest(
                     plan.plan(),
+                    plan.cost(),
                     snapshot.getShardCount(),
                     snapshot::getReplicaNodeIds,
                     snapshot::getReadToken,

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,12 +60,21 @@ public final class RecordCodec {
   /** As {@link #encode}, but writes a record instance that occurs several times only once. */
   public static byte[] encodeSharing(Object record) {
     ByteWriter output = new ByteWriter();
-    writeRoot(record, new Encoder(output, new IdentityHashMap<>()));
+    writeRoot(record, new Encoder(output, new IdentityHashMap<>(), null));
     return output.toByteArray();
   }
 
   public static void write(Object record, ByteWriter output) {
-    writeRoot(record, new Encoder(output, null));
+    writeRoot(record, new Encoder(output, null, null));
+  }
+
+  /**
+   * As {@link #write}, but writes what {@code substitution} returns for each record in {@code
+   * record}.
+   */
+  public static void writeSubstituting(
+      Object record, UnaryOperator<Object> substitution, ByteWriter output) {
+    writeRoot(record, new Encoder(output, null, substitution));
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
@@ -82,7 +92,10 @@ public final class RecordCodec {
     CODECS.get(type).writer().accept(value, encoder);
   }
 
-  private record Encoder(ByteWriter output, @Nullable IdentityHashMap<Object, Integer> indexes) {}
+  private record Encoder(
+      ByteWriter output,
+      @Nullable IdentityHashMap<Object, Integer> indexes,
+      @Nullable UnaryOperator<Object> substitution) {}
 
   private record Decoder(ByteReader input, List<Object> records) {}
 
@@ -240,7 +253,10 @@ public final class RecordCodec {
     Map<Integer, RecordLayout> layoutsByTag = new HashMap<>();
     layouts.forEach((type, layout) -> putByName(layoutsByTag, type.getSimpleName(), layout));
     return new Codec(
-        (value, encoder) -> {
+        (original, encoder) -> {
+          UnaryOperator<Object> substitution = encoder.substitution();
+          Object value =
+              substitution == null || original == null ? original : substitution.apply(original);
           IdentityHashMap<Object, Integer> indexes = encoder.indexes();
           Integer index = indexes == null ? null : indexes.get(value);
           if (value == null) {
