@@ -1,5 +1,6 @@
 package dev.convoy.execution.cache;
 
+import dev.convoy.execution.OperatorScanTask;
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.execution.query.QueryRequest;
 import dev.convoy.execution.query.ShardOpener;

@@ -15,7 +15,7 @@ record RecordedRows(List<byte[]> batches) {
   private static final int BATCH_OVERHEAD_BYTES = 24;
 
   static long getByteCount(byte[] batch) {
-    return batch.length + BATCH_OVERHEAD_BYTES;
+    return (long) batch.length + BATCH_OVERHEAD_BYTES;
   }
 
   long getByteCount() {

@@ -1,9 +1,8 @@
 package dev.convoy.execution.cache;
 
-import dev.convoy.storage.ScanTask;
-
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.ScanTask;
 import dev.convoy.storage.SplittableScan;
 import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
@@ -93,8 +92,8 @@ final class ScanDigester {
   }
 
   private Digest digestIdentity(SplittableScan.Part part) {
-    // Rows start from the seed's halves in the other order.
-    return new Digest(seed.low(), seed.high())
+    // The complement keeps segments apart from rows, which start from the seed itself.
+    return new Digest(~seed.high(), ~seed.low())
         .append(part.getSegmentId())
         .append(part.getSegmentChecksum().hashCode());
   }

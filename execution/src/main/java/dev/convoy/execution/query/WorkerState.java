@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.OperatorScanTask;
 import dev.convoy.execution.aggregate.AggregateOperator;
 import dev.convoy.execution.cache.CachedAggregation;
 import dev.convoy.execution.cache.NodeCache;
@@ -50,7 +51,6 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
-import dev.convoy.storage.ScanTask;
 import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -313,5 +313,4 @@ final class WorkerState {
             context.getEvaluationContext()),
         new OperatorScanTask(context.getTask()));
   }
-
 }
