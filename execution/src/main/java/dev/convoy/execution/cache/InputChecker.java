@@ -2,6 +2,7 @@ package dev.convoy.execution.cache;
 
 import dev.convoy.execution.OperatorScanTask;
 import dev.convoy.execution.exchange.WorkerLayout;
+import dev.convoy.execution.query.PeerReplies;
 import dev.convoy.execution.query.QueryRequest;
 import dev.convoy.execution.query.ShardOpener;
 import dev.convoy.plan.node.Placement;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class InputChecker {
   private static final Endpoint<Request, Reply> CHECK =
       new Endpoint<>("cache.check", TrafficClass.INTERACTIVE, Request.class, Reply.class);
-  private static final long PROBE_PERIOD_MILLIS = 300;
 
   private final Transport transport;
   private final NodeResources resources;
@@ -88,24 +87,12 @@ final class InputChecker {
               ? startCheck(request)
               : transport.call(nodeId, CHECK, request, null, counters));
     }
-    CompletableFuture<Boolean> isComplete =
-        CompletableFuture.allOf(replies.values().toArray(CompletableFuture<?>[]::new))
-            .handle((_, _) -> true);
-    while (!waiter.await(
-        isComplete.copy().completeOnTimeout(false, PROBE_PERIOD_MILLIS, TimeUnit.MILLISECONDS))) {
-      replies.forEach(
-          (nodeId, reply) -> {
-            if (!reply.isDone() && nodeId != transport.getLocalNodeId()) {
-              transport.probe(nodeId);
-            }
-          });
-    }
-    return replies.values().stream().anyMatch(CompletableFuture::isCompletedExceptionally)
-        ? null
-        : replies.values().stream()
+    return PeerReplies.awaitAll(replies, transport, waiter)
+        ? replies.values().stream()
             .map(CompletableFuture::join)
             .reduce(InputChecker::combineReplies)
-            .orElseThrow();
+            .orElseThrow()
+        : null;
   }
 
   private static Reply combineReplies(Reply first, Reply second) {

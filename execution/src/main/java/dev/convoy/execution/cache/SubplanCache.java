@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * equals that of a cached result.
  */
 public final class SubplanCache {
-  // A cheaper query gains less than the two rounds of requests cost.
-  private static final double MIN_COST_MILLIS = 2;
+
   private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(300);
 
   private final Transport transport;
@@ -70,7 +69,7 @@ public final class SubplanCache {
     if (!request.isCacheEnabled()
         || request.isProfiled()
         || request.plan().shardIds() != null
-        || request.costMillis() < MIN_COST_MILLIS) {
+        || request.isShort()) {
       return uncached;
     }
     Subplan plan =

@@ -29,11 +29,11 @@ final class SubplanSelection {
   private final InputChecker.Reply checked;
   private final WorkerLayout layout;
   private final NodeCache cache;
-  private final Map<Subplan, CachedResult> hits = new IdentityHashMap<>();
+  private final IdentityHashMap<Subplan, CachedResult> hits = new IdentityHashMap<>();
   private final Map<Integer, Subplan> producers = new HashMap<>();
   private final Set<Integer> readSpoolIds = new HashSet<>();
   private final List<PieceDirective> directives = new ArrayList<>();
-  private final Map<Subplan, PieceDirective> recordings = new IdentityHashMap<>();
+  private final IdentityHashMap<Subplan, PieceDirective> recordings = new IdentityHashMap<>();
   private final Set<Digest> rejected = new HashSet<>();
 
   /**

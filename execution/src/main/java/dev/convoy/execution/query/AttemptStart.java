@@ -25,7 +25,8 @@ record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> 
       EvaluationContext evaluationContext,
       long memoryLimitBytes,
       boolean isCacheEnabled,
-      boolean isProfiled) {}
+      boolean isProfiled,
+      boolean isShort) {}
 
   /** Stops a node's tasks. */
   record Stop(long attemptId) {

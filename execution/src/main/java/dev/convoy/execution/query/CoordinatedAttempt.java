@@ -117,7 +117,8 @@ final class CoordinatedAttempt implements BatchSource {
             request.evaluationContext(),
             request.memoryLimitBytes(),
             request.isCacheEnabled(),
-            request.isProfiled());
+            request.isProfiled(),
+            request.isShort());
     byte[] encodedProgram =
         remoteNodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
     local =

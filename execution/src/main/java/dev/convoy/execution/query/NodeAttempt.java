@@ -234,7 +234,7 @@ final class NodeAttempt {
           () -> {
             TaskContext task = resources.createTask();
             try {
-              if (placement instanceof Placement.Coordinator) {
+              if (placement instanceof Placement.Coordinator || state.program().isShort()) {
                 task.markUrgent();
               }
               task.acquirePermit();

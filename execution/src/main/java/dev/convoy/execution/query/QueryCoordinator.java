@@ -18,14 +18,13 @@ import java.util.concurrent.TimeUnit;
 public final class QueryCoordinator implements AutoCloseable {
   private static final long PROBE_PERIOD_MILLIS = 100;
   private static final long MAINTENANCE_PERIOD_MILLIS = 2000;
-  private static final int MIN_SLOT_COUNT = 16;
 
   private final Transport transport;
   private final NodeResources resources;
   private final AttemptRegistry registry;
   private final ReplicaSelector selector;
   private final SubplanCache subplanCache;
-  private final AdmissionQueue admissionQueue;
+  private final AdmissionControl admission;
   private final Set<CoordinatedAttempt> attempts = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -38,10 +37,13 @@ public final class QueryCoordinator implements AutoCloseable {
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources);
     subplanCache = new SubplanCache(transport, resources, shardOpener, registry.getCache());
-    admissionQueue = new AdmissionQueue(Math.max(MIN_SLOT_COUNT, resources.getCoreCount()));
+    admission = new AdmissionControl(transport, resources.getCoreCount());
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> attempts.forEach(CoordinatedAttempt::probeSlowNodes),
+            () -> {
+              attempts.forEach(CoordinatedAttempt::probeSlowNodes);
+              admission.expireSlots();
+            },
             PROBE_PERIOD_MILLIS,
             PROBE_PERIOD_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -77,7 +79,12 @@ public final class QueryCoordinator implements AutoCloseable {
   }
 
   public int getWaitingQueryCount() {
-    return admissionQueue.getWaitingCount();
+    return admission.getWaitingCount();
+  }
+
+  /** Returns the number of this coordinator's queries that were refused because of an overload. */
+  public long getRefusedQueryCount() {
+    return admission.getRefusedCount();
   }
 
   @Override
@@ -85,8 +92,8 @@ public final class QueryCoordinator implements AutoCloseable {
     timer.shutdownNow();
   }
 
-  AdmissionQueue getAdmissionQueue() {
-    return admissionQueue;
+  AdmissionControl getAdmission() {
+    return admission;
   }
 
   /** Prefers other replicas to those on {@code nodeId} for a short time. */

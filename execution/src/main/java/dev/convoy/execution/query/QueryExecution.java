@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.TrafficCounters;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -41,6 +42,7 @@ public final class QueryExecution implements BatchSource {
   private final QueryCoordinator coordinator;
   // Makes the waits outside an attempt cancellable.
   private final TaskContext waiter;
+  private final TrafficCounters admissionCounters = new TrafficCounters();
   private final Queue<Batch> withheld = new ArrayDeque<>();
   private final CompletableFuture<QueryStatistics> statistics = new CompletableFuture<>();
   private volatile @Nullable CoordinatedAttempt attempt;
@@ -59,12 +61,8 @@ public final class QueryExecution implements BatchSource {
     waiter.checkpoint();
     if (!isStarted) {
       isStarted = true;
-      AdmissionQueue.Ticket ticket = coordinator.getAdmissionQueue().requestSlot();
-      try {
-        waiter.await(ticket.admission());
+      try (var _ = coordinator.getAdmission().acquireSlot(request, waiter, admissionCounters)) {
         runAttempts();
-      } finally {
-        ticket.release().complete(null);
       }
     }
     if (!withheld.isEmpty()) {
@@ -185,9 +183,10 @@ public final class QueryExecution implements BatchSource {
                         .mapToObj(i -> PlanProfiler.combine(first.get(i), second.get(i)))
                         .toList())
             .orElse(List.of());
+    long admissionRoundTripCount = admissionCounters.roundTrips().sum();
     return new QueryStatistics(
-        reports.stream().mapToLong(NodeReport::roundTripCount).sum(),
-        last == null ? 0 : last.getRoundTripBound(),
+        admissionRoundTripCount + reports.stream().mapToLong(NodeReport::roundTripCount).sum(),
+        admissionRoundTripCount + (last == null ? 0 : last.getRoundTripBound()),
         attemptCount,
         last == null ? 0 : last.getPlan().getHitCount(),
         reports.stream().mapToLong(NodeReport::frameCount).sum(),

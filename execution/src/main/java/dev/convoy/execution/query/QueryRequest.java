@@ -33,6 +33,16 @@ public record QueryRequest(
     long memoryLimitBytes,
     boolean isCacheEnabled,
     boolean isProfiled) {
+  private static final double MAX_SHORT_COST_MILLIS = 2;
+
+  /**
+   * Returns whether the query is as cheap as a lookup by key. It then needs no admission and no
+   * cached subplan, and overtakes other queries.
+   */
+  public boolean isShort() {
+    return costMillis < MAX_SHORT_COST_MILLIS;
+  }
+
   /** Returns the read tokens of the shards that {@code layout} assigns to one node, by shard. */
   public Map<Integer, byte[]> getReadTokens(WorkerLayout layout, int nodeId) {
     Map<Integer, byte[]> tokens = new HashMap<>();

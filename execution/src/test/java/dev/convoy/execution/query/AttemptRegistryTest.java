@@ -132,6 +132,7 @@ class AttemptRegistryTest {
         EvaluationContext.DEFAULT,
         16 << 20,
         false,
+        false,
         false);
   }
 
