@@ -3,6 +3,7 @@ package dev.convoy.execution.operator;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.RowSelector;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the rows of one batch of any size in batches of the usual size. */
@@ -11,6 +12,8 @@ public final class BatchSlicer implements BatchSource {
   private final int @Nullable [] rows;
   private final int rowCount;
   private final BatchBuilder output;
+  private final RowSelector selector;
+  private int[] selectedRows = new int[0];
   private int position;
 
   public BatchSlicer(Batch batch) {
@@ -23,6 +26,7 @@ public final class BatchSlicer implements BatchSource {
     this.rows = rows;
     this.rowCount = rowCount;
     this.output = new BatchBuilder(batch.getTypes());
+    this.selector = new RowSelector(batch.getTypes());
   }
 
   @Override
@@ -31,14 +35,18 @@ public final class BatchSlicer implements BatchSource {
     if (count == 0) {
       return null;
     }
-    output.clear();
-    if (rows == null) {
-      output.appendRange(batch, position, count);
-    } else {
-      output.appendSelected(batch, rows, position, count);
-    }
+    int start = position;
     position += count;
-    return output.toBatch();
+    if (rows == null) {
+      output.clear();
+      output.appendRange(batch, start, count);
+      return output.toBatch();
+    }
+    if (selectedRows.length < count) {
+      selectedRows = new int[count];
+    }
+    System.arraycopy(rows, start, selectedRows, 0, count);
+    return selector.selectRows(batch, selectedRows, count);
   }
 
   @Override

@@ -18,6 +18,7 @@ import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.operator.Spool;
 import dev.convoy.execution.operator.ValuesOperator;
 import dev.convoy.execution.range.RangeJoins;
+import dev.convoy.execution.range.SelfJoinOperator;
 import dev.convoy.execution.sort.LimitOperator;
 import dev.convoy.execution.sort.SortOperator;
 import dev.convoy.execution.sort.TopRowsOperator;
@@ -39,6 +40,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
@@ -164,6 +166,8 @@ final class WorkerState {
                   createOperator(join.left(), context),
                   createOperator(join.right(), context),
                   context);
+          case RangeSelfJoin join ->
+              SelfJoinOperator.create(join, createOperator(join.input(), context), context);
           case Window window ->
               WindowOperator.create(window, createOperator(window.input(), context), context);
           case Sort sort ->

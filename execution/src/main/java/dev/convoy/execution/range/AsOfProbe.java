@@ -49,12 +49,13 @@ final class AsOfProbe {
     if (ranks != null) {
       return index.mapLargeBatches(left, node.count(), this::joinBatch);
     }
+    BatchSource ordered = index.orderProbeRows(left);
     return new Concatenation(
         () -> {
-          Batch batch = left.readBatch();
+          Batch batch = ordered.readBatch();
           return batch == null ? null : joinBatch(batch);
         },
-        left::close);
+        ordered::close);
   }
 
   private BatchSource joinBatch(Batch left) {

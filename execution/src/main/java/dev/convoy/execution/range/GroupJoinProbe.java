@@ -57,7 +57,7 @@ final class GroupJoinProbe {
   BatchSource probe(BatchSource left) {
     return prefersLargeBatches
         ? index.mapLargeBatches(left, 1, batch -> new BatchSlicer(appendAggregates(batch)))
-        : new MapOperator(left, this::appendAggregates);
+        : new MapOperator(index.orderProbeRows(left), this::appendAggregates);
   }
 
   private Batch appendAggregates(Batch left) {

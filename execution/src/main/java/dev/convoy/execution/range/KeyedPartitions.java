@@ -3,13 +3,11 @@ package dev.convoy.execution.range;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.SpillPartitions;
-import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,11 +58,11 @@ public final class KeyedPartitions {
     List<SpillFile> files = new ArrayList<>();
     return Concatenation.defer(
         () -> {
-          BatchBuilder rows = new BatchBuilder(ColumnLayout.getTypes(build.layout()));
+          RowBuffer rows = new RowBuffer(ColumnLayout.getTypes(build.layout()));
           for (Batch batch = buildInput.readBatch();
               batch != null;
               batch = buildInput.readBatch()) {
-            rows.appendAll(batch);
+            rows.addBatch(batch);
             long byteCount =
                 2 * rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
             if (depth == MAX_DEPTH
@@ -74,7 +72,7 @@ public final class KeyedPartitions {
             } else if (!reservation.tryResize(byteCount)) {
               List<SpillFile> buildFiles =
                   split(
-                      Concatenation.of(List.of(new BatchSlicer(rows.toBatch()), buildInput)),
+                      Concatenation.of(List.of(rows.openReader(), buildInput)),
                       build,
                       depth,
                       files);
@@ -91,7 +89,7 @@ public final class KeyedPartitions {
                       .toList());
             }
           }
-          return processor.apply(rows.toBatch(), probeInput);
+          return processor.apply(rows.removeRows(), probeInput);
         },
         () -> {
           buildInput.close();

@@ -3,12 +3,15 @@ package dev.convoy.execution.range;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
@@ -16,6 +19,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -114,6 +118,37 @@ final class RangeIndex {
   }
 
   /**
+   * Returns {@code left} in long runs that are ordered as this index is, if the index is too large
+   * for the cache. Searches then advance through it instead of missing the cache at each step.
+   */
+  BatchSource orderProbeRows(BatchSource left) {
+    RangeBound bound =
+        condition.range().upper() != null ? condition.range().upper() : condition.range().lower();
+    if (bound == null || sortedRows.getRowCount() < RangeGroupJoin.MIN_MERGED_ROW_COUNT) {
+      return left;
+    }
+    RowOrder order =
+        new RowOrder(
+            condition.leftLayout(),
+            List.of(
+                new SortKey(bound.column(), condition.order().getFirst().isDescending(), false)));
+    return mapLargeBatches(
+        left,
+        1,
+        rows -> {
+          int[] groupIds = new int[rows.getRowCount()];
+          groups.findGroups(rows.selectColumns(leftKeyIndexes), groupIds);
+          // Rows without a group come first.
+          Arrays.setAll(groupIds, row -> groupIds[row] - GroupIdTable.NOT_FOUND);
+          return new BatchSlicer(
+              rows,
+              RowSorter.sortGroups(rows, groupIds, groups.getGroupCount() + 1, order, context)
+                  .rows(),
+              rows.getRowCount());
+        });
+  }
+
+  /**
    * Passes {@code left} to {@code mapper} in batches about as large as this index, for searches
    * that read the whole index once per call. Each left row makes up to {@code searchCount}
    * searches.
@@ -121,22 +156,21 @@ final class RangeIndex {
   BatchSource mapLargeBatches(
       BatchSource left, long searchCount, Function<Batch, BatchSource> mapper) {
     long targetRowCount = sortedRows.getRowCount() / Math.max(1, searchCount);
-    BatchBuilder rows = new BatchBuilder(ColumnLayout.getTypes(condition.leftLayout()));
+    RowBuffer rows = new RowBuffer(ColumnLayout.getTypes(condition.leftLayout()));
     MemoryReservation reservation = context.createReservation();
     boolean[] isEnded = {false};
     return new Concatenation(
         () -> {
-          rows.clear();
           while (!isEnded[0] && rows.getRowCount() <= targetRowCount) {
             Batch batch = left.readBatch();
             if (batch == null) {
               isEnded[0] = true;
             } else {
-              rows.appendAll(batch);
+              rows.addBatch(batch);
             }
           }
           reservation.resize(2 * rows.getRetainedBytes());
-          return rows.getRowCount() == 0 ? null : mapper.apply(rows.toBatch());
+          return rows.getRowCount() == 0 ? null : mapper.apply(rows.removeRows());
         },
         () -> {
           left.close();

@@ -12,6 +12,7 @@ import java.util.List;
 /** Binary search in a sorted vector. */
 public final class SortedSearch {
   private static final int BLOCK_SIZE = 64;
+  private static final int MAX_LINEAR_LENGTH = 8;
 
   private SortedSearch() {}
 
@@ -71,32 +72,41 @@ public final class SortedSearch {
       }
       FlatVector values =
           left.getVector(ColumnLayout.getIndex(leftLayout, bound.column())).flatten();
-      int[] narrowed = isStart ? starts : ends;
-      if (sorted instanceof LongVector longs) {
-        searchLongs(
-            longs.getValues(),
-            isDescending,
-            (LongVector) values,
-            isStart == bound.isInclusive(),
-            starts,
-            ends,
-            narrowed);
-        continue;
-      }
-      for (int row = 0; row < left.getRowCount(); row++) {
-        if (values.isNull(row)) {
-          ends[row] = starts[row];
-        } else {
-          narrowed[row] =
-              findBoundary(
-                  sorted,
-                  starts[row],
-                  ends[row],
-                  isDescending,
-                  values,
-                  row,
-                  isStart == bound.isInclusive());
-        }
+      narrowRanges(sorted, isDescending, values, isStart, bound.isInclusive(), starts, ends);
+    }
+  }
+
+  /**
+   * Moves the start or the end of each range to its bound in {@code values}. A NULL bound empties
+   * the range.
+   */
+  static void narrowRanges(
+      FlatVector sorted,
+      boolean isDescending,
+      FlatVector values,
+      boolean isStart,
+      boolean isInclusive,
+      int[] starts,
+      int[] ends) {
+    int[] narrowed = isStart ? starts : ends;
+    if (sorted instanceof LongVector longs) {
+      searchLongs(
+          longs.getValues(),
+          isDescending,
+          (LongVector) values,
+          isStart == isInclusive,
+          starts,
+          ends,
+          narrowed);
+      return;
+    }
+    for (int row = 0; row < values.getRowCount(); row++) {
+      if (values.isNull(row)) {
+        ends[row] = starts[row];
+      } else {
+        narrowed[row] =
+            findBoundary(
+                sorted, starts[row], ends[row], isDescending, values, row, isStart == isInclusive);
       }
     }
   }
@@ -118,6 +128,10 @@ public final class SortedSearch {
       return;
     }
     long inversion = isDescending ? -1 : 0;
+    if (isNearlyOrdered(targets, inversion, starts, ends)) {
+      searchInOrder(values, inversion, targets, stopsAtEqual, starts, ends, boundaries);
+      return;
+    }
     long[] limits = new long[BLOCK_SIZE];
     int[] bases = new int[BLOCK_SIZE];
     int[] lengths = new int[BLOCK_SIZE];
@@ -140,6 +154,69 @@ public final class SortedSearch {
       }
       System.arraycopy(bases, 0, boundaries, first, count);
     }
+  }
+
+  /**
+   * Returns whether few rows have a long range in which they cannot continue from the previous row.
+   */
+  private static boolean isNearlyOrdered(
+      LongVector targets, long inversion, int[] starts, int[] ends) {
+    long[] values = targets.getValues();
+    int jumpCount = 0;
+    for (int row = 1; row < targets.getRowCount(); row++) {
+      long endChange = ends[row] ^ ends[row - 1];
+      long isJump =
+          -endChange | (((values[row] ^ inversion) >> 1) - ((values[row - 1] ^ inversion) >> 1));
+      jumpCount += (int) ((isJump & (MAX_LINEAR_LENGTH - (ends[row] - starts[row]))) >>> 63);
+    }
+    return jumpCount <= targets.getRowCount() / 8;
+  }
+
+  /** As {@link #searchLongs}, by exponential search from the boundary of the previous row. */
+  private static void searchInOrder(
+      long[] values,
+      long inversion,
+      LongVector targets,
+      boolean stopsAtEqual,
+      int[] starts,
+      int[] ends,
+      int[] boundaries) {
+    long[] targetValues = targets.getValues();
+    int boundary = 0;
+    for (int row = 0; row < targets.getRowCount(); row++) {
+      int start = starts[row];
+      int end = ends[row];
+      long target = targetValues[row] ^ inversion;
+      if (targets.isNull(row)) {
+        ends[row] = start;
+      } else if (start == end || (!stopsAtEqual && target == Long.MAX_VALUE)) {
+        boundaries[row] = end;
+      } else {
+        long limit = stopsAtEqual ? target : target + 1;
+        if (boundary <= start || boundary > end || (values[boundary - 1] ^ inversion) >= limit) {
+          boundary = start;
+        }
+        boundary = advance(values, boundary, end, inversion, limit);
+        boundaries[row] = boundary;
+      }
+    }
+  }
+
+  /** As {@link #findFirstAtLeast}, in time that grows with the distance from {@code from}. */
+  private static int advance(long[] values, int from, int to, long inversion, long target) {
+    int base = from;
+    int linearEnd = Math.min(to, from + MAX_LINEAR_LENGTH);
+    while (base < linearEnd && (values[base] ^ inversion) < target) {
+      base++;
+    }
+    if (base < linearEnd) {
+      return base;
+    }
+    int step = MAX_LINEAR_LENGTH;
+    for (; step < to - base && (values[base + step - 1] ^ inversion) < target; step *= 2) {
+      base += step;
+    }
+    return findFirstAtLeast(values, base, base + Math.min(step, to - base), inversion, target);
   }
 
   private static void halveRanges(

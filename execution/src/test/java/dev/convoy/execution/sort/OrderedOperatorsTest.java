@@ -137,7 +137,7 @@ class OrderedOperatorsTest {
   @ValueSource(longs = {1 << 10, 1 << 30})
   void rangeGroupJoinMatchesNestedLoop(long memoryLimit) {
     List<List<Object>> leftRows = createRows(500, 3);
-    List<List<Object>> rightRows = createRows(10_000, 4);
+    List<List<Object>> rightRows = createRows(RangeGroupJoin.MIN_MERGED_ROW_COUNT + 5000, 4);
     List<Column> right =
         LAYOUT.stream()
             .map(column -> new Column(column.id() + 3, column.name(), column.type()))

@@ -22,6 +22,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SetFunctionCall;
 import dev.convoy.plan.node.Sort;
@@ -56,7 +57,10 @@ public final class CardinalityEstimator {
     this.workerCount = workerCount;
   }
 
-  /** Returns the estimate for a logical {@code node}. The input of a SpoolScan is its producer. */
+  /**
+   * Returns the estimate for a logical {@code node}. The input of a SpoolScan is its producer. A
+   * RangeSelfJoin has its left rows as a second input.
+   */
   public RelationEstimate estimateNode(PlanNode node, List<RelationEstimate> inputs) {
     return switch (node) {
       case Scan scan ->
@@ -86,7 +90,12 @@ public final class CardinalityEstimator {
       case Limit limit ->
           estimateTop(
               inputs.getFirst(), List.of(), getLimitValue(limit.count(), Double.MAX_VALUE), 1);
-      case TopNPerKey top -> estimateTop(inputs.getFirst(), top.keys(), (double) top.count(), 1);
+      case TopNPerKey top ->
+          estimateTop(
+              inputs.getFirst(),
+              top.keys(),
+              (double) top.count(),
+              top.isPartial() ? workerCount : 1);
       case UnionAll union -> estimateUnion(union, inputs);
       case Expand expand -> estimateExpand(expand, inputs.getFirst());
       case SpoolScan scan ->
@@ -94,6 +103,12 @@ public final class CardinalityEstimator {
       case RangeGroupJoin join ->
           appendColumns(
               inputs.getFirst(), join.aggregates().stream().map(AggregateCall::output).toList());
+      case RangeSelfJoin join -> {
+        RelationEstimate left = inputs.getFirst().withRowCount(inputs.getLast().rowCount());
+        yield appendColumns(
+            left.selectColumns(join.columns()::contains),
+            join.aggregates().stream().map(AggregateCall::output).toList());
+      }
       case AsOfJoin join ->
           JoinEstimator.combine(
               inputs.get(0).rowCount() * Math.min((double) join.count(), inputs.get(1).rowCount()),
@@ -241,6 +256,7 @@ public final class CardinalityEstimator {
       double minimum = first.minimum();
       double maximum = first.maximum();
       double totalSpan = 0;
+      double byteCount = 0;
       for (int branch = 0; branch < inputs.size(); branch++) {
         ColumnEstimate source =
             inputs.get(branch).getColumn(union.inputColumns().get(branch).get(index));
@@ -248,6 +264,7 @@ public final class CardinalityEstimator {
             source.distinctCount() <= 1 && branch > 0
                 ? distinctCount + 1
                 : Math.max(distinctCount, source.distinctCount());
+        byteCount += source.byteCount() * inputs.get(branch).rowCount() / rowCount;
         totalSpan += source.maximum() - source.minimum();
         minimum = Math.min(minimum, source.minimum());
         maximum = Math.max(maximum, source.maximum());
@@ -262,6 +279,7 @@ public final class CardinalityEstimator {
           hasOneSource
               ? first.withBounds(minimum, maximum).withDistinctCount(distinctCount)
               : ColumnEstimate.createUniform(column.type(), distinctCount)
+                  .withByteCount(byteCount)
                   .withMaxFrequency(Math.max(1 / distinctCount, maxRepeats / rowCount)));
     }
     return new RelationEstimate(rowCount, columns);

@@ -156,6 +156,18 @@ public record ColumnEstimate(
             tableRowCount);
   }
 
+  ColumnEstimate withByteCount(double newCount) {
+    return new ColumnEstimate(
+        distinctCount,
+        nullFraction,
+        newCount,
+        maxFrequency,
+        minimum,
+        maximum,
+        statistics,
+        tableRowCount);
+  }
+
   ColumnEstimate withNullFraction(double newFraction) {
     return new ColumnEstimate(
         distinctCount,

@@ -50,6 +50,8 @@ public final class CostModel {
   private static final double ACCUMULATE_WORK = 0.8;
   private static final double WIDE_ACCUMULATE_WORK = 10;
   private static final double SORT_WORK_PER_LEVEL = 5;
+  private static final double RANGE_SORT_WORK = 50;
+  private static final double RANGE_SEARCH_WORK = 25;
   private static final double PARTITION_WORK = 8;
 
   /** One stream or one byte, at each end of an exchange within a node and between nodes. */
@@ -236,6 +238,20 @@ public final class CostModel {
   public static double getSortWork(RelationEstimate rows, double runLength) {
     return rows.rowCount() * SORT_WORK_PER_LEVEL * Math.log(2 + runLength) / Math.log(2)
         + 2 * getCopyWork(rows);
+  }
+
+  /** Returns the work of ordering one side of a range join by {@code keys} and position. */
+  public static double getRangeSortWork(RelationEstimate rows, List<Column> keys) {
+    return getLookupWork(rows.rowCount(), rows.getDistinctCount(keys), keys.size())
+        + rows.rowCount() * RANGE_SORT_WORK
+        + 2 * getCopyWork(rows);
+  }
+
+  /**
+   * Returns the work of finding and reading the range of each of {@code rows}, which are ordered.
+   */
+  public static double getRangeSearchWork(RelationEstimate rows) {
+    return rows.rowCount() * RANGE_SEARCH_WORK + getCopyWork(rows);
   }
 
   /** Returns the work of selecting {@code output} from {@code input} with a heap per key. */

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.cost;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public record RelationEstimate(
   private static final double MAX_ROW_COUNT = 1e24;
 
   private static final double INDEPENDENT_VALUE_COUNT = 10;
+
+  /** An exchange packs a run of equal values into a few bits. */
+  private static final double CONSTANT_BYTE_COUNT = 0.25;
 
   public RelationEstimate {
     rowCount = Math.clamp(rowCount, 1, MAX_ROW_COUNT);
@@ -54,6 +58,9 @@ public record RelationEstimate(
   public ColumnEstimate estimateExpression(Expression expression) {
     if (expression instanceof Column column) {
       return getColumn(column);
+    }
+    if (expression instanceof Constant) {
+      return ColumnEstimate.createUniform(expression.type(), 1).withByteCount(CONSTANT_BYTE_COUNT);
     }
     if (Expressions.isVolatile(expression)) {
       return ColumnEstimate.createUniform(expression.type(), rowCount);

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class Memo {
         switch (node) {
           case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
 
+          case RangeSelfJoin join -> List.of(join.input(), join.input().getInputs().getLast());
           case With with -> {
             spools.putIfAbsent(with.spoolId(), with);
             context.properties().registerSpool(with.spoolId(), with.producer());

@@ -34,6 +34,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -58,6 +59,7 @@ public final class MemoSearch {
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),
           new SplitFrequentRangeKeys(),
+          new MergeRangeJoinInputs(),
           new SplitFrequentWindowKeys(),
           new SummarizeMarkNulls(),
           new DeduplicateExistenceInput());
@@ -196,6 +198,8 @@ public final class MemoSearch {
               optimizeGroup(join.right(), strategy),
               estimate,
               output);
+      case RangeSelfJoin join ->
+          KeyedPlanner.planSelfJoin(join, optimizeGroup(join.input(), strategy), estimate, output);
       case Choice choice ->
           ChoicePlanner.planChoice(choice, optimizeForms(choice), estimate, output);
       case With with -> {

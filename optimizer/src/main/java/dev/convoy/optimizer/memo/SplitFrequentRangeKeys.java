@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class SplitFrequentRangeKeys implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
-  private static final int BUCKETS_PER_WORKER = 16;
+  private static final int BUCKETS_PER_WORKER = 4;
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {

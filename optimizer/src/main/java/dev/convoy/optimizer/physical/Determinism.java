@@ -8,6 +8,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.PhysicalType;
@@ -43,7 +44,7 @@ public final class Determinism {
    */
   public static boolean isDeterministic(PlanNode node) {
     return switch (node) {
-      case Limit _, TopNPerKey _, AsOfJoin _, Window _ -> false;
+      case Limit _, TopNPerKey _, AsOfJoin _, RangeSelfJoin _, Window _ -> false;
       case Aggregate aggregate ->
           !aggregate.isPartial()
               && aggregate.keys().stream().allMatch(key -> key.type().isEqualityIdentity())

@@ -16,6 +16,7 @@ import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -96,15 +97,15 @@ public final class JoinPlanner {
         JoinPlacement.enumeratePlacements(
             JoinKind.LEFT, left, right, keys, false, JoinMovement.ANY)) {
       RelationEstimate sorted = placement.right().estimate;
-      double keyCount = sorted.getDistinctCount(keys.stream().map(JoinKey::right).toList());
-      double runLength = sorted.rowCount() / keyCount;
       double buildWork =
-          CostModel.getLookupWork(sorted.rowCount(), keyCount, keys.size())
-              + CostModel.getSortWork(sorted, runLength)
-              + CostModel.getInsertWork(sorted);
+          CostModel.getRangeSortWork(sorted, keys.stream().map(JoinKey::right).toList());
       double probeWork =
-          CostModel.getLookupWork(estimate.rowCount(), keyCount, keys.size())
-              + 2 * CostModel.getSortWork(estimate, runLength);
+          CostModel.getRangeSearchWork(estimate)
+              + (sorted.rowCount() * placement.right().busiestFraction
+                      < RangeGroupJoin.MIN_MERGED_ROW_COUNT
+                  ? 0
+                  : CostModel.getRangeSortWork(
+                      placement.left().estimate, keys.stream().map(JoinKey::left).toList()));
       Candidate driver = placement.left();
       double cost =
           placement.right().getCostOfWork(buildWork, model)

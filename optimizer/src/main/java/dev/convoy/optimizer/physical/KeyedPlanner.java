@@ -7,7 +7,9 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.PhysicalType;
@@ -92,6 +94,13 @@ public final class KeyedPlanner {
       TopNPerKey top, PlanSet input, RelationEstimate estimate, PlanSet output) {
     CostModel model = output.model;
     UnaryOperator<Candidate> global = candidate -> addTopN(top, candidate, estimate, model);
+    if (top.isPartial()) {
+      input.getCandidates().stream()
+          .filter(candidate -> !candidate.distribution.isReplicated())
+          .map(global)
+          .forEach(output::addCandidate);
+      return;
+    }
     planColocated(top, top.keys(), input, global, output);
     if (isReductionUseless(
         input,
@@ -130,6 +139,23 @@ public final class KeyedPlanner {
             candidate.addOperator(window, candidate.distribution, estimate, work, output.model);
     planColocated(window, window.partitionKeys(), input, operator, output);
     planAfterExchange(window.partitionKeys(), input, operator, output);
+  }
+
+  public static void planSelfJoin(
+      RangeSelfJoin join, PlanSet input, RelationEstimate estimate, PlanSet output) {
+    List<Column> keys = join.keys().stream().map(JoinKey::left).toList();
+    RelationEstimate rows = input.getCheapest().estimate;
+    double work = CostModel.getRangeSortWork(rows, keys) + CostModel.getRangeSearchWork(estimate);
+    UnaryOperator<Candidate> operator =
+        candidate ->
+            candidate.addOperator(
+                join,
+                candidate.distribution.renameColumns(join.columns(), join.columns()),
+                estimate,
+                work,
+                output.model);
+    planColocated(join, keys, input, operator, output);
+    planAfterExchange(keys, input, operator, output);
   }
 
   /**

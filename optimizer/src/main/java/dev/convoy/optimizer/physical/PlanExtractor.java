@@ -23,6 +23,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
@@ -142,6 +143,7 @@ public final class PlanExtractor {
               NodeExpressions.mapExpressions(
                   limit,
                   value -> new Constant(value.type(), ConstantEvaluator.evaluate(value, context)));
+          case RangeSelfJoin join -> join.retainColumns(required);
           default -> candidate.node;
         };
     Set<Column> used = NodeExpressions.getReadColumns(template);

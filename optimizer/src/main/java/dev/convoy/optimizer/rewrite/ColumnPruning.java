@@ -22,6 +22,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -147,7 +148,7 @@ final class ColumnPruning {
               : pruneInputs(node, required);
       case Filter _, Sort _, Limit _, TopNPerKey _, Expand _, AsOfJoin _ ->
           pruneInputs(node, required);
-      case Choice _, HashJoin _, Exchange _ ->
+      case Choice _, RangeSelfJoin _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

@@ -20,6 +20,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -140,6 +141,7 @@ final class CorrelationLifter {
           SpoolScan _,
           RangeGroupJoin _,
           AsOfJoin _,
+          RangeSelfJoin _,
           Choice _,
           HashJoin _,
           Exchange _ ->

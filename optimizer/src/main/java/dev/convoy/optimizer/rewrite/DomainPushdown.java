@@ -21,6 +21,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -110,7 +111,14 @@ final class DomainPushdown {
                           Plans.substitute(apply.right(), domain.getReplacements(bindings)))));
       case UnionAll union -> pushIntoUnion(union);
       case With with -> pushIntoWith(with);
-      case Scan _, SpoolScan _, RangeGroupJoin _, AsOfJoin _, Choice _, HashJoin _, Exchange _ ->
+      case Scan _,
+          SpoolScan _,
+          RangeGroupJoin _,
+          AsOfJoin _,
+          RangeSelfJoin _,
+          Choice _,
+          HashJoin _,
+          Exchange _ ->
           throw new IllegalArgumentException(
               "unexpected correlated node: " + node.getClass().getSimpleName());
     };

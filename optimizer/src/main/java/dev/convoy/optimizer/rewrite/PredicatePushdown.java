@@ -25,6 +25,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -105,7 +106,7 @@ final class PredicatePushdown {
         yield new With(with.spoolId(), producer, push(with.body(), conjuncts, scope));
       }
       case Scan _, Values _, SpoolScan _, Filter _ -> createFilter(node, conjuncts);
-      case Choice _, HashJoin _, Exchange _ ->
+      case Choice _, RangeSelfJoin _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

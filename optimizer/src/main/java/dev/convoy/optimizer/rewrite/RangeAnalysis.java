@@ -23,6 +23,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -146,7 +147,10 @@ final class RangeAnalysis {
     return merged;
   }
 
-  private static void addRanges(List<Expression> conjuncts, Map<Column, ValueRange> ranges) {
+  /**
+   * Narrows {@code ranges} by the comparisons of a column with a constant among {@code conjuncts}.
+   */
+  static void addRanges(List<Expression> conjuncts, Map<Column, ValueRange> ranges) {
     for (Expression conjunct : conjuncts) {
       ValueRange range = findRestriction(conjunct);
       if (range != null) {
@@ -193,7 +197,7 @@ final class RangeAnalysis {
               getRanges(producer).get(scan.producerColumns().get(index)));
         }
       }
-      case Scan _, Values _, UnionAll _, Choice _, HashJoin _, Exchange _ -> {}
+      case Scan _, Values _, UnionAll _, RangeSelfJoin _, Choice _, HashJoin _, Exchange _ -> {}
       case Join _,
           Apply _,
           Aggregate _,

@@ -19,6 +19,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,9 @@ final class RangeJoins {
           calls);
     }
   }
+
+  /** The right rows that can match, each once. The plans have the right input's column ids. */
+  private record Split(List<PlanNode> edgeRows, PlanNode commonRows) {}
 
   private final RewriteContext context;
 
@@ -101,9 +106,12 @@ final class RangeJoins {
         limit.order().isEmpty()
             ? List.of(new SortKey(range.position(), false, false))
             : limit.order();
+    // For one row per key, sorting the candidates of all workers costs less than an exchange of
+    // their own.
     PlanNode right =
         reduceCommonRows(
-            inputs, common -> new TopNPerKey(common, inputs.getRightKeys(), order, count));
+            inputs,
+            common -> new TopNPerKey(common, inputs.getRightKeys(), order, count, count == 1));
     return new AsOfJoin(
         inputs.left(),
         right,
@@ -216,13 +224,47 @@ final class RangeJoins {
   private PlanNode reduceCommonRows(Inputs inputs, UnaryOperator<PlanNode> reducer) {
     return findCommonRange(inputs)
         .map(
-            common ->
-                createUnion(
-                    inputs.right().getOutputColumns(),
-                    Plans.concatenate(
-                        common.selectEdgeRows(inputs.right()),
-                        List.of(reducer.apply(common.selectCommonRows(inputs.right()))))))
+            common -> {
+              Split split = splitRows(inputs, common);
+              return createUnion(
+                  inputs.right().getOutputColumns(),
+                  Plans.concatenate(split.edgeRows(), List.of(reducer.apply(split.commonRows()))));
+            })
         .orElse(inputs.right());
+  }
+
+  /**
+   * Outer rows that bound a range by their own position are edge rows. If the common range is only
+   * known at run time, they get a plain scan of their own, which {@link RangeSelfJoins} can merge
+   * with the left input.
+   */
+  private Split splitRows(Inputs inputs, CommonRange common) {
+    RowSource left = RowSource.findScan(inputs.left(), context.properties::findProducer);
+    RowSource right = RowSource.findScan(inputs.right(), _ -> null);
+    if (!common.isConstant() && left != null && right != null && left.scansSameTable(right)) {
+      Scan scan = RowSource.createCommonScan(left, right, context.ids);
+      RowSource outer = left.moveTo(scan);
+      RowSource inner = right.moveTo(scan);
+      RangeCondition range = inputs.ranges().getFirst();
+      RowSource remainder = inner.subtract(outer);
+      if (remainder != null
+          && Stream.of(range.lower(), range.upper())
+              .anyMatch(
+                  bound ->
+                      bound != null
+                          && outer
+                              .getDefinition(bound.column())
+                              .equals(inner.getDefinition(range.position())))) {
+        PlanNode rest = remainder.createPlan();
+        return new Split(
+            Plans.concatenate(
+                List.of(inner.restrict(outer.conjuncts()).createPlan()),
+                common.selectEdgeRows(rest)),
+            common.selectCommonRows(rest));
+      }
+    }
+    return new Split(
+        common.selectEdgeRows(inputs.right()), common.selectCommonRows(inputs.right()));
   }
 
   /** Each of {@code branches} produces {@code columns}, and is copied. */
@@ -262,15 +304,13 @@ final class RangeJoins {
   private PlanNode aggregateCommonRows(
       Inputs inputs, CommonRange common, List<AggregateCall> calls) {
     List<AggregateCall> edgeCalls = copyCalls(calls);
+    Split split = splitRows(inputs, common);
     PlanNode edges =
         inputs.createGroupJoin(
-            createUnion(inputs.right().getOutputColumns(), common.selectEdgeRows(inputs.right())),
-            edgeCalls);
+            createUnion(inputs.right().getOutputColumns(), split.edgeRows()), edgeCalls);
     PlanCopier.Copy copy =
         PlanCopier.copy(
-            Plans.createAggregate(
-                common.selectCommonRows(inputs.right()), inputs.getRightKeys(), calls),
-            context.ids);
+            Plans.createAggregate(split.commonRows(), inputs.getRightKeys(), calls), context.ids);
     Aggregate totals = (Aggregate) copy.plan();
     List<JoinKey> keys =
         inputs.keys().stream()

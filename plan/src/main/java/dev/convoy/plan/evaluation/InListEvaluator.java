@@ -13,8 +13,17 @@ import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Evaluates IN by binary search in the sorted constants. */
+/**
+ * Evaluates IN by binary search in the sorted constants, or by an array if they are close integers.
+ */
 final class InListEvaluator implements CompiledExpression {
+  private static final int MAX_DENSE_SPAN = 1 << 14;
+
+  /**
+   * One flag for each long from the least constant to the greatest; empty if they are far apart.
+   */
+  private final byte[] denseFlags;
+
   private final CompiledExpression operand;
   private final FlatVector sortedValues;
   private final boolean containsNull;
@@ -32,6 +41,31 @@ final class InListEvaluator implements CompiledExpression {
                 .sorted(BoxedValues::compare)
                 .toList());
     containsNull = sortedValues.getRowCount() < inList.values().size();
+    denseFlags = sortedValues instanceof LongVector longs ? createDenseFlags(longs) : new byte[0];
+  }
+
+  private static byte[] createDenseFlags(LongVector sorted) {
+    long[] values = sorted.getValues();
+    int count = sorted.getRowCount();
+    if (count == 0 || Long.compareUnsigned(values[count - 1] - values[0], MAX_DENSE_SPAN) >= 0) {
+      return new byte[0];
+    }
+    byte[] flags = new byte[(int) (values[count - 1] - values[0]) + 1];
+    for (int index = 0; index < count; index++) {
+      flags[(int) (values[index] - values[0])] = 1;
+    }
+    return flags;
+  }
+
+  private void lookUpLongs(long[] keys, long[] values, int rowCount) {
+    long minimum = ((LongVector) sortedValues).getValues()[0];
+    byte[] flags = denseFlags;
+    for (int row = 0; row < rowCount; row++) {
+      long offset = keys[row] - minimum;
+      // All ones if 0 <= offset < flags.length.
+      long mask = (~offset & (offset - flags.length)) >> 63;
+      values[row] = flags[(int) (offset & mask)] & mask;
+    }
   }
 
   @Override
@@ -45,7 +79,9 @@ final class InListEvaluator implements CompiledExpression {
       return result;
     }
     FlatOperand.mergeNulls(source, result);
-    if (source instanceof LongVector longs && sortedValues.getRowCount() > 0) {
+    if (source instanceof LongVector longs && denseFlags.length > 0) {
+      lookUpLongs(longs.getValues(), values, rowCount);
+    } else if (source instanceof LongVector longs && sortedValues.getRowCount() > 0) {
       searchLongs(
           longs.getValues(),
           ((LongVector) sortedValues).getValues(),

@@ -125,6 +125,16 @@ public final class NodeExpressions {
                       new SetFunctionCall(
                           call.output(), call.name(), mapAll(call.arguments(), mapper))),
               expand.ordinality());
+      case RangeSelfJoin join ->
+          new RangeSelfJoin(
+              join.input(),
+              join.role(),
+              join.keys(),
+              join.order(),
+              mapValue(join.lower(), mapper),
+              mapValue(join.upper(), mapper),
+              join.aggregates(),
+              join.columns());
       case Choice _,
           Aggregate _,
           Window _,
@@ -217,7 +227,11 @@ public final class NodeExpressions {
               limit.withTies());
       case TopNPerKey top ->
           new TopNPerKey(
-              top.input(), mapAll(top.keys(), read), mapOrder(top.order(), read), top.count());
+              top.input(),
+              mapAll(top.keys(), read),
+              mapOrder(top.order(), read),
+              top.count(),
+              top.isPartial());
       case UnionAll union ->
           new UnionAll(
               union.inputs(),
@@ -254,6 +268,16 @@ public final class NodeExpressions {
               mapBound(join.lower(), read),
               mapBound(join.upper(), read),
               join.count());
+      case RangeSelfJoin join ->
+          new RangeSelfJoin(
+              join.input(),
+              read.apply(join.role()),
+              mapKeys(join.keys(), read),
+              mapOrder(join.order(), read),
+              join.lower(),
+              join.upper(),
+              mapCalls(join.aggregates(), read, define),
+              mapAll(join.columns(), read));
       case Exchange exchange ->
           new Exchange(
               exchange.exchangeId(),
@@ -339,6 +363,13 @@ public final class NodeExpressions {
   private static @Nullable RangeBound mapBound(
       @Nullable RangeBound bound, UnaryOperator<Column> mapper) {
     return bound == null ? null : new RangeBound(mapper.apply(bound.column()), bound.isInclusive());
+  }
+
+  private static RangeSelfJoin.@Nullable Bound mapValue(
+      RangeSelfJoin.@Nullable Bound bound, UnaryOperator<Expression> mapper) {
+    return bound == null
+        ? null
+        : new RangeSelfJoin.Bound(mapper.apply(bound.value()), bound.isInclusive());
   }
 
   private static @Nullable Mark mapTest(@Nullable Mark mark, UnaryOperator<Expression> mapper) {

@@ -26,6 +26,7 @@ public sealed interface PlanNode
         HashJoin,
         RangeGroupJoin,
         AsOfJoin,
+        RangeSelfJoin,
         Exchange {
   /** Returns the output columns, in the order of the vectors in a batch. */
   List<Column> getOutputColumns();

@@ -145,15 +145,31 @@ public final class PlanPrinter {
               + formatRange(join.position(), join.lower(), join.upper())
               + " "
               + formatOrder(join.order());
+      case RangeSelfJoin join ->
+          formatList(join.keys().stream().map(JoinKey::left).toList())
+              + " "
+              + (join.lower() == null
+                  ? ""
+                  : format(join.lower().value()) + formatLess(join.lower().isInclusive()))
+              + formatOrder(join.order())
+              + (join.upper() == null
+                  ? ""
+                  : formatLess(join.upper().isInclusive()) + format(join.upper().value()))
+              + " "
+              + formatCalls(join.aggregates());
       case Exchange exchange -> exchange.routing().getClass().getSimpleName();
     };
   }
 
   private String formatRange(
       Column position, @Nullable RangeBound lower, @Nullable RangeBound upper) {
-    return (lower == null ? "" : format(lower.column()) + (lower.isInclusive() ? " <= " : " < "))
+    return (lower == null ? "" : format(lower.column()) + formatLess(lower.isInclusive()))
         + format(position)
-        + (upper == null ? "" : (upper.isInclusive() ? " <= " : " < ") + format(upper.column()));
+        + (upper == null ? "" : formatLess(upper.isInclusive()) + format(upper.column()));
+  }
+
+  private static String formatLess(boolean isInclusive) {
+    return isInclusive ? " <= " : " < ";
   }
 
   private String formatCalls(List<AggregateCall> calls) {

@@ -23,6 +23,12 @@ public record RangeGroupJoin(
     @Nullable RangeCondition secondRange,
     List<AggregateCall> aggregates)
     implements PlanNode {
+  /**
+   * With this many right rows on a worker, a range join also sorts its left rows, so that it reads
+   * both in order.
+   */
+  public static final int MIN_MERGED_ROW_COUNT = 1 << 15;
+
   public RangeGroupJoin(
       PlanNode left,
       PlanNode right,

@@ -5,10 +5,16 @@ import java.util.List;
 
 /**
  * Keeps the first {@code count} rows in {@code order} for each value of {@code keys} (NULLs are
- * equal). The output is unordered.
+ * equal). The output is unordered. If {@code isPartial}, each worker does so for its own rows, so
+ * that more rows may remain.
  */
-public record TopNPerKey(PlanNode input, List<Column> keys, List<SortKey> order, long count)
+public record TopNPerKey(
+    PlanNode input, List<Column> keys, List<SortKey> order, long count, boolean isPartial)
     implements PlanNode {
+  public TopNPerKey(PlanNode input, List<Column> keys, List<SortKey> order, long count) {
+    this(input, keys, order, count, false);
+  }
+
   @Override
   public List<Column> getOutputColumns() {
     return input.getOutputColumns();
@@ -21,6 +27,6 @@ public record TopNPerKey(PlanNode input, List<Column> keys, List<SortKey> order,
 
   @Override
   public PlanNode withInputs(List<PlanNode> newInputs) {
-    return new TopNPerKey(newInputs.get(0), keys, order, count);
+    return new TopNPerKey(newInputs.get(0), keys, order, count, isPartial);
   }
 }

@@ -33,6 +33,7 @@ import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -182,7 +183,15 @@ public final class Nullability {
             scan.columns(), index -> produced.contains(scan.producerColumns().get(index)), columns);
       }
       case HashJoin _ -> columns.clear();
-      case Choice _, Sort _, Limit _, TopNPerKey _, Expand _, With _, AsOfJoin _, Exchange _ -> {}
+      case Choice _,
+          Sort _,
+          Limit _,
+          TopNPerKey _,
+          Expand _,
+          With _,
+          AsOfJoin _,
+          RangeSelfJoin _,
+          Exchange _ -> {}
     }
     columns.retainAll(properties.getOutputColumns(node));
     return columns;

@@ -22,6 +22,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -73,6 +74,7 @@ final class UniqueKeys {
               !limit.withTies() && limit.count() instanceof Constant(_, Long count) && count <= 1
                   ? AT_MOST_ONE_ROW
                   : properties.getKeys(limit.input());
+          case TopNPerKey top when top.isPartial() -> properties.getKeys(top.input());
           case TopNPerKey top ->
               top.count() <= 1
                   ? addKey(properties, top.input(), top.keys())
@@ -87,7 +89,7 @@ final class UniqueKeys {
           case Choice _, Window _, Sort _, RangeGroupJoin _ ->
               properties.getKeys(node.getInputs().getFirst());
           case AsOfJoin join -> join.count() == 1 ? properties.getKeys(join.left()) : List.of();
-          case UnionAll _, Expand _, HashJoin _, Exchange _ -> List.of();
+          case UnionAll _, Expand _, RangeSelfJoin _, HashJoin _, Exchange _ -> List.of();
         };
     Set<Column> outputs = properties.getOutputColumns(node);
     return keys.stream()

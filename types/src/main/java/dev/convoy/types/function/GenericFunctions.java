@@ -139,11 +139,31 @@ final class GenericFunctions {
                       long modulus = constants.getLong(2);
                       long[] positions = ((LongVector) arguments[0].flatten()).getValues();
                       long[] buckets = ((LongVector) result).getValues();
-                      for (int row = 0; row < result.getRowCount(); row++) {
-                        buckets[row] = computeBucket(positions[row], width, modulus);
-                      }
+                      computeBuckets(
+                          positions, Math.max(1, width), modulus, buckets, result.getRowCount());
                       return true;
                     });
+  }
+
+  /**
+   * Divides only when a position leaves the bucket of the previous one, which is rare in ordered
+   * rows.
+   */
+  private static void computeBuckets(
+      long[] positions, long width, long modulus, long[] buckets, int rowCount) {
+    long first = 0;
+    long last = -1;
+    long bucket = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long position = positions[row];
+      if (position < first || position > last) {
+        // An end that overflows makes the interval empty.
+        first = position - Math.floorMod(position, width);
+        last = first + (width - 1);
+        bucket = computeBucket(position, width, modulus);
+      }
+      buckets[row] = bucket;
+    }
   }
 
   private static long computeBucket(long position, long width, long modulus) {
