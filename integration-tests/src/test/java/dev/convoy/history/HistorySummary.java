@@ -3,7 +3,6 @@ package dev.convoy.history;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,16 +30,21 @@ final class HistorySummary {
             + countBy(history.failures, History.Failure::sqlState)
             + ", violations "
             + countBy(violations, Violation::promise));
-    history.faults.stream()
-        .filter(fault -> fault.affectedNodeIds().size() == 1)
-        .max(Comparator.comparing(fault -> findLongestWriteGap(history, fault)))
-        .ifPresent(
-            fault ->
-                lines.add(
-                    "longest time without a multi-shard commit during a fault of one node: "
-                        + findLongestWriteGap(history, fault).toMillis()
-                        + " ms, "
-                        + fault.description()));
+    // A description starts with the kind of the fault.
+    Map<String, Long> writeGaps =
+        history.faults.stream()
+            .filter(fault -> fault.affectedNodeIds().size() == 1)
+            .collect(
+                Collectors.toMap(
+                    fault -> fault.description().split(" ", 2)[0],
+                    fault -> findLongestWriteGap(history, fault).toMillis(),
+                    Math::max,
+                    TreeMap::new));
+    if (!writeGaps.isEmpty()) {
+      lines.add(
+          "longest time without a multi-shard commit during a fault of one node, in ms: "
+              + writeGaps);
+    }
     violations.stream()
         .collect(Collectors.groupingBy(Violation::promise, TreeMap::new, Collectors.toList()))
         .forEach(
