@@ -77,6 +77,28 @@ class FrequentKeyTest {
     assertThat(compareUnderRandomCosts(sql)).contains("position_bucket");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM skewed_events e WHERE amount NOT IN (SELECT p.amount FROM skewed_events p WHERE p.position = e.position AND p.id > 600)",
+        "SELECT id FROM skewed_events e WHERE position NOT IN (SELECT p.position FROM skewed_events p WHERE p.k = e.k AND p.id > 600)",
+        "SELECT id FROM skewed_events e WHERE amount >= ALL (SELECT p.amount FROM skewed_events p WHERE p.position = e.position AND p.k = e.k)"
+      })
+  void excludesKeysWithNullBeforeQuantifiedComparison(String sql) throws IOException, SQLException {
+    assertThat(compareUnderRandomCosts(sql)).containsPattern("(amount|position) IS NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM skewed_events e WHERE id < 500 AND EXISTS (SELECT FROM skewed_events p WHERE p.position = e.position AND p.id <> e.id AND p.id + e.id < 900 AND p.id < 600)",
+        "SELECT e.id, p.id FROM skewed_events e JOIN skewed_events p ON p.amount = e.amount AND p.id < e.id WHERE e.id < 120 AND p.k = 1",
+        "SELECT e.id, p.id FROM skewed_events e LEFT JOIN skewed_events p ON p.position = e.position AND p.k > e.k AND p.id < 700"
+      })
+  void findsRepeatedKeysBeforeSelfJoin(String sql) throws IOException, SQLException {
+    assertThat(compareUnderRandomCosts(sql, "unnest")).contains("key_hash");
+  }
+
   @Test
   void keepsPeersTogetherInSplitWindow() throws IOException, SQLException {
     String sql =
@@ -86,10 +108,16 @@ class FrequentKeyTest {
 
   /** Asserts that every seed gives PostgreSQL's rows, and returns the plans. */
   private static String compareUnderRandomCosts(String sql) throws IOException, SQLException {
+    return compareUnderRandomCosts(sql, "auto");
+  }
+
+  private static String compareUnderRandomCosts(String sql, String strategy)
+      throws IOException, SQLException {
     StringBuilder plans = new StringBuilder();
     try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));
         SqlClient reference = new SqlClient(ReferenceServer.getShared().connect())) {
       List<String> expected = reference.queryRows(sql).stream().sorted().toList();
+      convoy.execute("SET convoy.subquery_strategy = " + strategy);
       for (int seed = 1; seed <= SEED_COUNT; seed++) {
         convoy.execute("SET convoy.cost_noise_seed = " + seed);
         plans.append(convoy.queryRows("EXPLAIN " + sql));

@@ -2,7 +2,6 @@ package dev.convoy.execution.aggregate;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.hash.GroupIdTable;
-import dev.convoy.execution.hash.TextDictionaries;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.NodeExpressions;
@@ -19,24 +18,39 @@ final class AggregationTable {
   // With fewer accumulators, clustering a batch costs more than it saves.
   private static final int MIN_CLUSTERED_ACCUMULATOR_COUNT = 3;
 
+  // The range of the keys counts as stable after a batch in which at most one row in this many
+  // starts a group.
+  private static final int MIN_STABLE_ROWS_PER_GROUP = 4;
+
+  private static final int MIN_OUTPUT_ROW_COUNT = Batch.MAX_ROW_COUNT * 3 / 4;
+
+  private final Aggregate node;
+  private final boolean allowsDirectAddressing;
   private final int[] keyIndexes;
   private final @Nullable RowClusterer clusterer;
-  private final GroupIdTable groups;
-  private final GroupStates states;
+  private final GroupNumbering groups;
   private final FlatVector[] results;
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final BatchBuilder selectedRows;
   private final RunDetector runDetector = new RunDetector();
   private final GroupRuns runs = new GroupRuns();
   private final RowSelector keySelector;
+  private final BatchBuilder sliceResults;
+  private GroupStates states;
   private int[] rows = new int[0];
-  private @Nullable Batch outputKeys;
   private int nextOutputGroupId;
 
   AggregationTable(Aggregate node) {
     List<Column> input = node.input().getOutputColumns();
     keyIndexes = ColumnLayout.getIndexes(input, node.keys());
-    groups = new GroupIdTable(ColumnLayout.getTypes(node.keys()));
+    this.node = node;
+    allowsDirectAddressing =
+        node.keys().stream().allMatch(key -> key.type().isEqualityIdentity())
+            && node.aggregates().stream()
+                .allMatch(call -> !call.isDistinct() && call.findMergingName() != null);
+    groups = new GroupNumbering(ColumnLayout.getTypes(node.keys()));
+    sliceResults =
+        new BatchBuilder(node.aggregates().stream().map(call -> call.output().type()).toList());
     states = new GroupStates(node.aggregates(), input);
     results =
         node.aggregates().stream()
@@ -53,13 +67,14 @@ final class AggregationTable {
             ? null
             : new RowClusterer(input, arguments);
     if (keyIndexes.length == 0) {
-      groups.insertGroups(new Batch(1), groupIds);
+      groups.assignIds(new Batch(1), groupIds, true);
       states.ensureGroupCount(1);
     }
   }
 
-  int getGroupCount() {
-    return groups.getGroupCount();
+  /** Returns the number of groups, apart from those that are addressed directly. */
+  int getStoredGroupCount() {
+    return groups.getStoredGroupCount();
   }
 
   GroupStates getStates() {
@@ -71,15 +86,33 @@ final class AggregationTable {
   }
 
   void addRows(Batch batch) {
+    int previousCount = groups.getStoredGroupCount();
+    accumulateRows(batch);
+    if (allowsDirectAddressing
+        && (groups.getStoredGroupCount() - previousCount) * MIN_STABLE_ROWS_PER_GROUP
+            <= batch.getRowCount()) {
+      int[] newIds = groups.tryAddressDirectly();
+      if (newIds != null) {
+        GroupStates previous = states;
+        states = new GroupStates(node.aggregates(), node.input().getOutputColumns());
+        states.ensureGroupCount(groups.getIdCount());
+        states.mergeGroups(previous, newIds);
+      }
+    }
+  }
+
+  private void accumulateRows(Batch batch) {
     Batch keys = batch.selectColumns(keyIndexes);
     if (runDetector.findRuns(keys, runs)) {
-      groups.insertGroups(
-          keySelector.selectRows(keys, runs.getStarts(), runs.getRunCount()), runs.getGroupIds());
-      states.ensureGroupCount(groups.getGroupCount());
+      groups.assignIds(
+          keySelector.selectRows(keys, runs.getStarts(), runs.getRunCount()),
+          runs.getGroupIds(),
+          true);
+      states.ensureGroupCount(groups.getIdCount());
       states.addRuns(batch, runs);
     } else {
-      groups.insertGroups(keys, groupIds);
-      states.ensureGroupCount(groups.getGroupCount());
+      groups.assignIds(keys, groupIds, true);
+      states.ensureGroupCount(groups.getIdCount());
       Batch clustered = clusterer == null ? null : clusterer.clusterRows(batch, groupIds, runs);
       if (clustered == null) {
         states.addRows(batch, groupIds);
@@ -92,8 +125,8 @@ final class AggregationTable {
   /** Adds the rows whose group exists, and returns the others, borrowed until the next call. */
   Batch addRowsOfExistingGroups(Batch batch) {
     int rowCount = batch.getRowCount();
-    groups.findGroups(batch.selectColumns(keyIndexes), groupIds);
-    if (rows.length == 0) {
+    groups.assignIds(batch.selectColumns(keyIndexes), groupIds, false);
+    if (rows.length < 2 * Batch.MAX_ROW_COUNT) {
       rows = new int[2 * Batch.MAX_ROW_COUNT];
     }
     int foundCount = 0;
@@ -121,23 +154,46 @@ final class AggregationTable {
 
   /** Returns the next groups, or null after the last. */
   @Nullable Batch readGroups() {
-    int count = Math.min(Batch.MAX_ROW_COUNT, groups.getGroupCount() - nextOutputGroupId);
-    if (count == 0) {
-      return null;
+    for (FlatVector result : results) {
+      result.clear();
     }
-    if (outputKeys == null) {
-      outputKeys = TextDictionaries.encodeColumns(groups.getGroupKeys());
+    int count = 0;
+    while (count == 0 && nextOutputGroupId < groups.getIdCount()) {
+      int endId = groups.getSectionEnd(nextOutputGroupId);
+      while (count < MIN_OUTPUT_ROW_COUNT && nextOutputGroupId < endId) {
+        count +=
+            appendGroups(Math.min(Batch.MAX_ROW_COUNT - count, endId - nextOutputGroupId), count);
+      }
     }
+    return count == 0
+        ? null
+        : groups.getKeys(groupIds, count).appendColumns(new Batch(count, results));
+  }
+
+  /**
+   * Appends the groups among the next {@code idCount} ids to the {@code outputCount} results, and
+   * returns their count.
+   */
+  private int appendGroups(int idCount, int outputCount) {
+    int firstId = nextOutputGroupId;
+    nextOutputGroupId += idCount;
+    if (rows.length < idCount) {
+      rows = new int[idCount];
+    }
+    int count = groups.selectUsedIds(firstId, idCount, rows);
     for (int i = 0; i < count; i++) {
-      groupIds[i] = nextOutputGroupId + i;
+      groupIds[outputCount + i] = firstId + rows[i];
     }
-    for (int i = 0; i < results.length; i++) {
-      results[i].clear();
-      states.appendResults(i, nextOutputGroupId, count, results[i]);
+    for (int i = 0; count > 0 && i < results.length; i++) {
+      if (count == idCount) {
+        states.appendResults(i, firstId, idCount, results[i]);
+      } else {
+        FlatVector slice = sliceResults.getVector(i);
+        slice.clear();
+        states.appendResults(i, firstId, idCount, slice);
+        results[i].appendSelected(slice, rows, 0, count);
+      }
     }
-    nextOutputGroupId += count;
-    return keySelector
-        .selectRows(outputKeys, groupIds, count)
-        .appendColumns(new Batch(count, results));
+    return count;
   }
 }

@@ -118,4 +118,18 @@ final class GroupStates {
   private interface ResultWriter {
     void appendResults(int firstGroupId, int count, FlatVector output);
   }
+
+  /**
+   * Merges group {@code i} of {@code source}, which has the same calls, into group {@code
+   * groupIds[i]}.
+   */
+  void mergeGroups(GroupStates source, int[] groupIds) {
+    for (int index = 0; index < accumulators.size(); index++) {
+      CallAccumulator target = accumulators.get(index);
+      CallAccumulator partial = source.accumulators.get(index);
+      for (int sourceId = 0; sourceId < groupIds.length; sourceId++) {
+        target.mergeGroup(groupIds[sourceId], partial, sourceId);
+      }
+    }
+  }
 }

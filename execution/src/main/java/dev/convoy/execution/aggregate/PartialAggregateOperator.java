@@ -89,8 +89,8 @@ final class PartialAggregateOperator implements BatchSource {
       rowCount += batch.getRowCount();
       long byteCount = groups.getRetainedBytes();
       boolean isFull = byteCount > MAX_TABLE_BYTES || !reservation.tryResize(byteCount);
-      if ((isFull || groups.getGroupCount() >= SAMPLE_GROUP_COUNT)
-          && groups.getGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
+      if ((isFull || groups.getStoredGroupCount() >= SAMPLE_GROUP_COUNT)
+          && groups.getStoredGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
         remainingBypassRowCount = nextBypassRowCount;
         nextBypassRowCount *= 2;
         break;

@@ -30,11 +30,14 @@ final class RunDetector {
       remainingSkipCount = 0;
       return true;
     }
-    if (remainingSkipCount > 0) {
+    // Equal keys at both ends announce a long run, in which updating one state row by row is
+    // slowest.
+    long[] values = varyingKey.getValues();
+    if (remainingSkipCount > 0 && values[0] != values[keys.getRowCount() - 1]) {
       remainingSkipCount--;
       return false;
     }
-    runs.findRuns(varyingKey.getValues(), keys.getRowCount());
+    runs.findRuns(values, keys.getRowCount());
     boolean isClustered = runs.getRunCount() * MIN_MEAN_RUN_LENGTH <= keys.getRowCount();
     skipLength = isClustered ? 0 : Math.min(MAX_SKIPPED_BATCH_COUNT, 2 * skipLength + 1);
     remainingSkipCount = skipLength;

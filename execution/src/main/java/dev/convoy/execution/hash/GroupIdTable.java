@@ -26,6 +26,12 @@ public final class GroupIdTable {
   // At this many array elements per group, the array is as large as a sparsely filled hash table.
   private static final int MAX_DENSE_ELEMENTS_PER_GROUP = 32;
 
+  // Smaller tables are in the cache anyway. The states of a direct range take at most this many
+  // times the memory.
+  private static final int MIN_DIRECT_GROUP_COUNT = 1 << 11;
+  private static final int MAX_SLOTS_PER_GROUP = 16;
+  private static final int MAX_DIRECT_BITS = 20;
+
   private final BatchBuilder groupKeys;
   private final Finder defaultFinder = new Finder();
   private @Nullable KeyPacker packer;
@@ -107,6 +113,19 @@ public final class GroupIdTable {
   /** Returns a reader for one more thread. Nothing may be inserted once it exists. */
   public Finder createFinder() {
     return new Finder();
+  }
+
+  /**
+   * Returns the range of the keys if they fill enough of it, else null. Afterwards only the stored
+   * keys may be read.
+   */
+  public @Nullable DirectKeyRange tryDetachRange() {
+    return packer != null
+            && getGroupCount() >= MIN_DIRECT_GROUP_COUNT
+            && packer.getBitCount() <= MAX_DIRECT_BITS
+            && (1L << packer.getBitCount()) <= (long) MAX_SLOTS_PER_GROUP * getGroupCount()
+        ? new DirectKeyRange(packer)
+        : null;
   }
 
   public int getGroupCount() {

@@ -59,6 +59,21 @@ final class KeyField {
     return fits;
   }
 
+  /** Fills {@code output} with this field of each of {@code packed}. */
+  void unpackValues(long[] packed, int rowCount, int shift, LongVector output) {
+    output.reset(rowCount);
+    long[] values = output.getValues();
+    long mask = ~(-1L << valueBits);
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = base + ((packed[row] >>> shift) & mask);
+    }
+    for (int row = 0; hasNullBit && row < rowCount; row++) {
+      if (((packed[row] >>> (shift + valueBits)) & 1) != 0) {
+        output.setNull(row);
+      }
+    }
+  }
+
   private void markOutsideRows(
       long[] values, boolean @Nullable [] nulls, int rowCount, long[] packed) {
     long base = this.base;

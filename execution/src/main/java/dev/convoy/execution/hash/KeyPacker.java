@@ -5,6 +5,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,13 @@ final class KeyPacker {
 
   private final KeyField[] fields;
   private final @Nullable ValueCodes[] codes;
+  private final List<SqlType> types;
+  private final @Nullable LongVector[] unpacked;
   private boolean hasLayout;
 
   KeyPacker(List<SqlType> types) {
+    this.types = types;
+    unpacked = new LongVector[types.size()];
     fields = new KeyField[types.size()];
     codes = new ValueCodes[types.size()];
     for (int key = 0; key < fields.length; key++) {
@@ -110,5 +115,27 @@ final class KeyPacker {
       }
     }
     return getBitCount() <= MAX_BIT_COUNT;
+  }
+
+  /**
+   * Returns the keys that {@code packed[0, rowCount)} stand for, valid until the next call. No key
+   * may be inserted afterwards.
+   */
+  Batch unpackKeys(long[] packed, int rowCount) {
+    Vector[] vectors = new Vector[fields.length];
+    int shift = 0;
+    for (int key = 0; key < fields.length; key++) {
+      ValueCodes columnCodes = codes[key];
+      LongVector values = unpacked[key];
+      if (values == null) {
+        values = new LongVector(columnCodes == null ? types.get(key) : SqlType.BIGINT);
+        unpacked[key] = values;
+      }
+      fields[key].unpackValues(packed, rowCount, shift, values);
+      vectors[key] =
+          columnCodes == null ? values : columnCodes.decodeValues(values.getValues(), rowCount);
+      shift += fields[key].getBitCount();
+    }
+    return new Batch(rowCount, vectors);
   }
 }

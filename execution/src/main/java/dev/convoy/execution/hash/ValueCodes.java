@@ -70,6 +70,15 @@ final class ValueCodes {
     return rowCodes;
   }
 
+  /** Returns the values of {@code rowCodes[0, rowCount)}. No value may be inserted afterwards. */
+  Vector decodeValues(long[] rowCodes, int rowCount) {
+    int[] indexes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = (int) rowCodes[row];
+    }
+    return new DictionaryVector(values.getVector(0), indexes, rowCount);
+  }
+
   /** A dictionary with more entries than the batch has rows must be seen twice in succession. */
   @SuppressWarnings("ReferenceEquality")
   private static boolean isWorthCaching(DictionaryVector encoded, Cache cache) {

@@ -16,19 +16,25 @@ final class BuildKeyFilter implements KeyFilter {
   // Past this many keys a Bloom filter misses the cache, and costs as much as the join's own
   // lookup.
   private static final int MAX_BLOOM_KEY_COUNT = 1 << 21;
-  private static final int MAX_LISTED_KEY_COUNT = 128;
+  static final int MAX_LISTED_KEY_COUNT = 128;
 
   private final @Nullable RangeBitmap bitmap;
   private final @Nullable BloomFilter bloomFilter;
   private final @Nullable FlatVector listedKeys;
 
   private BuildKeyFilter(FlatVector keys) {
-    bitmap = keys instanceof LongVector longs ? new RangeBitmap(longs) : null;
+    bitmap = keys instanceof LongVector longs ? RangeBitmap.create(longs) : null;
     bloomFilter =
         (bitmap != null && bitmap.isExact()) || keys.getRowCount() > MAX_BLOOM_KEY_COUNT
             ? null
             : new BloomFilter(keys);
     listedKeys = keys.getRowCount() <= MAX_LISTED_KEY_COUNT ? copyNonNullRows(keys) : null;
+  }
+
+  BuildKeyFilter(RangeBitmap exactBitmap) {
+    bitmap = exactBitmap;
+    bloomFilter = null;
+    listedKeys = null;
   }
 
   /** Returns a filter that accepts the non-NULL rows of {@code keys}, or null if none would pay. */
@@ -68,8 +74,7 @@ final class BuildKeyFilter implements KeyFilter {
     if (bloomFilter != null) {
       count = bloomFilter.retainRows(keys, rows, count);
     }
-    boolean[] nulls = keys.mayHaveNulls() ? keys.flatten().getNulls() : null;
-    return nulls == null ? count : removeNullRows(nulls, rows, count);
+    return removeNullRows(keys, rows, count);
   }
 
   private static int selectAllRows(int rowCount, int[] rows) {
@@ -79,7 +84,12 @@ final class BuildKeyFilter implements KeyFilter {
     return rowCount;
   }
 
-  private static int removeNullRows(boolean[] nulls, int[] rows, int count) {
+  /** Keeps those of {@code rows[0, count)} whose key is not NULL, and returns their count. */
+  static int removeNullRows(Vector keys, int[] rows, int count) {
+    boolean[] nulls = keys.mayHaveNulls() ? keys.flatten().getNulls() : null;
+    if (nulls == null) {
+      return count;
+    }
     int newCount = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];

@@ -115,6 +115,9 @@ final class BuildTable {
   /** Creates the node's runtime filters. The table must hold the whole build side. */
   void createRuntimeFilters() {
     for (RuntimeFilter filter : layout.node().runtimeFilters()) {
+      if (filter.isExclusion()) {
+        continue;
+      }
       if (filter.operator() != ComparisonOperator.EQUAL) {
         Vector bounds =
             getPayload()

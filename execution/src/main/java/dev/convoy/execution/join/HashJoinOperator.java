@@ -3,6 +3,7 @@ package dev.convoy.execution.join;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.HashTables;
 import dev.convoy.execution.hash.SpillPartitions;
+import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.runtime.SpillFile;
@@ -33,7 +34,7 @@ public final class HashJoinOperator implements BatchSource {
   private final MemoryReservation reservation;
   private final Deque<Partition> pendingPartitions = new ArrayDeque<>();
   private boolean isStarted;
-  private @Nullable JoinProbe probe;
+  private @Nullable BatchSource probe;
   private @Nullable Partition partition;
   private @Nullable BatchSource remainingBlocks;
   private byte[] carriedStates = new byte[0];
@@ -41,6 +42,8 @@ public final class HashJoinOperator implements BatchSource {
   private sealed interface Build {}
 
   private record MemoryBuild(BuildTable table) implements Build {}
+
+  private record DenseBuild(BitmapBuild bitmap) implements Build {}
 
   private record SpilledBuild(List<SpillFile> files, Map<Integer, KeyFilter> runtimeFilters)
       implements Build {}
@@ -106,11 +109,21 @@ public final class HashJoinOperator implements BatchSource {
             ? context.shareOnNode(
                 layout.node(),
                 Build.class,
-                () -> readBuild(buildInput, 0, context.createReservation()),
+                () -> readBuildInput(context.createReservation()),
                 buildInput::close)
-            : readBuild(buildInput, 0, reservation);
+            : readBuildInput(reservation);
     buildInput.close();
     startProbe(build, probeInput, 0, isShared);
+  }
+
+  private Build readBuildInput(MemoryReservation memory) {
+    if (!BitmapBuild.isApplicable(layout)) {
+      return readBuild(buildInput, 0, memory);
+    }
+    BitmapBuild bitmap = new BitmapBuild(layout);
+    return bitmap.tryRead(buildInput, memory, context)
+        ? new DenseBuild(bitmap)
+        : readBuild(Concatenation.of(List.of(bitmap.drainRows(), buildInput)), 0, memory);
   }
 
   private Build readBuild(BatchSource source, int depth, MemoryReservation memory) {
@@ -171,6 +184,10 @@ public final class HashJoinOperator implements BatchSource {
       case MemoryBuild(BuildTable table) -> {
         table.getRuntimeFilters().forEach(context::publishRuntimeFilter);
         probe = new JoinProbe(layout, table, source, null, context);
+      }
+      case DenseBuild(BitmapBuild bitmap) -> {
+        bitmap.getRuntimeFilters().forEach(context::publishRuntimeFilter);
+        probe = bitmap.joinRows(source, context);
       }
       case SpilledBuild(List<SpillFile> buildFiles, Map<Integer, KeyFilter> filters) -> {
         filters.forEach(context::publishRuntimeFilter);

@@ -5,7 +5,8 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 
 /**
- * The runtime filter of a build side that has spilled: the range of a key that is stored as longs.
+ * The range of a key that is stored as longs. It is the runtime filter of a build side that has
+ * spilled.
  */
 final class KeyRange implements KeyFilter {
   private long minimum = Long.MAX_VALUE;
@@ -15,14 +16,40 @@ final class KeyRange implements KeyFilter {
   /** Widens the range. Not called once the filter is published. */
   void includeKeys(Vector keys) {
     LongVector longs = (LongVector) keys.flatten();
+    long[] values = longs.getValues();
+    boolean[] nulls = longs.getNulls();
+    long low = minimum;
+    long high = maximum;
     for (int row = 0; row < longs.getRowCount(); row++) {
-      if (longs.isNull(row)) {
+      if (nulls != null && nulls[row]) {
         hasNull = true;
       } else {
-        minimum = Math.min(minimum, longs.getValues()[row]);
-        maximum = Math.max(maximum, longs.getValues()[row]);
+        low = Math.min(low, values[row]);
+        high = Math.max(high, values[row]);
       }
     }
+    minimum = low;
+    maximum = high;
+  }
+
+  void includeRange(long low, long high) {
+    minimum = Math.min(minimum, low);
+    maximum = Math.max(maximum, high);
+  }
+
+  long getMinimum() {
+    return minimum;
+  }
+
+  long getMaximum() {
+    return maximum;
+  }
+
+  /**
+   * Returns whether the maximum exceeds the minimum by less than {@code limit}, or there is no key.
+   */
+  boolean isSpanBelow(long limit) {
+    return minimum > maximum || Long.compareUnsigned(maximum - minimum, limit) < 0;
   }
 
   boolean hasNull() {

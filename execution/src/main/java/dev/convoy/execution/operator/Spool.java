@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Spool {
   private final List<Batch> batches = new ArrayList<>();
   private @Nullable SpillFile overflow;
+  private long rowCount;
 
   /** Reads {@code input} to its end. The memory and the file are released with the query. */
   public Spool(BatchSource input, List<SqlType> types, OperatorContext context) {
@@ -26,6 +27,7 @@ public final class Spool {
     QueryResources query = context.getTask().getQuery();
     long byteCount = 0;
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      rowCount += batch.getRowCount();
       if (overflow == null) {
         Batch copy = batch.copyEncoded();
         byteCount += copy.getRetainedBytes();
@@ -38,6 +40,10 @@ public final class Spool {
       }
       overflow.writeBatch(batch);
     }
+  }
+
+  public long getRowCount() {
+    return rowCount;
   }
 
   public BatchSource openReader() {

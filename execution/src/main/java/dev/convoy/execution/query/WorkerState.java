@@ -6,6 +6,7 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.OperatorScanTask;
 import dev.convoy.execution.aggregate.AggregateOperator;
+import dev.convoy.execution.aggregate.SingletonFilter;
 import dev.convoy.execution.cache.CachedAggregation;
 import dev.convoy.execution.cache.NodeCache;
 import dev.convoy.execution.cache.PieceDirective;
@@ -231,8 +232,20 @@ final class WorkerState {
   }
 
   private BatchSource createFilter(Filter filter, List<Column> columns, OperatorContext context) {
+    BatchSource input =
+        filter.input() instanceof Aggregate aggregate
+                && SingletonFilter.isApplicable(aggregate, filter.predicate())
+            ? monitor(
+                aggregate,
+                AggregateOperator.create(
+                    aggregate,
+                    SingletonFilter.create(
+                        aggregate, createOperator(aggregate.input(), context), context),
+                    context),
+                context)
+            : createOperator(filter.input(), context);
     return MapOperator.createFilter(
-        createOperator(filter.input(), context),
+        input,
         filter.getOutputColumns(),
         filter.predicate(),
         columns,

@@ -20,10 +20,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AggregateOperatorTest {
   private static final Column KEY = new Column(1, "key", SqlType.BIGINT);
@@ -89,6 +91,47 @@ class AggregateOperatorTest {
             AggregateOperator.create(node, TestRows.createSource(INPUT, rows, random), context));
     assertThat(sumValues(actual).equals(sumValues(rows))).isTrue();
     assertThat(context.getTask().getQuery().getSpilledBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000_000, 900_000})
+  void addressesDenseKeysDirectlyAndStoresLaterOutliers(long memoryLimit) {
+    Random random = new Random(1);
+    Column name = new Column(4, "name", SqlType.TEXT);
+    List<Column> input = List.of(KEY, VALUE, name);
+    List<List<Object>> rows = new ArrayList<>();
+    for (int row = 0; row < 150_000; row++) {
+      boolean isOutlier = row > 100_000 && random.nextInt(3) == 0;
+      rows.add(
+          Arrays.asList(
+              random.nextInt(50) == 0
+                  ? null
+                  : Long.valueOf(random.nextInt(isOutlier ? 1_000_000 : 3000) - 1000),
+              random.nextLong(40),
+              random.nextInt(9) == 0 ? null : "name" + random.nextInt(isOutlier ? 9 : 2)));
+    }
+    Map<List<Object>, Long> sums = new HashMap<>();
+    rows.forEach(
+        row -> sums.merge(Arrays.asList(row.get(0), row.get(2)), (Long) row.get(1), Long::sum));
+    Aggregate node =
+        new Aggregate(
+            TestRows.createInput(input),
+            List.of(KEY, name),
+            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
+            false);
+
+    List<List<Object>> actual =
+        TestRows.readRows(
+            AggregateOperator.create(
+                node,
+                TestRows.createSource(input, rows, random),
+                OperatorContext.createStandalone(memoryLimit, spillDirectory)));
+
+    assertThat(
+            actual.stream()
+                .collect(Collectors.toMap(row -> row.subList(0, 2), row -> (Long) row.get(2)))
+                .equals(sums))
+        .isTrue();
   }
 
   @Test

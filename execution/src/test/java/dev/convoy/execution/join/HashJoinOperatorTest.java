@@ -20,6 +20,7 @@ import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.KeyFilter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,6 +131,49 @@ class HashJoinOperatorTest {
         .isNull();
     assertThat(left.readBatch()).isNotNull();
     assertThat(context.findRuntimeFilter(7).mayOverlap(Long.MIN_VALUE, Long.MAX_VALUE)).isFalse();
+  }
+
+  @Test
+  void publishesTheKeysThatAnAntiJoinKeeps() {
+    HashJoin node =
+        new HashJoin(
+            JoinKind.ANTI,
+            TestRows.createInput(LEFT),
+            TestRows.createInput(RIGHT),
+            List.of(new JoinKey(LEFT.get(0), RIGHT.get(0), false)),
+            Constant.TRUE,
+            null,
+            false,
+            false,
+            List.of(new RuntimeFilter(7, RIGHT.get(0), ComparisonOperator.NOT_EQUAL)),
+            LEFT);
+    List<List<Object>> rows =
+        IntStream.range(10, 5000)
+            .filter(key -> key != 700)
+            .mapToObj(key -> List.<Object>of((long) key, 0L, 0L, ""))
+            .toList();
+    OperatorContext context = OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory);
+
+    TestRows.readRows(
+        HashJoinOperator.create(
+            node,
+            BatchSource.of(List.of()),
+            TestRows.createSource(RIGHT, rows, new Random(1)),
+            context));
+
+    KeyFilter filter = context.findRuntimeFilter(7);
+    int[] selected = new int[5];
+    assertThat(
+            filter.selectRows(
+                FlatVector.of(SqlType.BIGINT, List.of(9L, 10L, 700L, 4999L, 5000L)), selected))
+        .isEqualTo(3);
+    assertThat(selected).startsWith(0, 2, 4);
+    assertThat(List.of(filter.mayOverlap(10, 699), filter.mayOverlap(701, 4999)))
+        .containsOnly(false);
+    assertThat(
+            List.of(
+                filter.mayOverlap(9, 20), filter.mayOverlap(10, 700), filter.mayOverlap(701, 5000)))
+        .containsOnly(true);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class JoinEstimator {
    * The pairs of all frequent keys relative to those of the most frequent one, under Zipf's law.
    */
   private static final double ZIPF_SQUARE_SUM = 1.6;
+
+  private static final double MIN_RARE_KEY_FRACTION = 0.03;
 
   private JoinEstimator() {}
 
@@ -81,7 +84,11 @@ public final class JoinEstimator {
       case SEMI ->
           equateKeys(
               left.withRowCount(left.rowCount() * leftFraction), leftKeys, rightKeys, left, right);
-      case ANTI -> left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
+      case ANTI ->
+          residual.isEmpty() && keyFraction < 1 && hasFrequentKeys(left, leftKeys, right, rightKeys)
+              ? removeFrequentKeys(
+                  left, leftKeys, Math.max(unmatchedCount, left.rowCount() * MIN_RARE_KEY_FRACTION))
+              : left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
       case MARK ->
           CardinalityEstimator.appendColumns(left, List.of(requireNonNull(join.mark()).output()));
     };
@@ -145,17 +152,44 @@ public final class JoinEstimator {
       List<Column> buildKeys) {
     double buildCount = build.getDistinctCount(buildKeys);
     double probeCount = probe.getDistinctCount(probeKeys);
-    boolean hasFrequentKeys =
-        probeKeys.size() == 1
-            && buildKeys.size() == 1
-            && probe.getColumn(probeKeys.getFirst()).isSkewed()
-            && build.getColumn(buildKeys.getFirst()).hasSkewedSource();
     // Under Zipf's law the k most frequent of n keys hold log(k) / log(n) of the rows.
     return Math.min(
         1,
-        hasFrequentKeys
+        hasFrequentKeys(probe, probeKeys, build, buildKeys)
             ? Math.log1p(buildCount) / Math.log1p(probeCount)
             : buildCount / probeCount);
+  }
+
+  /** Returns whether {@code build} is expected to hold the most frequent keys of {@code probe}. */
+  private static boolean hasFrequentKeys(
+      RelationEstimate probe,
+      List<Column> probeKeys,
+      RelationEstimate build,
+      List<Column> buildKeys) {
+    return IntStream.range(0, probeKeys.size())
+        .anyMatch(
+            index ->
+                probe.getColumn(probeKeys.get(index)).isSkewed()
+                    && build.getColumn(buildKeys.get(index)).hasSkewedSource());
+  }
+
+  /**
+   * Returns {@code rowCount} rows of {@code input} in which no value of a skewed one of {@code
+   * keys} is frequent.
+   */
+  private static RelationEstimate removeFrequentKeys(
+      RelationEstimate input, List<Column> keys, double rowCount) {
+    Map<Column, ColumnEstimate> columns =
+        new LinkedHashMap<>(input.withRowCount(rowCount).columns());
+    for (Column key : keys) {
+      columns.computeIfPresent(
+          key,
+          (_, estimate) ->
+              estimate.isSkewed()
+                  ? estimate.withMaxFrequency(1 / estimate.distinctCount())
+                  : estimate);
+    }
+    return new RelationEstimate(rowCount, columns);
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** The groups of one search, and its task budget. */
 final class Memo {
@@ -62,6 +63,18 @@ final class Memo {
    * that are {@code isUsed}.
    */
   Group insertNode(PlanNode node, Predicate<Column> isUsed) {
+    return insertGroup(node, estimate -> estimate.selectColumns(isUsed));
+  }
+
+  /**
+   * As {@link #insertNode(PlanNode, Predicate)}, for a rule that knows the {@code rowCount} better
+   * than the estimator.
+   */
+  void insertNode(PlanNode node, double rowCount, Predicate<Column> isUsed) {
+    insertGroup(node, estimate -> estimate.selectColumns(isUsed).withRowCount(rowCount));
+  }
+
+  private Group insertGroup(PlanNode node, UnaryOperator<RelationEstimate> adjustment) {
     List<PlanNode> sources =
         switch (node) {
           case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
@@ -81,7 +94,7 @@ final class Memo {
       estimates.add(inputs.getLast().estimate);
     }
     Group group =
-        new Group(node, estimator.estimateNode(node, estimates).selectColumns(isUsed), inputs);
+        new Group(node, adjustment.apply(estimator.estimateNode(node, estimates)), inputs);
     groups.put(node, group);
     groupCount++;
     addExpression(group, node);

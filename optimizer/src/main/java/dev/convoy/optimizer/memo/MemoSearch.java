@@ -54,6 +54,8 @@ public final class MemoSearch {
   private static final List<ExplorationRule> RULES =
       List.of(
           new PropagateDomain(),
+          new ExcludeKeysWithNulls(),
+          new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
           new PushAggregateBelowJoin(),
           new PushLimitBelowJoin(),

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PushAggregateBelowJoin implements ExplorationRule {
   private static final double MAX_GROUP_FRACTION = 0.3;
+  private static final double MAX_FILTER_KEY_FRACTION = 0.01;
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
@@ -204,7 +205,15 @@ final class PushAggregateBelowJoin implements ExplorationRule {
         return null;
       }
       double groupCount = estimate.getGroupCount(keys, 1);
-      return memo.isPromising(groupCount <= MAX_GROUP_FRACTION * estimate.rowCount())
+      // A few keys filter the rows in their scan, and an aggregate before that join would only
+      // repeat the one after it.
+      boolean filtersScan =
+          (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI)
+              && NodeExpressions.getReadColumns(join).size() == 2
+              && memo.getEstimate(join.right()).rowCount()
+                  <= MAX_FILTER_KEY_FRACTION * estimate.rowCount();
+      return memo.isPromising(
+              !filtersScan && groupCount <= MAX_GROUP_FRACTION * estimate.rowCount())
           ? new Target(join, side, keys, estimate.rowCount() - groupCount)
           : null;
     }

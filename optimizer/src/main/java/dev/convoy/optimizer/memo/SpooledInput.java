@@ -36,10 +36,13 @@ final class SpooledInput {
     return new SpoolScan(spoolId, columns, columns);
   }
 
+  PlanNode readCopy() {
+    return new SpoolScan(spoolId, List.copyOf(copies.values()), columns);
+  }
+
   /** Returns {@code consumer}, an operator over the producer, as one over the copied columns. */
   PlanNode readCopy(PlanNode consumer) {
-    return NodeExpressions.mapColumns(consumer, this::getCopy)
-        .withInputs(List.of(new SpoolScan(spoolId, List.copyOf(copies.values()), columns)));
+    return NodeExpressions.mapColumns(consumer, this::getCopy).withInputs(List.of(readCopy()));
   }
 
   PlanNode defineFor(PlanNode body) {

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.physical;
 
 import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
@@ -17,17 +18,24 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Plans joins: each placement of the inputs and, for a hash join, each build side. */
 public final class JoinPlanner {
+  private static final double MAX_BITMAP_BITS_PER_KEY = 512;
+
+  private static final double MAX_NUMBERED_VALUE_COUNT = 1 << 14;
+
   private final Join join;
   private final JoinCondition condition;
   private final RelationEstimate estimate;
   private final CostModel model;
   private final List<JoinKey> commutedKeys;
   private final double matchWork;
+  private final boolean testsKeysOnly;
+  private final boolean canExcludeKeys;
 
   private JoinPlanner(
       Join join,
@@ -35,11 +43,26 @@ public final class JoinPlanner {
       RelationEstimate left,
       RelationEstimate right,
       RelationEstimate estimate,
-      CostModel model) {
+      PlanningContext context) {
     this.join = join;
     this.condition = condition;
     this.estimate = estimate;
-    this.model = model;
+    this.model = context.model();
+    testsKeysOnly =
+        (join.kind() == JoinKind.SEMI
+                || join.kind() == JoinKind.ANTI
+                || (condition.mark() != null && condition.mark().test().equals(Constant.TRUE)))
+            && !condition.keys().isEmpty()
+            && condition.residual().equals(Constant.TRUE);
+    canExcludeKeys =
+        testsKeysOnly
+            && join.kind() == JoinKind.ANTI
+            && condition.keys().size() == 1
+            && condition.keys().getFirst().left().type().getPhysicalType() == PhysicalType.LONG
+            && context
+                .properties()
+                .getNonNullColumns(join.left())
+                .contains(condition.keys().getFirst().left());
     commutedKeys =
         condition.keys().stream()
             .map(key -> new JoinKey(key.right(), key.left(), key.isNullSafe()))
@@ -67,7 +90,7 @@ public final class JoinPlanner {
             keyedLeft.getCheapest().estimate,
             keyedRight.getCheapest().estimate,
             estimate,
-            context.model());
+            context);
     for (JoinPlacement placement :
         JoinPlacement.enumeratePlacements(
             join.kind(),
@@ -161,6 +184,21 @@ public final class JoinPlanner {
         + CostModel.getCopyWork(estimate);
   }
 
+  /** Returns the bits of a bitmap over the keys of one side; not finite if that is unknown. */
+  private double estimateKeySpan(RelationEstimate side, boolean isLeft) {
+    double span = 1;
+    for (JoinKey key : condition.keys()) {
+      ColumnEstimate column = side.getColumn(isLeft ? key.left() : key.right());
+      span *=
+          key.left().type().getPhysicalType() == PhysicalType.LONG
+              ? column.getSpan() + 1
+              : column.distinctCount() <= MAX_NUMBERED_VALUE_COUNT
+                  ? column.distinctCount()
+                  : Double.POSITIVE_INFINITY;
+    }
+    return span;
+  }
+
   private Candidate createHashJoin(
       JoinPlacement placement, Distribution distribution, boolean buildsLeft) {
     Candidate build = buildsLeft ? placement.left() : placement.right();
@@ -169,19 +207,30 @@ public final class JoinPlanner {
     boolean preservesProbe =
         kind == JoinKind.FULL || (!buildsLeft && kind != JoinKind.INNER && kind != JoinKind.SEMI);
     RuntimeFilterEffect effect =
-        preservesProbe
-            ? RuntimeFilterEffect.NONE
-            : RuntimeFilterEffect.estimateEffect(
-                probe, build, buildsLeft ? commutedKeys : condition.keys());
+        canExcludeKeys && !buildsLeft
+            ? RuntimeFilterEffect.estimateExclusion(probe, build, condition.keys().getFirst())
+            : preservesProbe
+                ? RuntimeFilterEffect.NONE
+                : RuntimeFilterEffect.estimateEffect(
+                    probe, build, buildsLeft ? commutedKeys : condition.keys());
 
     int keyCount = condition.keys().size() + condition.testKeys().size();
     double entryCount = build.estimate.rowCount() * build.busiestFraction;
+    boolean usesBitmap =
+        testsKeysOnly
+            && (!buildsLeft || build.estimate.rowCount() <= 2 * probe.estimate.rowCount())
+            && estimateKeySpan(build.estimate, buildsLeft) <= MAX_BITMAP_BITS_PER_KEY * entryCount;
     double buildWork =
-        CostModel.getLookupWork(build.estimate.rowCount(), entryCount, keyCount)
-            + CostModel.getInsertWork(build.estimate);
+        usesBitmap
+            ? CostModel.getLookupWork(build.estimate.rowCount(), 0, keyCount)
+                + 2 * CostModel.getCopyWork(build.estimate)
+            : CostModel.getLookupWork(build.estimate.rowCount(), entryCount, keyCount)
+                + CostModel.getInsertWork(build.estimate);
     double probeWork =
         CostModel.getLookupWork(
-            probe.estimate.rowCount() * effect.passFraction(), entryCount, keyCount);
+            probe.estimate.rowCount() * effect.passFraction(),
+            usesBitmap ? 0 : entryCount,
+            keyCount);
     Candidate driver = placement.getDriver();
     boolean isBuildShared = build.node instanceof Exchange && build.distribution.isReplicated();
     double cost =

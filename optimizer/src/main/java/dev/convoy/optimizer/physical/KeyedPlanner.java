@@ -7,8 +7,10 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
@@ -41,7 +43,21 @@ public final class KeyedPlanner {
       Aggregate complete =
           new Aggregate(aggregate.input(), aggregate.keys(), aggregate.aggregates(), false);
       for (Candidate candidate : input.getCandidates()) {
-        if (!candidate.distribution.isReplicated()) {
+        if (aggregate.aggregates().isEmpty()
+            && !candidate.distribution.isReplicated()
+            && isGroupedBy(candidate, aggregate.keys())) {
+          Project keys =
+              new Project(
+                  aggregate.input(),
+                  aggregate.keys().stream().map(key -> new Assignment(key, key)).toList());
+          output.addCandidate(
+              candidate.addOperator(
+                  keys,
+                  candidate.distribution.renameColumns(aggregate.keys(), aggregate.keys()),
+                  estimate,
+                  0,
+                  model));
+        } else if (!candidate.distribution.isReplicated()) {
           output.addCandidate(
               addAggregate(
                   candidate.distribution.colocates(aggregate.keys()) ? complete : aggregate,
@@ -88,6 +104,16 @@ public final class KeyedPlanner {
           candidate -> addAggregate(merging, candidate, estimate, model),
           output);
     }
+  }
+
+  /**
+   * Returns whether each worker of {@code candidate} has just removed the duplicates of {@code
+   * keys}.
+   */
+  private static boolean isGroupedBy(Candidate candidate, List<Column> keys) {
+    return (candidate.node instanceof Project project && project.isColumnSelection())
+        ? isGroupedBy(candidate.inputs.getFirst(), keys)
+        : candidate.node instanceof Aggregate aggregate && keys.containsAll(aggregate.keys());
   }
 
   public static void planTopN(

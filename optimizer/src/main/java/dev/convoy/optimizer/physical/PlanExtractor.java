@@ -265,7 +265,12 @@ public final class PlanExtractor {
     for (JoinKey key : join.keys()) {
       Column buildKey = join.buildsLeft() ? key.left() : key.right();
       if (!key.isNullSafe() && candidate.filterEffect.buildKeys().contains(buildKey)) {
-        published.add(new RuntimeFilter(filterCount, buildKey));
+        boolean isExclusion = join.kind() == JoinKind.ANTI && !join.buildsLeft();
+        published.add(
+            new RuntimeFilter(
+                filterCount,
+                buildKey,
+                isExclusion ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL));
         (join.buildsLeft() ? rightFilters : leftFilters)
             .add(new RuntimeFilter(filterCount++, join.buildsLeft() ? key.right() : key.left()));
       }

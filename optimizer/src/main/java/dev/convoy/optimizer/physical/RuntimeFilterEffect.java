@@ -70,6 +70,20 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
   }
 
   /**
+   * Estimates the filter with which an anti join drops the probe rows that match. {@code
+   * key.left()} must not be NULL.
+   */
+  static RuntimeFilterEffect estimateExclusion(Candidate probe, Candidate build, JoinKey key) {
+    double fraction =
+        JoinEstimator.estimateMatchFraction(
+            probe.estimate, List.of(key.left()), build.estimate, List.of(key.right()));
+    double savableCost = 1 - fraction <= MAX_PASS_FRACTION ? getSavableCost(probe, key.left()) : -1;
+    return savableCost < 0
+        ? NONE
+        : new RuntimeFilterEffect(List.of(key.right()), 1 - fraction, savableCost * fraction);
+  }
+
+  /**
    * Returns the cost between the scan of {@code column} and the output of {@code candidate}, or -1
    * if no filter reaches it.
    */

@@ -4,6 +4,7 @@ import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Project;
@@ -50,19 +51,28 @@ public final class SpoolPlanner {
     Candidate cheapest = producer.getCheapest();
     rescans = isDeterministic && isRescanCheaper(cheapest);
     sources.add(new Source(spool.spoolId(), cheapest));
+    List<Column> columns = List.copyOf(cheapest.estimate.columns().keySet());
+    Candidate copy =
+        new Candidate(
+            new SpoolScan(spool.spoolId(), columns, columns),
+            List.of(cheapest),
+            cheapest.distribution,
+            cheapest.estimate,
+            cheapest.busiestFraction,
+            0);
     if (!cheapest.distribution.isSingleton()
         && cheapest.estimate.rowCount() <= MAX_GATHERED_ROW_COUNT) {
       // A second spool on the coordinator lets the readers share one gather.
-      List<Column> columns = List.copyOf(cheapest.estimate.columns().keySet());
-      Candidate copy =
-          new Candidate(
-              new SpoolScan(spool.spoolId(), columns, columns),
-              List.of(cheapest),
-              cheapest.distribution,
-              cheapest.estimate,
-              cheapest.busiestFraction,
-              0);
       sources.add(new Source(ids.allocateId(), copy.addExchange(Distribution.COORDINATOR, model)));
+    }
+    if (readerCount > 1
+        && spool.producer() instanceof Aggregate keys
+        && keys.aggregates().isEmpty()) {
+      // The readers of a set of keys can share one broadcast.
+      sources.add(
+          new Source(
+              ids.allocateId(),
+              copy.addExchange(Distribution.createReplicated(Distribution.ALL_WORKERS), model)));
     }
   }
 

@@ -16,9 +16,11 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.NumberTemplate;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.VectorHasher;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +79,7 @@ final class GenericFunctions {
             types.size() != 1
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
+    table.defineTemplate("key_hash", GenericFunctions::createKeyHash);
     table.defineTemplate("position_bucket", GenericFunctions::createPositionBucket);
     table
         .define(
@@ -164,6 +167,32 @@ final class GenericFunctions {
       }
       buckets[row] = bucket;
     }
+  }
+
+  /** {@code key_hash(x, bitCount)} is the low bits of a hash that agrees with equality. */
+  private static @Nullable Overload createKeyHash(List<SqlType> types) {
+    if (types.size() != 2 || types.getFirst().kind() == TypeKind.UNKNOWN) {
+      return null;
+    }
+    return new Overload(
+            BIGINT,
+            List.of(types.getFirst(), BIGINT),
+            call ->
+                VectorHasher.hashValue(call.getType(0), call.getValue(0))
+                    & ~(-1L << call.getLong(1)))
+        .withFastPath(
+            constants ->
+                !constants.hasValue(1)
+                    ? null
+                    : (arguments, result) -> {
+                      long mask = ~(-1L << constants.getLong(1));
+                      long[] hashes = ((LongVector) result).getValues();
+                      VectorHasher.hashVector(arguments[0], hashes);
+                      for (int row = 0; row < result.getRowCount(); row++) {
+                        hashes[row] &= mask;
+                      }
+                      return true;
+                    });
   }
 
   private static long computeBucket(long position, long width, long modulus) {

@@ -30,14 +30,13 @@ public final class EncodedBatchBuilder {
   }
 
   /** Appends the rows of {@code batch} at {@code rows[offset, offset + count)}. */
-  @SuppressWarnings("ReferenceEquality")
   public void appendSelected(Batch batch, int[] rows, int offset, int count) {
     int capacity = rowCount + count > SMALL_ROW_COUNT ? Batch.MAX_ROW_COUNT : rowCount + count;
     for (int column = 0; column < vectors.length; column++) {
       if (batch.getVector(column) instanceof DictionaryVector encoded
           && (rowCount == 0
               ? encoded.getDictionary().getRowCount() <= MAX_DICTIONARY_SIZE
-              : encoded.getDictionary() == dictionaries[column])) {
+              : hasSameEntries(encoded.getDictionary(), dictionaries[column]))) {
         dictionaries[column] = encoded.getDictionary();
         if (indexes[column].length < capacity) {
           indexes[column] = Arrays.copyOf(indexes[column], Math.max(capacity, SMALL_ROW_COUNT));
@@ -58,6 +57,24 @@ public final class EncodedBatchBuilder {
       vectors[column].appendSelected(batch.getVector(column), rows, offset, count);
     }
     rowCount += count;
+  }
+
+  /** The segments of a table have separate dictionaries, which often hold the same few values. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean hasSameEntries(FlatVector dictionary, @Nullable FlatVector other) {
+    if (dictionary == other) {
+      return true;
+    }
+    if (!(dictionary instanceof TextVector text && other instanceof TextVector otherText)
+        || text.getRowCount() != otherText.getRowCount()) {
+      return false;
+    }
+    for (int row = 0; row < text.getRowCount(); row++) {
+      if (text.isNull(row) != otherText.isNull(row) || !text.equalsRow(row, otherText, row)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public void clear() {
