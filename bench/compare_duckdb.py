@@ -39,6 +39,21 @@ class Timing:
     cpu_seconds: float
 
 
+class JdbcReference:
+    """Another version of DuckDB, from its JDBC driver, which opens the same file."""
+
+    def __init__(self, jar_path: Path, database_path: Path, thread_count: int) -> None:
+        java = Path(os.environ["JAVA_HOME"]) / "bin/java" if "JAVA_HOME" in os.environ else "java"
+        source_path = ROOT_DIRECTORY / "bench/TimeDuckDb.java"
+        arguments = [java, "--enable-native-access=ALL-UNNAMED", "-cp", jar_path, source_path, database_path, str(thread_count)]
+        self.process = subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.version = self.process.stdout.readline().strip()
+
+    def time_query(self, sql: str) -> float:
+        print(" ".join(re.sub("--.*", "", sql).split()), file=self.process.stdin, flush=True)
+        return float(self.process.stdout.readline())
+
+
 def generate_data(directory: Path, shipments_per_day: int) -> None:
     with duckdb.connect(directory / "freight.duckdb") as reference:
         reference.execute(
@@ -111,19 +126,22 @@ def compare_templates(
 ) -> list[str]:
     generator = random.Random(1)
     lines = [f"{len(nodes)} nodes: wall ms (worst), CPU ms | the same for DuckDB {duckdb.__version__} | wall ratio"]
-    speedups = []
+    speedups, second_speedups = [], []
+    second = arguments.second_reference
     mix_cpu_seconds = reference_mix_cpu_seconds = 0.0
     for path in sorted((FREIGHT_DIRECTORY / "queries").glob("*.sql")):
         sql = path.read_text()
         rewritten_path = FREIGHT_DIRECTORY / "reference" / path.name
         reference_sql = rewritten_path.read_text() if rewritten_path.exists() else sql
-        timings, reference_timings = [], []
+        timings, reference_timings, second_seconds = [], [], []
         for _ in range(arguments.warm_ups + arguments.runs):
             parameters = draw_parameters(generator, arguments.shipments_per_day)
             expected_rows, reference_timing = time_query(reference.execute, reference_sql.format(**parameters), time.process_time)
             rows, timing = time_query(server.execute, sql.format(**parameters), lambda: get_cpu_seconds(nodes))
             if rows != expected_rows:
                 sys.exit(f"{path.stem}: wrong result for {parameters}: expected {expected_rows[:3]}, got {rows[:3]}")
+            if second is not None:
+                second_seconds.append(second.time_query(reference_sql.format(**parameters)))
             timings.append(timing)
             reference_timings.append(reference_timing)
         del timings[: arguments.warm_ups], reference_timings[: arguments.warm_ups]
@@ -137,10 +155,16 @@ def compare_templates(
             f" {summary.cpu_seconds * 1e3:.0f} | {reference_summary.wall_seconds * 1e3:.1f}"
             f" {reference_summary.cpu_seconds * 1e3:.0f} | {speedups[-1]:.2f}x"
         )
+        if second is not None:
+            second_median = statistics.median(second_seconds[arguments.warm_ups :])
+            second_speedups.append(second_median / summary.wall_seconds)
+            lines[-1] += f" | DuckDB {second.version} {second_median * 1e3:.1f} {second_speedups[-1]:.2f}x"
     lines.append(
         f"geometric mean {statistics.geometric_mean(speedups):.2f}x, worst {min(speedups):.2f}x;"
         f" core-seconds per query of the mix {mix_cpu_seconds:.3f}, DuckDB {reference_mix_cpu_seconds:.3f}"
     )
+    if second is not None:
+        lines.append(f"DuckDB {second.version}: geometric mean {statistics.geometric_mean(second_speedups):.2f}x, worst {min(second_speedups):.2f}x")
     return lines
 
 
@@ -169,6 +193,7 @@ def main() -> None:
     parser.add_argument("--warm-ups", type=int, default=5, help="checked but untimed runs of each template")
     parser.add_argument("--runs", type=int, default=7)
     parser.add_argument("--port", type=int, default=5544)
+    parser.add_argument("--duckdb-jar", type=Path, help="also times the DuckDB in this JDBC driver; its answers are not read")
     arguments = parser.parse_args()
 
     with tempfile.TemporaryDirectory() as directory_name:
@@ -176,6 +201,7 @@ def main() -> None:
         generate_data(directory, arguments.shipments_per_day)
         # DuckDB's next threads and the node processes inherit the cores.
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-arguments.cores :])
+        arguments.second_reference = arguments.duckdb_jar and JdbcReference(arguments.duckdb_jar, directory / "freight.duckdb", arguments.cores)
         with duckdb.connect(directory / "freight.duckdb", read_only=True, config={"threads": arguments.cores}) as reference:
             for node_count in arguments.nodes:
                 print("\n".join(measure_cluster(directory, node_count, reference, arguments)), flush=True)

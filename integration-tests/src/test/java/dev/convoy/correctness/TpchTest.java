@@ -5,20 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.PlanVariant;
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
-import dev.convoy.testing.Resources;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
-import io.trino.tpch.TpchColumn;
-import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.postgresql.PGConnection;
 
 /**
  * Compares the 22 TPC-H queries with PostgreSQL. The system property {@code tpch.scaleFactor} sets
@@ -40,13 +36,8 @@ final class TpchTest {
       new SqlClient(reference)
           .execute(
               "CREATE INDEX ON lineitem (l_partkey); CREATE INDEX ON lineitem (l_orderkey); CREATE INDEX ON partsupp (ps_partkey); ANALYZE");
-      for (int number = 1; number <= 22; number++) {
-        List<String> statements =
-            List.of(
-                Resources.readText("/io/trino/tpch/queries/q" + number + ".sql")
-                    .replaceAll("--.*", "")
-                    .strip()
-                    .split(";"));
+      for (int number = 1; number <= Tpch.QUERY_COUNT; number++) {
+        List<String> statements = Tpch.readStatements(number);
         for (String definition : statements.subList(0, statements.size() - 1)) {
           new SqlClient(reference).execute(definition);
           new SqlClient(convoy).execute(definition);
@@ -66,34 +57,11 @@ final class TpchTest {
     }
   }
 
-  private static <E extends TpchEntity> void loadTable(TpchTable<E> table, Connection connection)
+  private static void loadTable(TpchTable<?> table, Connection connection)
       throws IOException, SQLException {
-    new SqlClient(connection)
-        .execute(
-            table.getColumns().stream()
-                .map(TpchTest::defineColumn)
-                .collect(
-                    Collectors.joining(", ", "CREATE TABLE " + table.getTableName() + " (", ")")));
-    StringBuilder rows = new StringBuilder();
-    table
-        .createGenerator(SCALE_FACTOR, 1, 1)
-        .forEach(row -> rows.append(row.toLine().replaceFirst("\\|$", "\n")));
-    connection
-        .unwrap(PGConnection.class)
-        .getCopyAPI()
-        .copyIn(
-            "COPY " + table.getTableName() + " FROM STDIN WITH (DELIMITER '|')",
-            new StringReader(rows.toString()));
-  }
-
-  private static String defineColumn(TpchColumn<?> column) {
-    return column.getColumnName()
-        + switch (column.getType().getBase()) {
-          case IDENTIFIER -> " bigint";
-          case INTEGER -> " integer";
-          case DATE -> " date";
-          case DOUBLE -> " numeric(15,2)";
-          case VARCHAR -> " text";
-        };
+    new SqlClient(connection).execute(Tpch.createDefinition(table));
+    StringWriter rows = new StringWriter();
+    Tpch.writeRows(table, SCALE_FACTOR, 1, 1, rows);
+    Tpch.copyRows(connection, table, new StringReader(rows.toString()));
   }
 }

@@ -49,8 +49,10 @@ record OuterScope(Map<Column, Expression> replacements, Map<Column, ValueRange> 
     return new OuterScope(newReplacements, newRanges);
   }
 
-  Expression substitute(Expression expression) {
-    return replacements.isEmpty() ? expression : Expressions.substitute(expression, replacements);
+  Expression substitute(Expression expression, RewriteContext context) {
+    return context.ranges.foldSingleValues(
+        replacements.isEmpty() ? expression : Expressions.substitute(expression, replacements),
+        ranges);
   }
 
   private static void collectEqualities(

@@ -79,7 +79,8 @@ final class PredicatePushdown {
     }
     PlanNode node =
         NodeExpressions.mapExpressions(
-            original, expression -> context.simplifier.simplify(scope.substitute(expression)));
+            original,
+            expression -> context.simplifier.simplify(scope.substitute(expression, context)));
     return switch (node) {
       case Project project -> pushIntoProject(project, conjuncts, scope);
       case Join join -> joins.pushIntoJoin(join, conjuncts, scope);
@@ -112,7 +113,7 @@ final class PredicatePushdown {
   }
 
   List<Expression> simplifyToConjuncts(Expression predicate, OuterScope scope) {
-    return context.simplifier.simplifyToConjuncts(scope.substitute(predicate));
+    return context.simplifier.simplifyToConjuncts(scope.substitute(predicate, context));
   }
 
   /**

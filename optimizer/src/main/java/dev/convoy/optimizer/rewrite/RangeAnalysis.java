@@ -38,6 +38,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.Timestamps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -48,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives constant ranges of columns and expressions. A column with a range is not NULL. */
 final class RangeAnalysis {
+  private static final Set<String> ZONE_FUNCTION_NAMES = Set.of("date", "date_trunc", "+", "-");
+
   private final PlanProperties properties;
   private final EvaluationContext evaluation;
   private final IdentityHashMap<PlanNode, Map<Column, ValueRange>> cache = new IdentityHashMap<>();
@@ -78,19 +81,62 @@ final class RangeAnalysis {
     if (expression instanceof Column column) {
       return ranges.get(column);
     }
+    boolean isMonotonic = isMonotonic(expression);
     ValueRange operandRange =
-        isMonotonic(expression)
-            ? findRange(expression.getOperands().get(getVariableIndex(expression)), ranges)
+        isMonotonic || isZoneFunction(expression)
+            ? findRange(getVariable(expression), ranges)
             : null;
     if (operandRange == null) {
       return null;
     }
     try {
-      return new ValueRange(
-          mapEnd(expression, operandRange.lower()), mapEnd(expression, operandRange.upper()));
+      ValueRange range =
+          new ValueRange(
+              mapEnd(expression, operandRange.lower(), 1),
+              mapEnd(expression, operandRange.upper(), -1));
+      return isMonotonic || mapsInto(expression, operandRange, range) ? range : null;
     } catch (SqlException outOfRange) {
       return null;
     }
+  }
+
+  /**
+   * Replaces the functions that have one value on {@code ranges}, such as the day of a day's
+   * timestamps.
+   */
+  Expression foldSingleValues(Expression expression, Map<Column, ValueRange> ranges) {
+    return ranges.isEmpty()
+        ? expression
+        : Expressions.rewrite(
+            expression,
+            node -> {
+              ValueRange range =
+                  !Predicates.isLeaf(node) && isTemporalType(node.type())
+                      ? findRange(node, ranges)
+                      : null;
+              Object value = range == null ? null : range.findSingleValue();
+              return value == null ? node : new Constant(node.type(), value);
+            });
+  }
+
+  /**
+   * Returns whether constant folding proves that {@code function} is in {@code range} on all of
+   * {@code operandRange}.
+   */
+  private boolean mapsInto(Expression function, ValueRange operandRange, ValueRange range) {
+    Column operand = new Column(0, "operand", getVariable(function).type());
+    List<Expression> conditions =
+        Expressions.getConjuncts(
+            ConstantEvaluator.foldConstants(
+                Expressions.createConjunction(
+                    range.toConjuncts(replaceVariable(function, operand))),
+                evaluation));
+    return conditions.stream()
+        .allMatch(
+            condition -> {
+              ValueRange restriction = findRestriction(condition);
+              return restriction != null && restriction.contains(operandRange);
+            });
   }
 
   /**
@@ -107,9 +153,7 @@ final class RangeAnalysis {
         for (Comparison oriented : List.of(comparison, Predicates.commute(comparison))) {
           Expression operand = oriented.left();
           boolean isTarget =
-              (operand instanceof Cast cast && Predicates.isPure(cast) ? cast.operand() : operand)
-                      instanceof Column column
-                  && targets.contains(column);
+              skipConversions(operand) instanceof Column column && targets.contains(column);
           ValueRange range = isTarget ? findRange(oriented.right(), ranges) : null;
           ValueRange matching = range == null ? null : range.findMatchingRange(oriented.operator());
           if (matching != null) {
@@ -119,6 +163,21 @@ final class RangeAnalysis {
       }
     }
     return inferred;
+  }
+
+  /**
+   * Returns the operand below a cast, or below date and time functions that constant folding can
+   * invert.
+   */
+  private static Expression skipConversions(Expression expression) {
+    if (!Predicates.isPure(expression)) {
+      return expression;
+    }
+    if (isTemporalType(expression.type())
+        && (isMonotonic(expression) || isZoneFunction(expression))) {
+      return skipConversions(getVariable(expression));
+    }
+    return expression instanceof Cast cast ? cast.operand() : expression;
   }
 
   /**
@@ -255,26 +314,76 @@ final class RangeAnalysis {
     };
   }
 
+  /**
+   * Returns whether {@code expression} is a function of one date or time that is monotonic except
+   * in some time zones.
+   */
+  private static boolean isZoneFunction(Expression expression) {
+    return (expression instanceof Cast
+            || (expression instanceof Call call
+                && ZONE_FUNCTION_NAMES.contains(call.function().name())))
+        && isTemporalType(expression.type())
+        && isTemporalType(getVariable(expression).type())
+        && expression.getOperands().stream()
+                .filter(operand -> !(operand instanceof Constant))
+                .count()
+            == 1;
+  }
+
+  private static Expression getVariable(Expression expression) {
+    return expression.getOperands().get(getVariableIndex(expression));
+  }
+
+  private static Expression replaceVariable(Expression expression, Expression replacement) {
+    List<Expression> operands = new ArrayList<>(expression.getOperands());
+    operands.set(getVariableIndex(expression), replacement);
+    return expression.withOperands(operands);
+  }
+
   private static int getVariableIndex(Expression expression) {
     return expression.getOperands().getFirst() instanceof Constant
         ? expression.getOperands().size() - 1
         : 0;
   }
 
-  private ValueRange.@Nullable End mapEnd(Expression expression, ValueRange.@Nullable End end) {
+  /** {@code direction} is 1 for a lower end and -1 for an upper end. */
+  private ValueRange.@Nullable End mapEnd(
+      Expression expression, ValueRange.@Nullable End end, int direction) {
     if (end == null) {
       return null;
     }
-    List<Expression> operands = new ArrayList<>(expression.getOperands());
-    int index = getVariableIndex(expression);
-    operands.set(index, ValueRange.createConstant(operands.get(index).type(), end.value()));
-    Object value = ConstantEvaluator.evaluate(expression.withOperands(operands), evaluation);
+    SqlType type = getVariable(expression).type();
     boolean isInjective =
-        expression instanceof Call call
+        isMonotonic(expression)
+            && expression instanceof Call call
             && !call.function().name().equals("date_trunc")
-            && !(operands.get(1 - index) instanceof Constant(_, Interval interval)
-                && interval.months() != 0);
+            && call.arguments().stream()
+                .noneMatch(
+                    argument ->
+                        argument instanceof Constant(_, Interval interval)
+                            && interval.months() != 0);
+    // The day of a timestamp before midnight is at most the previous day.
+    Object argument =
+        !isInjective
+                && !end.isInclusive()
+                && isTemporalType(type)
+                && isInteriorTime(type, (Long) end.value())
+            ? (Object) ((Long) end.value() + direction)
+            : end.value();
+    Object value =
+        ConstantEvaluator.evaluate(
+            replaceVariable(expression, ValueRange.createConstant(type, argument)), evaluation);
     return value == null ? null : new ValueRange.End(value, end.isInclusive() || !isInjective);
+  }
+
+  private static boolean isInteriorTime(SqlType type, long value) {
+    return type.kind() == TypeKind.DATE
+        ? value > Timestamps.MIN_DATE && value < Timestamps.MAX_DATE
+        : value > Timestamps.MIN_TIMESTAMP && value < Timestamps.MAX_TIMESTAMP;
+  }
+
+  private static boolean isTemporalType(SqlType type) {
+    return isCalendarType(type) || type.kind() == TypeKind.TIMESTAMPTZ;
   }
 
   private static boolean isCalendarType(SqlType type) {

@@ -8,6 +8,8 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.TopNPerKey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class NormalizationTest {
   @Test
@@ -28,6 +30,38 @@ final class NormalizationTest {
         FROM shipments s WHERE s.ship_date BETWEEN '2026-05-10' AND '2026-05-12'""");
     assertThat(plan.selectForms("unnest").listScanFilters())
         .contains("issued_on >= '2026-05-07' AND issued_on <= '2026-05-12'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s.shipped_at::date",
+        "date(%s.shipped_at)",
+        "date_trunc('day', %s.shipped_at)",
+        "date_trunc('day', %s.shipped_at::timestamptz)"
+      })
+  void replacesTheDayOfOneDaysTimestampsByConstant(String dayFormat) {
+    RewrittenPlan plan =
+        rewriteQuery(
+            """
+        SELECT (SELECT count(*) FROM shipments p WHERE %2$s BETWEEN %1$s - INTERVAL '3 days' AND %1$s - INTERVAL '1 day')
+        FROM shipments s WHERE %1$s = DATE '2026-05-10'"""
+                .formatted(dayFormat.formatted("s"), dayFormat.formatted("p")));
+    assertThat(plan.selectForms("unnest").listScanFilters())
+        .containsExactlyInAnyOrder(
+            "shipped_at >= '2026-05-10 00:00:00' AND shipped_at < '2026-05-11 00:00:00'",
+            "shipped_at >= '2026-05-07 00:00:00' AND shipped_at < '2026-05-10 00:00:00'");
+  }
+
+  @Test
+  void propagatesRangesThroughTruncation() {
+    RewrittenPlan plan =
+        rewriteQuery(
+            """
+        SELECT (SELECT count(*) FROM shipments p WHERE date_trunc('month', p.promised_at) = date_trunc('month', s.shipped_at))
+        FROM shipments s WHERE s.shipped_at >= '2026-05-10' AND s.shipped_at < '2026-07-01'""");
+    assertThat(plan.selectForms("unnest").listScanFilters())
+        .contains("promised_at >= '2026-05-01 00:00:00' AND promised_at < '2026-07-01 00:00:00'");
   }
 
   @Test

@@ -21,18 +21,28 @@ import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites {@code f(x) op constant} to a range of {@code x}, which scans can prune by, for a
  * non-decreasing {@code f} of a date or timestamp: {@code t::date = d} becomes {@code t >= d AND t
  * < d + 1}. The bounds are found by binary search, so {@code f} needs no inverse.
+ *
+ * <p>A conversion to or from local time decreases where the zone's offset changes, but never for
+ * arguments that are {@link #MAX_DISORDER} apart. It is rewritten if the comparison is monotonic at
+ * the changes near the bounds.
  */
 final class MonotonicComparisons {
+  private static final long MAX_DISORDER = 3 * Timestamps.MICROSECONDS_PER_DAY;
+
   private MonotonicComparisons() {}
 
   static Expression unwrap(Comparison comparison, EvaluationContext context) {
@@ -70,13 +80,44 @@ final class MonotonicComparisons {
     if (compareAt.applyAsLong(minimum) >= 0 || compareAt.applyAsLong(maximum) <= 0) {
       return comparison;
     }
-    Constant first =
-        new Constant(
-            column.type(), findFirst(minimum, maximum, value -> compareAt.applyAsLong(value) >= 0));
-    Constant end =
-        new Constant(
-            column.type(), findFirst(minimum, maximum, value -> compareAt.applyAsLong(value) > 0));
-    return createRange(comparison.operator(), column, first, end);
+    LongPredicate isAtLeastTarget = value -> compareAt.applyAsLong(value) >= 0;
+    LongPredicate isAboveTarget = value -> compareAt.applyAsLong(value) > 0;
+    long first = findFirst(minimum, maximum, isAtLeastTarget);
+    long end = findFirst(minimum, maximum, isAboveTarget);
+    if (unit == 1
+        && !(isOnlyBound(first, isAtLeastTarget, context.getZone())
+            && isOnlyBound(end, isAboveTarget, context.getZone()))) {
+      return comparison;
+    }
+    return createRange(
+        comparison.operator(),
+        column,
+        new Constant(column.type(), first),
+        new Constant(column.type(), end));
+  }
+
+  /**
+   * Returns whether {@code predicate} keeps its value across the changes of offset near the
+   * timestamp {@code bound}.
+   */
+  private static boolean isOnlyBound(long bound, LongPredicate predicate, ZoneId zone) {
+    long second = Timestamps.MICROSECONDS_PER_SECOND;
+    ZoneOffsetTransition change =
+        zone.getRules().nextTransition(Instant.ofEpochSecond((bound - MAX_DISORDER) / second));
+    for (;
+        change != null && change.toEpochSecond() <= (bound + MAX_DISORDER) / second;
+        change = zone.getRules().nextTransition(change.getInstant())) {
+      // The change as an instant, and as the local times before and after it.
+      for (ZoneOffset offset :
+          List.of(ZoneOffset.UTC, change.getOffsetBefore(), change.getOffsetAfter())) {
+        long point = (change.toEpochSecond() + offset.getTotalSeconds()) * second;
+        if (predicate.test(point - 1) != (point > bound)
+            || predicate.test(point) != (point >= bound)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** The function equals the constant for the arguments in {@code [first, end)}. */
@@ -121,9 +162,7 @@ final class MonotonicComparisons {
    * if any.
    */
   private static @Nullable Column findArgument(Expression expression, EvaluationContext context) {
-    // Local time runs backwards when a zone's offset shrinks.
-    if (expression.type().kind() == TypeKind.TIMESTAMPTZ
-        && !(context.getZone() instanceof ZoneOffset)) {
+    if (!(context.getZone() instanceof ZoneOffset) && !decreasesOnlyAtOffsetChanges(expression)) {
       return null;
     }
     return switch (expression) {
@@ -141,6 +180,20 @@ final class MonotonicComparisons {
               context);
       default -> null;
     };
+  }
+
+  /** Arithmetic in local time, or a conversion of a computed value, may decrease elsewhere too. */
+  private static boolean decreasesOnlyAtOffsetChanges(Expression expression) {
+    boolean dependsOnZone =
+        Stream.concat(Stream.of(expression), expression.getOperands().stream())
+            .anyMatch(part -> part.type().kind() == TypeKind.TIMESTAMPTZ);
+    return !dependsOnZone
+        || switch (expression) {
+          case Cast cast ->
+              cast.operand() instanceof Column || cast.operand().type().kind() == TypeKind.DATE;
+          case Call call -> call.arguments().getLast() instanceof Column;
+          default -> true;
+        };
   }
 
   private static boolean isMonotonic(Call call) {

@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -19,6 +20,7 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.kernel.ComparisonPaths;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.ConstantVector;
@@ -26,6 +28,7 @@ import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +36,11 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks that the fast paths agree with exact row-by-row evaluation on every vector encoding. */
 final class ExpressionCompilerTest {
@@ -145,6 +151,52 @@ final class ExpressionCompilerTest {
             ComparisonOperator.EQUAL, day, new Constant(SqlType.UNKNOWN, "2026-03-04"));
     assertThat(ExpressionFormatter.format(ConstantEvaluator.foldConstants(predicate, CONTEXT)))
         .isEqualTo("moment >= '2026-03-04 00:00:00' AND moment < '2026-03-05 00:00:00'");
+  }
+
+  // St. John's set its clocks back from 00:01 to 23:01 of the previous day, and Apia skipped a day.
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/Berlin, 2026-03-29",
+    "Europe/Berlin, 2026-10-25",
+    "America/St_Johns, 2006-10-29",
+    "Pacific/Apia, 2011-12-30"
+  })
+  void keepsComparisonsOfLocalTimesAcrossOffsetChanges(String zone, LocalDate day) {
+    EvaluationContext context = new EvaluationContext(zone, 0, 0);
+    ExpressionFactory factory = new ExpressionFactory(context);
+    Column instant = new Column(0, "instant", SqlType.TIMESTAMPTZ);
+    long step = Timestamps.MICROSECONDS_PER_HOUR / 2;
+    List<Long> times =
+        LongStream.range(-96, 96)
+            .map(index -> Timestamps.fromDate(day.toEpochDay()) + index * step)
+            .boxed()
+            .toList();
+    for (Expression function :
+        List.of(
+            factory.coerce(MOMENT, SqlType.TIMESTAMPTZ, CoercionContext.EXPLICIT),
+            factory.coerce(instant, SqlType.TIMESTAMP, CoercionContext.EXPLICIT),
+            factory.coerce(instant, SqlType.DATE, CoercionContext.EXPLICIT),
+            factory.createCall(
+                "date_trunc", List.of(new Constant(SqlType.TEXT, "day"), instant)))) {
+      List<Column> input = List.copyOf(Expressions.getColumns(function));
+      Batch batch = new Batch(times.size(), FlatVector.of(input.getFirst().type(), times));
+      Vector results = ExpressionCompiler.compile(function, input, context).evaluate(batch);
+      int rewrittenCount = 0;
+      for (int target = 0; target < times.size(); target++) {
+        Object bound = results.getValue(target);
+        Expression comparison =
+            new Comparison(ComparisonOperator.LESS, function, new Constant(function.type(), bound));
+        Expression folded = ConstantEvaluator.foldConstants(comparison, context);
+        rewrittenCount += folded.equals(comparison) ? 0 : 1;
+        Vector actual = ExpressionCompiler.compile(folded, input, context).evaluate(batch);
+        for (int row = 0; row < times.size(); row++) {
+          assertThat(actual.getValue(row))
+              .as("%s at %d", comparison, times.get(row))
+              .isEqualTo((Long) results.getValue(row) < (Long) bound);
+        }
+      }
+      assertThat(rewrittenCount).isGreaterThan(times.size() / 3);
+    }
   }
 
   private static Object evaluateRow(Expression expression, List<Object> values) {
