@@ -18,7 +18,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -42,9 +41,8 @@ final class CoordinatedAttempt implements BatchSource {
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final Transport transport;
   private final ReplicaSelector selector;
-  private final OptionalInt arbiterId;
   // Counts as load, even if similar workers run the attempt because they hold cached results.
-  private final WorkerLayout assignedLayout;
+  private final ReplicaSelector.Assignment assignment;
   private final CachePlan plan;
   private final NodeAttempt local;
   private final TaskContext task;
@@ -67,19 +65,8 @@ final class CoordinatedAttempt implements BatchSource {
     this.selector = selector;
     List<Fragment> plannedFragments = Fragment.collectFragments(request.plan().root());
     List<Integer> shardIds = getShardIds(request, plannedFragments);
-    arbiterId = selector.findArbiterId(request, shardIds);
-    // The number of exchanges stands in for the cost of the query.
-    OptionalInt position =
-        arbiterId.isEmpty()
-            ? arbiterId
-            : selector
-                .getArbiter()
-                .claimPosition(
-                    arbiterId.getAsInt(),
-                    attemptId,
-                    request.replicaNodeIds().apply(0).size(),
-                    plannedFragments.size());
-    assignedLayout = selector.assignWorkers(request, shardIds, suspicions, position);
+    assignment = selector.assignWorkers(attemptId, request, shardIds, suspicions);
+    WorkerLayout assignedLayout = assignment.layout();
     TrafficCounters cacheCounters = new TrafficCounters();
     try {
       plan =
@@ -92,12 +79,13 @@ final class CoordinatedAttempt implements BatchSource {
                   cacheCounters,
                   waiter);
     } catch (RuntimeException | Error e) {
-      releaseWorkers();
+      selector.releaseWorkers(assignment, CompletableFuture.completedFuture(Map.of()));
       throw e;
     }
     WorkerLayout layout = plan.layout();
     List<Fragment> fragments = Fragment.collectFragments(plan.root());
-    long preparationRoundTripCount = arbiterId.stream().count() + cacheCounters.roundTrips().sum();
+    long preparationRoundTripCount =
+        assignment.arbiterId().stream().count() + cacheCounters.roundTrips().sum();
     Set<Integer> remoteNodeIds = new TreeSet<>();
     fragments.forEach(
         fragment ->
@@ -216,7 +204,11 @@ final class CoordinatedAttempt implements BatchSource {
       }
     } finally {
       local.release();
-      releaseWorkers();
+      selector.releaseWorkers(
+          assignment,
+          hasFailed
+              ? CompletableFuture.completedFuture(Map.of())
+              : collectReports().thenApply(_ -> getShardCpuNanos()));
       plan.listener().finishExecution(isComplete && !hasFailed);
       Runnable stopNodes =
           () ->
@@ -232,9 +224,22 @@ final class CoordinatedAttempt implements BatchSource {
     }
   }
 
-  private void releaseWorkers() {
-    selector.releaseWorkers(assignedLayout);
-    arbiterId.ifPresent(nodeId -> selector.getArbiter().releasePosition(nodeId, attemptId));
+  /** Omits the coordinator, whose time includes the root fragment. */
+  private Map<Integer, Long> getShardCpuNanos() {
+    Map<Integer, Integer> shardCounts = new HashMap<>();
+    plan.layout()
+        .workers()
+        .forEach(
+            worker -> shardCounts.merge(worker.nodeId(), worker.shardIds().size(), Integer::sum));
+    Map<Integer, Long> nanosByNode = new HashMap<>();
+    shardCounts.forEach(
+        (nodeId, shardCount) -> {
+          CompletableFuture<NodeReport> report = remoteReports.get(nodeId);
+          if (report != null && !report.isCompletedExceptionally()) {
+            nanosByNode.put(nodeId, report.join().cpuNanos() / shardCount);
+          }
+        });
+    return nanosByNode;
   }
 
   private void forEachUnreportedNode(IntConsumer action) {

@@ -12,25 +12,28 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a replica for each shard and groups the shards into workers.
  *
- * <p>Among equally loaded replicas, all shards of a query take the same position in their replica
- * lists. Queries then overlap on all of their nodes or on none, whereas with independent choices
- * nearly every wide query waits for some node.
+ * <p>In a large cluster the {@link ReplicaArbiter} chooses. Otherwise, among equally loaded
+ * replicas, all shards of a query take the same position in their replica lists. Queries then
+ * overlap on all of their nodes or on none, whereas with independent choices nearly every wide
+ * query waits for some node.
  */
 final class ReplicaSelector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MIN_ARBITRATED_SHARD_COUNT = 16;
 
-  private final PositionArbiter arbiter;
+  private final ReplicaArbiter arbiter;
   private final ReplicaWeights weights = new ReplicaWeights();
   private final Transport transport;
   private final NodeResources resources;
@@ -40,19 +43,62 @@ final class ReplicaSelector {
 
   ReplicaSelector(Transport transport, NodeResources resources) {
     this.transport = transport;
-    this.arbiter = new PositionArbiter(transport);
+    this.arbiter = new ReplicaArbiter(transport);
     this.resources = resources;
   }
 
+  /** Workers that count as load until {@link #releaseWorkers}, and the arbiter that was asked. */
+  record Assignment(long attemptId, WorkerLayout layout, OptionalInt arbiterId) {}
+
+  /** {@code suspicions} counts this query's failures by node. */
+  Assignment assignWorkers(
+      long attemptId,
+      QueryRequest request,
+      List<Integer> shardIds,
+      Map<Integer, Integer> suspicions) {
+    OptionalInt arbiterId = findArbiterId(request, shardIds);
+    int[] grantedNodeIds =
+        arbiterId.isEmpty()
+            ? null
+            : arbiter.claimReplicas(
+                arbiterId.getAsInt(),
+                attemptId,
+                request.plan().root(),
+                shardIds.stream()
+                    .map(
+                        shardId ->
+                            listCandidates(request.replicaNodeIds().apply(shardId), suspicions))
+                    .toList());
+    return new Assignment(
+        attemptId, createLayout(request, shardIds, suspicions, grantedNodeIds), arbiterId);
+  }
+
   /**
-   * Returns the workers, which count as load until {@link #releaseWorkers}. {@code suspicions}
-   * counts this query's failures by node.
+   * {@code shardCpuNanos} completes with the CPU time per shard by node, or with nothing after a
+   * failure.
    */
-  synchronized WorkerLayout assignWorkers(
+  void releaseWorkers(Assignment assignment, CompletableFuture<Map<Integer, Long>> shardCpuNanos) {
+    assignment
+        .layout()
+        .workers()
+        .forEach(
+            worker ->
+                activeShardCounts.merge(worker.nodeId(), -worker.shardIds().size(), Integer::sum));
+    assignment
+        .arbiterId()
+        .ifPresent(
+            arbiterId -> {
+              var _ =
+                  shardCpuNanos.thenAccept(
+                      nanos -> arbiter.releaseReplicas(arbiterId, assignment.attemptId(), nanos));
+            });
+  }
+
+  private synchronized WorkerLayout createLayout(
       QueryRequest request,
       List<Integer> shardIds,
       Map<Integer, Integer> suspicions,
-      OptionalInt grantedPosition) {
+      int @Nullable [] grantedNodeIds) {
     int localId = transport.getLocalNodeId();
     // A node with a free core for each shard runs the query alone, and nothing is serialized.
     boolean isLocal =
@@ -64,7 +110,7 @@ final class ReplicaSelector {
     Map<Integer, List<Integer>> shardsByNode =
         isLocal
             ? Map.of(localId, shardIds)
-            : spreadShards(request, shardIds, suspicions, grantedPosition);
+            : spreadShards(request, shardIds, suspicions, grantedNodeIds);
     List<WorkerLayout.Worker> workers = new ArrayList<>();
     shardsByNode.forEach(
         (nodeId, shards) -> {
@@ -108,15 +154,17 @@ final class ReplicaSelector {
                             && !weights.isOverloaded(worker.nodeId()))));
   }
 
-  PositionArbiter getArbiter() {
-    return arbiter;
+  /** Returns the {@code replicas} that are not suspect, or all of them if each one is. */
+  private int[] listCandidates(List<Integer> replicas, Map<Integer, Integer> suspicions) {
+    List<Integer> healthy =
+        replicas.stream()
+            .filter(nodeId -> transport.isReachable(nodeId) && getPenalty(nodeId, suspicions) == 0)
+            .toList();
+    return (healthy.isEmpty() ? replicas : healthy).stream().mapToInt(Integer::intValue).toArray();
   }
 
-  /**
-   * Returns the node to ask for a position, if the query is wide and the positions are on different
-   * nodes.
-   */
-  OptionalInt findArbiterId(QueryRequest request, List<Integer> shardIds) {
+  /** Returns the arbiter's node, if the query is wide and its shards share few nodes. */
+  private OptionalInt findArbiterId(QueryRequest request, List<Integer> shardIds) {
     if (shardIds.size() < MIN_ARBITRATED_SHARD_COUNT
         || shardIds.stream()
                 .map(request.replicaNodeIds()::apply)
@@ -128,16 +176,8 @@ final class ReplicaSelector {
     }
     return request.replicaNodeIds().apply(0).reversed().stream()
         .mapToInt(Integer::intValue)
-        .filter(transport::isReachable)
+        .filter(nodeId -> transport.isReachable(nodeId) && getPenalty(nodeId, Map.of()) == 0)
         .findFirst();
-  }
-
-  void releaseWorkers(WorkerLayout layout) {
-    layout
-        .workers()
-        .forEach(
-            worker ->
-                activeShardCounts.merge(worker.nodeId(), -worker.shardIds().size(), Integer::sum));
   }
 
   void recordCoreCount(int nodeId, int coreCount) {
@@ -156,10 +196,10 @@ final class ReplicaSelector {
       QueryRequest request,
       List<Integer> shardIds,
       Map<Integer, Integer> suspicions,
-      OptionalInt grantedPosition) {
+      int @Nullable [] grantedNodeIds) {
     List<List<Integer>> replicaLists =
         shardIds.stream().map(request.replicaNodeIds()::apply).toList();
-    double draw = selectDraw(replicaLists, grantedPosition);
+    double draw = selectDraw(replicaLists);
     int fairShare =
         Math.ceilDiv(
             shardIds.size(),
@@ -169,7 +209,10 @@ final class ReplicaSelector {
     Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
     for (int index = 0; index < shardIds.size(); index++) {
       List<Integer> replicas = replicaLists.get(index);
-      int position = weights.selectPosition(replicas, draw);
+      int position =
+          grantedNodeIds == null
+              ? weights.selectPosition(replicas, draw)
+              : replicas.indexOf(grantedNodeIds[index]);
       int bestNodeId = 0;
       long bestCost = Long.MAX_VALUE;
       for (int offset = 0; offset < replicas.size(); offset++) {
@@ -202,7 +245,7 @@ final class ReplicaSelector {
    * Returns a draw for {@link ReplicaWeights} that falls on the position whose nodes have the least
    * work from this coordinator; ties are broken at random.
    */
-  private double selectDraw(List<List<Integer>> replicaLists, OptionalInt grantedPosition) {
+  private double selectDraw(List<List<Integer>> replicaLists) {
     int positionCount = replicaLists.stream().mapToInt(List::size).max().orElse(1);
     int start = ThreadLocalRandom.current().nextInt(positionCount);
     int best =
@@ -218,8 +261,7 @@ final class ReplicaSelector {
                                         replicas.get(position % replicas.size()), 0))
                             .sum()))
             .orElseThrow();
-    return (grantedPosition.orElse(best) % positionCount + ThreadLocalRandom.current().nextDouble())
-        / positionCount;
+    return (best % positionCount + ThreadLocalRandom.current().nextDouble()) / positionCount;
   }
 
   private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {
