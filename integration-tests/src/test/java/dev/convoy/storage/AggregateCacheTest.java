@@ -38,6 +38,40 @@ class AggregateCacheTest {
   }
 
   @Test
+  void isExactForLongListOfSegments() throws SQLException {
+    try (TestCluster cluster = new TestCluster(1, 1);
+        SqlClient client = new SqlClient(cluster.connect(1))) {
+      client.execute(
+          "CREATE TABLE history (day integer, route integer, amount integer) WITH (sort_key = 'day')");
+      // Compaction leaves segments of this size alone.
+      for (int day = 0; day < 270; day++) {
+        client.execute(
+            "INSERT INTO history SELECT " + day + ", i % 20, i FROM generate_series(1, 66000) i");
+      }
+      for (String change :
+          List.of(
+              "ANALYZE",
+              "DELETE FROM history WHERE day = 100 AND amount = 5",
+              "UPDATE history SET amount = 0 WHERE amount = 7")) {
+        client.execute(change);
+        for (int firstDay = 0; firstDay < 3; firstDay++) {
+          String sql =
+              "SELECT route, count(*), sum(amount) FROM history WHERE day >= "
+                  + firstDay
+                  + " GROUP BY 1 ORDER BY 1";
+          client.execute("SET convoy.enable_cache = off");
+          List<String> expected = client.queryRows(sql);
+          client.execute("SET convoy.enable_cache = on");
+          // The runs build the entries of the runs, build the entry of the list, and read it.
+          for (int run = 0; run < 3; run++) {
+            assertThat(client.queryRows(sql)).as(sql).isEqualTo(expected);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void isExactForEverySnapshot() throws SQLException {
     try (TestCluster cluster = new TestCluster(1, 2);
         SqlClient writer = new SqlClient(cluster.connect(1));

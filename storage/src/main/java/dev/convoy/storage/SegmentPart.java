@@ -6,8 +6,6 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
 import java.nio.IntBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -20,14 +18,12 @@ final class SegmentPart implements SplittableScan.Part {
   private final StoredSegment stored;
   private final ScanFilter filter;
   private final Visibility visibility;
-  private final ScanTask task;
   private SplittableScan.@Nullable PartKey key;
 
-  SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility, ScanTask task) {
+  SegmentPart(StoredSegment stored, ScanFilter filter, Visibility visibility) {
     this.stored = stored;
     this.filter = filter;
     this.visibility = visibility;
-    this.task = task;
   }
 
   @Override
@@ -117,33 +113,7 @@ final class SegmentPart implements SplittableScan.Part {
         && getStoredRowCount() < CompactionPlanner.SMALL_ROW_COUNT;
   }
 
-  @Override
-  public BatchSource openDeletedRows() {
-    TableScan scan = open(false);
-    scan.selectDeletedRows();
-    return scan;
-  }
-
-  @Override
-  public TableScan open(boolean appliesKeyFilters) {
-    ScanRequest request = filter.getRequest();
-    ScanFilter partFilter =
-        appliesKeyFilters || request.keyFilters().isEmpty()
-            ? filter
-            : new ScanFilter(
-                new ScanRequest(
-                    request.table(),
-                    request.columns(),
-                    request.ordinals(),
-                    request.outputCount(),
-                    request.filter(),
-                    List.of(),
-                    request.context()));
-    // The parent scan holds the pin.
-    return new TableScan(
-        partFilter,
-        visibility,
-        new StoredTable.Contents(List.of(stored), new Batch(0), () -> {}),
-        task);
+  StoredSegment getStored() {
+    return stored;
   }
 }

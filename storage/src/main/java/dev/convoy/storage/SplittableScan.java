@@ -36,15 +36,6 @@ public interface SplittableScan extends BatchSource {
      * rows.
      */
     boolean isTransient();
-
-    /**
-     * Reads the rows. Only without the request's key filters are they exactly those that the key
-     * identifies.
-     */
-    BatchSource open(boolean appliesKeyFilters);
-
-    /** Reads the rows that {@code open(false)} omits only because they are deleted. */
-    BatchSource openDeletedRows();
   }
 
   /**
@@ -78,4 +69,18 @@ public interface SplittableScan extends BatchSource {
    * those that may match.
    */
   List<Part> detachParts(int minRowCount);
+
+  /** Returns whether a runtime filter lists few enough keys to search for each. */
+  boolean searchesJoinKeys();
+
+  /**
+   * Reads parts of this scan. Only without the request's key filters are the rows exactly those
+   * that the parts' keys identify.
+   */
+  BatchSource openParts(List<Part> parts, boolean appliesKeyFilters);
+
+  /**
+   * Reads the rows that {@link #openParts} without key filters omits only because they are deleted.
+   */
+  BatchSource openDeletedRows(Part part);
 }

@@ -7,6 +7,7 @@ import dev.convoy.storage.segment.Segment;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -76,9 +77,39 @@ final class TableScan implements SplittableScan {
     return new Batch(segment.getRowCount(), vectors);
   }
 
-  /** Makes this unread scan return the segments' deleted rows instead of their visible ones. */
-  void selectDeletedRows() {
-    scanner.selectDeletedRows();
+  @Override
+  public boolean searchesJoinKeys() {
+    return filter.getRequest().keyFilters().stream()
+        .anyMatch(keyFilter -> keyFilter.filter().getKeys() != null);
+  }
+
+  @Override
+  public TableScan openParts(List<Part> parts, boolean appliesKeyFilters) {
+    ScanRequest request = filter.getRequest();
+    ScanFilter partFilter =
+        appliesKeyFilters || request.keyFilters().isEmpty()
+            ? filter
+            : new ScanFilter(
+                new ScanRequest(
+                    request.table(),
+                    request.columns(),
+                    request.ordinals(),
+                    request.outputCount(),
+                    request.filter(),
+                    List.of(),
+                    request.context()));
+    List<StoredSegment> stored =
+        parts.stream().map(part -> ((SegmentPart) part).getStored()).toList();
+    // This scan holds the pin.
+    return new TableScan(
+        partFilter, visibility, new StoredTable.Contents(stored, new Batch(0), () -> {}), task);
+  }
+
+  @Override
+  public BatchSource openDeletedRows(Part part) {
+    TableScan scan = openParts(List.of(part), false);
+    scan.scanner.selectDeletedRows();
+    return scan;
   }
 
   @Override
@@ -89,7 +120,7 @@ final class TableScan implements SplittableScan {
       if (stored.segment().getRowCount() < minRowCount) {
         remaining.add(stored);
       } else if (scanner.isCandidate(stored)) {
-        parts.add(new SegmentPart(stored, filter, visibility, task));
+        parts.add(new SegmentPart(stored, filter, visibility));
       }
     }
     segments = remaining;

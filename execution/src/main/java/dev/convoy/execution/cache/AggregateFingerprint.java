@@ -29,7 +29,7 @@ import java.util.function.Function;
  * @param steps the table and its ordinals, then each operator, with columns numbered in order of
  *     definition
  */
-record AggregateFingerprint(List<Object> steps, String timeZone, boolean hasRuntimeFilters) {
+record AggregateFingerprint(List<Object> steps, String timeZone) {
   /**
    * Returns the fingerprint of {@code aggregate}, whose input is {@code scan} under {@code
    * operators}, lowest first.
@@ -73,7 +73,7 @@ record AggregateFingerprint(List<Object> steps, String timeZone, boolean hasRunt
               filter == null ? null : rename.apply(filter),
               List.of()));
     }
-    return new AggregateFingerprint(steps, context.timeZone(), !scan.runtimeFilters().isEmpty());
+    return new AggregateFingerprint(steps, context.timeZone());
   }
 
   /**

@@ -18,28 +18,32 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.SplittableScan;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregation over projections and filters of a scan, computed by merging cached results.
  *
- * <p>An aggregation with few groups has an entry per segment, and one more that merges a shard's
- * segments without deletes, so a repeated window costs one entry. One with many groups gains little
- * from merging segments, so it has only two entries per shard: for the segments with deletes, and
- * for the others.
+ * <p>A shard's segments form two lists: those that writes change, and the others. An entry covers a
+ * whole list, a <em>run</em> of a long list, or one segment of a short list. The ids of the
+ * segments decide where runs end, so a changed segment or a moved window affects only its own run.
+ * A miss costs more than no cache, so an entry is built on its second request, and only if entries
+ * of its size have had few enough groups. Runs are built at once.
  */
 public final class CachedAggregation {
   private static final int MIN_SEGMENT_ROW_COUNT = 1 << 13;
+  private static final int MEAN_RUN_LENGTH = 64;
+  private static final int MAX_SHORT_LIST_LENGTH = 4 * MEAN_RUN_LENGTH;
   // Merging a group costs about as much as aggregating four rows, so this halves the work.
-  private static final int MIN_ROWS_PER_GROUP = 8;
+  private static final int MIN_ROWS_PER_MERGED_GROUP = 8;
+  // An entry for a whole list is often returned without merging.
+  private static final int MIN_ROWS_PER_LIST_GROUP = 2;
 
   private final Aggregate aggregate;
   private final Scan scan;
@@ -47,14 +51,71 @@ public final class CachedAggregation {
   private final NodeCache cache;
   private final OperatorContext context;
   private final AggregateFingerprint fingerprint;
-  private final List<Supplier<BatchSource>> entries = new ArrayList<>();
-  private final List<Supplier<BatchSource>> uncachedParts = new ArrayList<>();
-  // Set once a segment was read with runtime filters. Merged results are then incomplete.
-  private boolean hasFilteredPart;
 
-  private record EntryKey(AggregateFingerprint fingerprint, List<SplittableScan.PartKey> parts) {
-    long estimateBytes() {
-      return parts.stream().mapToLong(SplittableScan.PartKey::estimateBytes).sum();
+  /** {@code parts} omit the visibility, so that an entry replaces the one from before a delete. */
+  private record EntryKey(AggregateFingerprint fingerprint, List<SplittableScan.PartKey> parts) {}
+
+  /**
+   * The sources that together cover some segments: partial results, and rows that are not
+   * aggregated yet.
+   */
+  private record Cover(List<Supplier<BatchSource>> partials, List<Supplier<BatchSource>> rows) {
+    Cover() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  /** Segments of one shard that one entry may cover. */
+  private final class Span {
+    final SplittableScan shardScan;
+    final List<SplittableScan.Part> parts;
+    final List<SplittableScan.PartKey> version;
+    final EntryKey key;
+    final long rowCount;
+
+    Span(SplittableScan shardScan, List<SplittableScan.Part> parts) {
+      this.shardScan = shardScan;
+      this.parts = parts;
+      version = parts.stream().map(SplittableScan.Part::getKey).toList();
+      key =
+          new EntryKey(
+              fingerprint, version.stream().map(SplittableScan.PartKey::removeVisibility).toList());
+      rowCount = parts.stream().mapToLong(SplittableScan.Part::getStoredRowCount).sum();
+    }
+
+    @Nullable Supplier<BatchSource> findEntry() {
+      RecordedRows cached = cache.findRows(key, version);
+      return cached == null ? null : () -> cached.openReader(aggregate.getOutputColumns());
+    }
+
+    boolean hasFewGroups(int minRowsPerGroup) {
+      return cache.getRowsPerGroup(fingerprint, rowCount) >= minRowsPerGroup;
+    }
+
+    boolean recordRequest() {
+      return cache.recordRequest(31 * fingerprint.hashCode() + version.hashCode());
+    }
+
+    BatchSource aggregateSegments(boolean appliesKeyFilters) {
+      return aggregateRows(shardScan.openParts(parts, appliesKeyFilters));
+    }
+
+    BatchSource recordEntry(BatchSource groups) {
+      return new RecordingSource(
+          groups,
+          context.createReservation(),
+          cache.getMaxEntryBytes(),
+          (recorded, groupCount) -> {
+            cache.recordRowsPerGroup(
+                fingerprint, rowCount, recorded == null ? 0 : rowCount / Math.max(1, groupCount));
+            if (recorded != null) {
+              cache.putRows(
+                  key,
+                  version,
+                  version.stream().mapToLong(SplittableScan.PartKey::estimateBytes).sum(),
+                  recorded);
+            }
+          });
     }
   }
 
@@ -98,9 +159,6 @@ public final class CachedAggregation {
     }
     CachedAggregation aggregation =
         new CachedAggregation(aggregate, scan, operators, cache, context);
-    if (aggregation.isBypassed()) {
-      return null;
-    }
     List<BatchSource> openScans = new ArrayList<>();
     return Concatenation.defer(
         () -> {
@@ -111,115 +169,96 @@ public final class CachedAggregation {
   }
 
   private BatchSource aggregateScans(List<BatchSource> scans) {
-    boolean hasManyGroups = cache.hasManyGroups(fingerprint);
+    Cover cover = new Cover();
     for (BatchSource shardScan : scans) {
-      if (shardScan instanceof SplittableScan splittable) {
-        addParts(splittable.detachParts(MIN_SEGMENT_ROW_COUNT), hasManyGroups);
+      // Entries ignore runtime filters, which does not pay in a search for a few keys.
+      if (shardScan instanceof SplittableScan splittable && !splittable.searchesJoinKeys()) {
+        splittable.detachParts(MIN_SEGMENT_ROW_COUNT).stream()
+            .collect(Collectors.groupingBy(part -> part.hasDeleteMarks() || part.isTransient()))
+            .values()
+            .forEach(parts -> coverList(new Span(splittable, parts), cover));
       }
     }
-    // The scans come last, because closing one invalidates its parts.
-    Supplier<BatchSource> remainder =
-        () ->
-            aggregateRows(
-                concatenate(
-                    List.of(() -> concatenate(uncachedParts), () -> Concatenation.of(scans))));
-    List<Supplier<BatchSource>> partials =
-        Stream.concat(entries.stream(), Stream.of(remainder)).toList();
     // Returning the few groups of the recent rows twice is cheaper than merging all groups.
     boolean mayRepeatGroups =
         aggregate.isPartial()
             && !aggregate.keys().isEmpty()
-            && entries.size() == 1
-            && uncachedParts.isEmpty();
-    return entries.isEmpty() || mayRepeatGroups ? concatenate(partials) : mergePartials(partials);
+            && cover.partials().size() == 1
+            && cover.rows().isEmpty();
+    // The scans come last, because closing one invalidates its parts.
+    cover.rows().add(() -> Concatenation.of(scans));
+    return mayRepeatGroups ? concatenate(listPartials(cover)) : mergeCover(cover);
   }
 
-  private void addParts(List<SplittableScan.Part> parts, boolean hasManyGroups) {
-    Map<Boolean, List<SplittableScan.Part>> byDeletes =
-        parts.stream()
-            .collect(
-                Collectors.partitioningBy(part -> part.getKey().deletedPositions().capacity() > 0));
-    List<SplittableScan.Part> stable = requireNonNull(byDeletes.get(false));
-    List<SplittableScan.Part> changing = requireNonNull(byDeletes.get(true));
-    if (hasManyGroups) {
-      for (List<SplittableScan.Part> group : List.of(stable, changing)) {
-        addIfRepeated(
-            group,
-            () ->
-                readEntry(
-                    group,
-                    () -> aggregateRows(concatenate(openParts(group, false))),
-                    Long.MAX_VALUE));
+  private void coverList(Span list, Cover cover) {
+    Supplier<BatchSource> entry = list.findEntry();
+    if (entry != null) {
+      cover.partials().add(entry);
+    } else if (list.parts.size() > MAX_SHORT_LIST_LENGTH) {
+      coverLongList(list, cover);
+    } else if (list.hasFewGroups(
+            scan.runtimeFilters().isEmpty() ? MIN_ROWS_PER_LIST_GROUP : MIN_ROWS_PER_MERGED_GROUP)
+        && list.recordRequest()) {
+      Cover segments = new Cover();
+      coverSegments(list, false, segments);
+      cover.partials().add(() -> list.recordEntry(mergeCover(segments)));
+    } else {
+      coverSegments(list, true, cover);
+    }
+  }
+
+  private void coverLongList(Span list, Cover cover) {
+    Cover runs = new Cover();
+    boolean isEveryRunCached = true;
+    for (int start = 0, end = 1; end <= list.parts.size(); end++) {
+      if (end == list.parts.size()
+          || VectorHasher.hashLong(list.parts.get(end - 1).getSegmentId()) % MEAN_RUN_LENGTH == 0) {
+        Span run = new Span(list.shardScan, list.parts.subList(start, end));
+        Supplier<BatchSource> entry = run.findEntry();
+        isEveryRunCached &= entry != null;
+        runs.partials().add(entry != null ? entry : () -> buildRun(run));
+        start = end;
       }
-      return;
     }
-    changing.forEach(part -> addIfRepeated(List.of(part), () -> readPart(part)));
-    List<Supplier<BatchSource>> stablePartials =
-        stable.stream().<Supplier<BatchSource>>map(part -> () -> readPart(part)).toList();
-    if (stable.size() > 1) {
-      entries.add(() -> readEntry(stable, () -> mergePartials(stablePartials), Long.MAX_VALUE));
+    if (isEveryRunCached && list.hasFewGroups(MIN_ROWS_PER_LIST_GROUP)) {
+      cover.partials().add(() -> list.recordEntry(mergeCover(runs)));
     } else {
-      entries.addAll(stablePartials);
+      cover.partials().addAll(runs.partials());
     }
   }
 
-  /**
-   * Uses {@code entry} only from the second request for {@code parts} on, since a miss costs more
-   * than no cache.
-   */
-  private void addIfRepeated(List<SplittableScan.Part> parts, Supplier<BatchSource> entry) {
-    if (!parts.isEmpty() && cache.recordRequest(createKey(parts))) {
-      entries.add(entry);
-    } else {
-      uncachedParts.addAll(openParts(parts, true));
+  private BatchSource buildRun(Span run) {
+    return run.hasFewGroups(MIN_ROWS_PER_LIST_GROUP)
+        ? run.recordEntry(run.aggregateSegments(false))
+        : run.aggregateSegments(true);
+  }
+
+  private void coverSegments(Span list, boolean appliesKeyFilters, Cover cover) {
+    List<SplittableScan.Part> uncached = new ArrayList<>();
+    for (SplittableScan.Part part : list.parts) {
+      Span segment = new Span(list.shardScan, List.of(part));
+      Supplier<BatchSource> entry = segment.findEntry();
+      if (list.parts.size() == 1 || !segment.hasFewGroups(MIN_ROWS_PER_MERGED_GROUP)) {
+        uncached.add(part);
+      } else if (entry != null) {
+        cover.partials().add(entry);
+      } else if (segment.recordRequest()) {
+        cover.partials().add(() -> segment.recordEntry(segment.aggregateSegments(false)));
+      } else {
+        uncached.add(part);
+      }
+    }
+    if (!uncached.isEmpty()) {
+      cover.rows().add(() -> list.shardScan.openParts(uncached, appliesKeyFilters));
     }
   }
 
-  private static List<Supplier<BatchSource>> openParts(
-      List<SplittableScan.Part> parts, boolean appliesKeyFilters) {
-    return parts.stream()
-        .<Supplier<BatchSource>>map(part -> () -> part.open(appliesKeyFilters))
-        .toList();
-  }
-
-  private EntryKey createKey(List<SplittableScan.Part> parts) {
-    return new EntryKey(fingerprint, parts.stream().map(SplittableScan.Part::getKey).toList());
-  }
-
-  private BatchSource readPart(SplittableScan.Part part) {
-    if (isBypassed()) {
-      hasFilteredPart = true;
-      return aggregateRows(part.open(true));
+  private List<Supplier<BatchSource>> listPartials(Cover cover) {
+    List<Supplier<BatchSource>> partials = new ArrayList<>(cover.partials());
+    if (!cover.rows().isEmpty()) {
+      partials.add(() -> aggregateRows(concatenate(cover.rows())));
     }
-    return readEntry(
-        List.of(part),
-        () -> aggregateRows(part.open(false)),
-        part.getStoredRowCount() / MIN_ROWS_PER_GROUP);
-  }
-
-  /** Entries ignore runtime filters, which does not pay if there are many groups. */
-  private boolean isBypassed() {
-    return fingerprint.hasRuntimeFilters() && cache.hasManyGroups(fingerprint);
-  }
-
-  private BatchSource readEntry(
-      List<SplittableScan.Part> parts, Supplier<BatchSource> computation, long maxGroupCount) {
-    EntryKey key = createKey(parts);
-    RecordedRows cached = cache.findRows(key);
-    if (cached != null) {
-      return cached.openReader(aggregate.getOutputColumns());
-    }
-    return new RecordingSource(
-        computation.get(),
-        context.createReservation(),
-        cache.getMaxEntryBytes(),
-        (rows, groupCount) -> {
-          if (groupCount > maxGroupCount) {
-            cache.markManyGroups(fingerprint);
-          } else if (rows != null && !hasFilteredPart) {
-            cache.putRows(key, key.estimateBytes(), rows);
-          }
-        });
+    return partials;
   }
 
   private static BatchSource concatenate(List<Supplier<BatchSource>> sources) {
@@ -242,7 +281,11 @@ public final class CachedAggregation {
     return AggregateOperator.create(aggregate, source, context);
   }
 
-  private BatchSource mergePartials(List<Supplier<BatchSource>> partials) {
+  private BatchSource mergeCover(Cover cover) {
+    BatchSource partials = concatenate(listPartials(cover));
+    if (cover.partials().isEmpty()) {
+      return partials;
+    }
     List<AggregateCall> calls =
         aggregate.aggregates().stream()
             .map(
@@ -252,10 +295,9 @@ public final class CachedAggregation {
                         requireNonNull(call.findMergingName()),
                         List.of(call.output())))
             .toList();
-
     // Never partial: that would pass groups through unmerged, because the first segment's groups
     // are all new.
     return AggregateOperator.create(
-        new Aggregate(aggregate, aggregate.keys(), calls, false), concatenate(partials), context);
+        new Aggregate(aggregate, aggregate.keys(), calls, false), partials, context);
   }
 }

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param rows the coordinator's piece, or null
  */
 record CachedResult(
-    long resultId,
-    Digest inputDigest,
-    @Nullable WorkerLayout layout,
-    @Nullable RecordedRows rows) {}
+    long resultId, Digest inputDigest, @Nullable WorkerLayout layout, @Nullable RecordedRows rows) {
+  /** Returns whether the workers of {@code readers} can read the pieces. */
+  boolean isReadableBy(WorkerLayout readers) {
+    return layout == null || layout.withCoordinator(readers.coordinatorNodeId()).equals(readers);
+  }
+}

@@ -115,7 +115,7 @@ final class InputChecker {
     Inputs inputs = RecordCodec.decode(request.encodedInputs(), Inputs.class);
     Set<Long> missingResultIds =
         request.pieces().stream()
-            .filter(piece -> cache.findRows(piece) == null)
+            .filter(piece -> cache.findPiece(piece) == null)
             .map(PieceDirective.PieceKey::resultId)
             .collect(Collectors.toSet());
     Reply sum =

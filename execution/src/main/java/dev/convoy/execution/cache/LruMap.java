@@ -30,7 +30,7 @@ final class LruMap<K, V> {
     }
   }
 
-  synchronized void remove(K key) {
+  private void remove(K key) {
     Entry<V> removed = entries.remove(key);
     usedBytes -= removed == null ? 0 : removed.byteCount();
   }

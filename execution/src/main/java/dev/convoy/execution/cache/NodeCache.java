@@ -8,21 +8,32 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCache {
   private static final int MIN_ENTRY_COUNT = 16;
   private static final int ENTRY_OVERHEAD_BYTES = 512;
-  // The digests, the verdicts and the directory each get one part in this many.
+  // The digests, the reductions and the directory each get one part in this many.
   private static final int BOOKKEEPING_DIVISOR = 16;
-  // Compaction may enlarge the segments, so a verdict on an aggregation expires.
-  private static final long VERDICT_NANOS = TimeUnit.MINUTES.toNanos(10);
+  // The data or the filter may change, so a measured reduction expires.
+  private static final long REDUCTION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final long capacityBytes;
-  private final LruMap<Object, RecordedRows> rows;
-  private final LruMap<AggregateFingerprint, Long> verdictNanos;
+  private final LruMap<Object, Entry> rows;
+  private final LruMap<ReductionKey, Reduction> reductions;
   private final LruMap<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
   private final int[] requestedHashes = new int[1 << 14];
+
+  private record Entry(Object version, RecordedRows rows) {}
+
+  /** Row counts within a factor of four share a key. */
+  private record ReductionKey(AggregateFingerprint fingerprint, int sizeClass) {
+    static ReductionKey of(AggregateFingerprint fingerprint, long rowCount) {
+      return new ReductionKey(fingerprint, Long.numberOfLeadingZeros(rowCount) / 2);
+    }
+  }
+
+  private record Reduction(long rowsPerGroup, long nanos) {}
 
   public NodeCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     rows = new LruMap<>(capacityBytes - 3 * getBookkeepingBytes());
-    verdictNanos = new LruMap<>(getBookkeepingBytes());
+    reductions = new LruMap<>(getBookkeepingBytes());
     segmentDigests = new LruMap<>(getBookkeepingBytes());
   }
 
@@ -43,42 +54,58 @@ public final class NodeCache {
     return segmentDigests;
   }
 
-  @Nullable RecordedRows findRows(Object key) {
-    return rows.find(key);
-  }
-
-  /** {@code keyBytes} is the size of the variable part of {@code key}. */
-  void putRows(Object key, long keyBytes, RecordedRows recorded) {
-    rows.put(key, recorded, ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount());
-  }
-
-  void removeRows(Object key) {
-    rows.remove(key);
+  /** Returns the rows of {@code key}, if they were stored with an equal {@code version}. */
+  @Nullable RecordedRows findRows(Object key, Object version) {
+    Entry entry = rows.find(key);
+    return entry != null && entry.version().equals(version) ? entry.rows() : null;
   }
 
   /**
-   * Records a request for {@code key}, and returns whether it is cached or was probably requested
-   * before.
+   * Replaces any other version. {@code keyBytes} is the size of the variable parts of {@code key}
+   * and {@code version}.
    */
-  boolean recordRequest(Object key) {
-    int hash = key.hashCode();
+  void putRows(Object key, Object version, long keyBytes, RecordedRows recorded) {
+    rows.put(
+        key,
+        new Entry(version, recorded),
+        ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount());
+  }
+
+  @Nullable RecordedRows findPiece(PieceDirective.PieceKey key) {
+    return findRows(key, key);
+  }
+
+  void putPiece(PieceDirective.PieceKey key, RecordedRows piece) {
+    putRows(key, key, 0, piece);
+  }
+
+  /**
+   * Records a request for the entry with {@code hash}, and returns whether it was probably
+   * requested before.
+   */
+  boolean recordRequest(int hash) {
     int slot = (int) VectorHasher.hashLong(hash) & (requestedHashes.length - 1);
     // A lost update only changes when an entry is built.
-    boolean isRepeated = requestedHashes[slot] == hash || rows.find(key) != null;
+    boolean isRepeated = requestedHashes[slot] == hash;
     requestedHashes[slot] = hash;
     return isRepeated;
   }
 
-  /**
-   * Records that the aggregation with {@code fingerprint} has too many groups to cache them per
-   * segment.
-   */
-  void markManyGroups(AggregateFingerprint fingerprint) {
-    verdictNanos.put(fingerprint, System.nanoTime(), 2 * ENTRY_OVERHEAD_BYTES);
+  /** Records how much an aggregation reduced {@code rowCount} stored rows. */
+  void recordRowsPerGroup(AggregateFingerprint fingerprint, long rowCount, long rowsPerGroup) {
+    reductions.put(
+        ReductionKey.of(fingerprint, rowCount),
+        new Reduction(rowsPerGroup, System.nanoTime()),
+        2 * ENTRY_OVERHEAD_BYTES);
   }
 
-  boolean hasManyGroups(AggregateFingerprint fingerprint) {
-    Long nanos = verdictNanos.find(fingerprint);
-    return nanos != null && System.nanoTime() - nanos < VERDICT_NANOS;
+  /**
+   * Returns what was recently recorded for a similar {@code rowCount}, or else the largest long.
+   */
+  long getRowsPerGroup(AggregateFingerprint fingerprint, long rowCount) {
+    Reduction reduction = reductions.find(ReductionKey.of(fingerprint, rowCount));
+    return reduction == null || System.nanoTime() - reduction.nanos() > REDUCTION_NANOS
+        ? Long.MAX_VALUE
+        : reduction.rowsPerGroup();
   }
 }

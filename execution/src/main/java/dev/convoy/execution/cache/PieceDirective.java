@@ -57,11 +57,11 @@ public record PieceDirective(
               : cache.getMaxEntryBytes() / sharingCount,
           (rows, _) -> {
             if (rows != null) {
-              cache.putRows(key, 0, rows);
+              cache.putPiece(key, rows);
             }
           });
     }
-    RecordedRows rows = cache.findRows(key);
+    RecordedRows rows = cache.findPiece(key);
     if (rows == null) {
       // The coordinator retries after this state, without cached results.
       throw new SqlException(

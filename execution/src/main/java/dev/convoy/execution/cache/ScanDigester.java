@@ -61,13 +61,13 @@ final class ScanDigester {
       }
       Digest sum = Digest.EMPTY;
       for (SplittableScan.Part part : splittable.detachParts(0)) {
-        sum = sum.add(digestPart(part, scan));
+        sum = sum.add(digestPart(part, splittable, scan));
       }
       return sum.add(rowDigester.digestRows(rows));
     }
   }
 
-  private Digest digestPart(SplittableScan.Part part, Scan scan) {
+  private Digest digestPart(SplittableScan.Part part, SplittableScan shardScan, Scan scan) {
     boolean countsByValues = part.isTransient() || part.hasLaterRows();
     if (!countsByValues && !part.hasDeleteMarks()) {
       return digestIdentity(part);
@@ -85,8 +85,9 @@ final class ScanDigester {
     }
     Digest digest =
         countsByValues
-            ? rowDigester.digestRows(part.open(false))
-            : digestIdentity(part).subtract(rowDigester.digestRows(part.openDeletedRows()));
+            ? rowDigester.digestRows(shardScan.openParts(List.of(part), false))
+            : digestIdentity(part)
+                .subtract(rowDigester.digestRows(shardScan.openDeletedRows(part)));
     segmentDigests.put(key, new SegmentDigest(rows, digest), ENTRY_BYTES + rows.estimateBytes());
     return digest;
   }

@@ -99,7 +99,11 @@ public final class SubplanCache {
     if (repeated.isEmpty()) {
       return uncached;
     }
-    WorkerLayout layout = selectLayout(repeated, reply, proposedLayout, isUsable);
+    WorkerLayout holders = reply.holders();
+    WorkerLayout layout =
+        holders != null && isUsable.test(holders)
+            ? holders.withCoordinator(proposedLayout.coordinatorNodeId())
+            : proposedLayout;
     Map<Digest, Scan> scans = new LinkedHashMap<>();
     repeated.forEach(subplan -> scans.putAll(subplan.scans()));
     InputChecker.Reply checked =
@@ -145,30 +149,13 @@ public final class SubplanCache {
     return requireNonNull(reply.advice().get(subplan.fingerprint())).result();
   }
 
-  private static WorkerLayout selectLayout(
-      List<Subplan> repeated,
-      SubplanDirectory.Reply reply,
-      WorkerLayout proposedLayout,
-      Predicate<WorkerLayout> isUsable) {
-    for (Subplan subplan : repeated) {
-      CachedResult result = findResult(subplan, reply);
-      WorkerLayout holders = result == null ? null : result.layout();
-      if (holders != null && isUsable.test(holders)) {
-        return holders.withCoordinator(proposedLayout.coordinatorNodeId());
-      }
-    }
-    return proposedLayout;
-  }
-
   /** Returns, by node, the pieces of the results that the workers of {@code layout} should hold. */
   private static Map<Integer, List<PieceDirective.PieceKey>> listPieces(
       List<Subplan> repeated, SubplanDirectory.Reply reply, WorkerLayout layout) {
     Map<Integer, List<PieceDirective.PieceKey>> pieces = new HashMap<>();
     for (Subplan subplan : repeated) {
       CachedResult result = findResult(subplan, reply);
-      if (result != null
-          && result.layout() != null
-          && SubplanSelection.isReadable(result, layout)) {
+      if (result != null && result.layout() != null && result.isReadableBy(layout)) {
         PieceDirective directive =
             PieceDirective.create(subplan, subplan.node(), result.resultId(), false);
         for (int workerIndex : layout.getWorkerIndexes(subplan.placement())) {

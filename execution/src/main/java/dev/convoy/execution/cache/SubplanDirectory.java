@@ -1,11 +1,15 @@
 package dev.convoy.execution.cache;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +36,12 @@ final class SubplanDirectory {
   private static final int MAX_VOLATILITY = 8;
   // At the highest volatility, only one request in this many checks the inputs.
   private static final int SAMPLING_INTERVAL = 8;
-  private static final int MAX_RESULT_COUNT = 6;
+  // Executions that overlap would queue on the holders of one result, so it gets copies on other
+  // workers. Later the oldest
+  // copy is replaced now and then, which follows the changing load of the nodes.
+  private static final int MAX_COPY_COUNT = 3;
+  private static final int OVERLAPS_PER_NEW_COPY = 4;
+  private static final int OVERLAPS_PER_REPLACED_COPY = 64;
   private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final int STATE_BYTES = 256;
   private static final int WORKER_BYTES = 64;
@@ -43,14 +52,17 @@ final class SubplanDirectory {
   /** {@code layout} holds the workers that the coordinator would choose without the cache. */
   record Lookup(List<Digest> fingerprints, WorkerLayout layout) {}
 
-  /** {@code advice} omits the subplans whose inputs are not worth checking. */
-  record Reply(Digest seed, Map<Digest, Advice> advice) {}
+  /**
+   * {@code advice} omits the subplans whose inputs are not worth checking. {@code holders} are the
+   * workers that hold the pieces of its results.
+   */
+  record Reply(Digest seed, Map<Digest, Advice> advice, @Nullable WorkerLayout holders) {}
 
   /**
    * What is known about one subplan.
    *
    * @param isRejected whether its result was recently too large, incomplete or evicted
-   * @param result a result that suits the coordinator's workers
+   * @param result a result from a coordinator, or from the holders in the reply
    */
   record Advice(
       long requestCount,
@@ -76,6 +88,9 @@ final class SubplanDirectory {
     final List<CachedResult> results = new ArrayList<>();
     long requestCount;
     int volatility;
+    // Whether an execution has looked the subplan up and not reported yet.
+    boolean isRunning;
+    int overlapCount;
     @Nullable Digest lastInputDigest;
     long acceptanceNanos = System.nanoTime();
   }
@@ -87,7 +102,7 @@ final class SubplanDirectory {
   }
 
   synchronized Reply lookUp(Lookup lookup) {
-    Map<Digest, Advice> advice = new HashMap<>();
+    Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
       State state = states.find(fingerprint);
       if (state == null) {
@@ -97,20 +112,54 @@ final class SubplanDirectory {
       long requestCount = ++state.requestCount;
       if (requestCount > 1
           && (state.volatility < MAX_VOLATILITY || requestCount % SAMPLING_INTERVAL == 0)) {
-        advice.put(
-            fingerprint,
-            new Advice(
-                requestCount,
-                state.volatility,
-                state.lastInputDigest,
-                System.nanoTime() - state.acceptanceNanos < 0,
-                state.results.stream()
-                    .filter(result -> isSimilar(result.layout(), lookup.layout()))
-                    .findFirst()
-                    .orElse(null)));
+        state.overlapCount += state.isRunning ? 1 : 0;
+        state.isRunning = true;
+        checked.put(fingerprint, state);
       }
     }
-    return new Reply(seed, advice);
+    WorkerLayout holders =
+        checked.values().stream()
+            .filter(state -> !state.results.isEmpty() && state.results.getFirst().layout() != null)
+            .findFirst()
+            .map(state -> selectHolders(state, lookup.layout()))
+            .orElse(null);
+    Map<Digest, Advice> advice = new HashMap<>();
+    checked.forEach(
+        (fingerprint, state) ->
+            advice.put(
+                fingerprint,
+                new Advice(
+                    state.requestCount,
+                    state.volatility,
+                    state.lastInputDigest,
+                    System.nanoTime() - state.acceptanceNanos < 0,
+                    state.results.stream()
+                        .filter(
+                            result ->
+                                result.isReadableBy(holders == null ? lookup.layout() : holders))
+                        .findFirst()
+                        .orElse(null))));
+    return new Reply(seed, advice, holders);
+  }
+
+  /**
+   * Returns the holders that are most similar to {@code proposed}, or null if a new copy is due.
+   */
+  private static @Nullable WorkerLayout selectHolders(State state, WorkerLayout proposed) {
+    WorkerLayout holders =
+        state.results.stream()
+            .map(result -> requireNonNull(result.layout()))
+            .max(Comparator.comparingInt(layout -> countCommonReplicas(layout, proposed)))
+            .orElseThrow();
+    if (countCommonReplicas(holders, proposed) < proposed.shardCount()
+        && state.overlapCount
+            >= (state.results.size() < MAX_COPY_COUNT
+                ? OVERLAPS_PER_NEW_COPY
+                : OVERLAPS_PER_REPLACED_COPY)) {
+      state.overlapCount = 0;
+      return null;
+    }
+    return holders;
   }
 
   synchronized void acceptReport(Report report) {
@@ -126,6 +175,7 @@ final class SubplanDirectory {
                 state.volatility =
                     updateVolatility(state.volatility, state.lastInputDigest, inputDigest);
                 state.lastInputDigest = inputDigest;
+                state.isRunning = false;
                 if (report.rejected().contains(fingerprint)) {
                   state.acceptanceNanos = System.nanoTime() + REJECTION_NANOS;
                   state.results.clear();
@@ -146,12 +196,14 @@ final class SubplanDirectory {
   }
 
   private static void addResult(State state, CachedResult added) {
+    WorkerLayout layout = added.layout();
     state.results.removeIf(
         result ->
             !result.inputDigest().equals(added.inputDigest())
-                || isSimilar(result.layout(), added.layout()));
+                || layout == null
+                || result.isReadableBy(layout));
     state.results.addFirst(added);
-    if (state.results.size() > MAX_RESULT_COUNT) {
+    if (state.results.size() > MAX_COPY_COUNT) {
       state.results.removeLast();
     }
   }
@@ -170,28 +222,20 @@ final class SubplanDirectory {
         + (layout == null ? 0 : (long) WORKER_BYTES * layout.workers().size());
   }
 
-  /**
-   * Returns whether both layouts read most shards on the same nodes, so that either causes about
-   * the same load.
-   */
-  private static boolean isSimilar(@Nullable WorkerLayout first, @Nullable WorkerLayout second) {
-    if (first == null || second == null) {
-      return true;
-    }
-    if (first.shardCount() != second.shardCount()) {
-      return false;
-    }
-    int[] nodeIds = new int[first.shardCount()];
+  /** Returns the number of shards that both layouts read on the same node. */
+  private static int countCommonReplicas(WorkerLayout first, WorkerLayout second) {
+    Map<Integer, Integer> nodeIds = new HashMap<>();
     first
         .workers()
         .forEach(
-            worker -> worker.shardIds().forEach(shardId -> nodeIds[shardId] = worker.nodeId()));
-    int commonCount = 0;
-    for (WorkerLayout.Worker worker : second.workers()) {
-      for (int shardId : worker.shardIds()) {
-        commonCount += nodeIds[shardId] == worker.nodeId() ? 1 : 0;
-      }
-    }
-    return 2 * commonCount >= first.shardCount();
+            worker -> worker.shardIds().forEach(shardId -> nodeIds.put(shardId, worker.nodeId())));
+    return second.workers().stream()
+        .mapToInt(
+            worker ->
+                (int)
+                    worker.shardIds().stream()
+                        .filter(shardId -> nodeIds.getOrDefault(shardId, 0) == worker.nodeId())
+                        .count())
+        .sum();
   }
 }

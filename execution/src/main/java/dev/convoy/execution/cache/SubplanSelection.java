@@ -52,12 +52,6 @@ final class SubplanSelection {
     this.cache = cache;
   }
 
-  /** Returns whether the workers of {@code layout} can read the pieces of {@code result}. */
-  static boolean isReadable(CachedResult result, WorkerLayout layout) {
-    WorkerLayout holders = result.layout();
-    return holders == null || holders.withCoordinator(layout.coordinatorNodeId()).equals(layout);
-  }
-
   /** {@code reporter} receives the report for the directory when the execution ends. */
   CachePlan rewritePlan(Subplan plan, Consumer<SubplanDirectory.Report> reporter) {
     collectProducers(plan);
@@ -103,7 +97,7 @@ final class SubplanSelection {
   private @Nullable CachedResult findResult(Subplan subplan) {
     SubplanDirectory.Advice advice = findAdvice(subplan);
     CachedResult result = advice == null ? null : advice.result();
-    if (result == null || !isReadable(result, layout)) {
+    if (result == null || !result.isReadableBy(layout)) {
       return null;
     }
     if (checked.missingResultIds().contains(result.resultId())) {
@@ -151,7 +145,7 @@ final class SubplanSelection {
     directives.add(PieceDirective.create(subplan, placeholder, result.resultId(), false));
     RecordedRows rows = result.rows();
     if (rows != null) {
-      cache.putRows(directives.getLast().getKey(layout.getCoordinatorIndex()), 0, rows);
+      cache.putPiece(directives.getLast().getKey(layout.getCoordinatorIndex()), rows);
     }
     return placeholder;
   }
@@ -168,7 +162,7 @@ final class SubplanSelection {
                   new CachedResult(directive.resultId(), inputDigest, layout, null));
               return;
             }
-            RecordedRows rows = cache.findRows(directive.getKey(layout.getCoordinatorIndex()));
+            RecordedRows rows = cache.findPiece(directive.getKey(layout.getCoordinatorIndex()));
             if (rows == null) {
               rejected.add(subplan.fingerprint());
             } else {
