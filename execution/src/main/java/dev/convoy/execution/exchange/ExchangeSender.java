@@ -28,6 +28,9 @@ final class ExchangeSender {
   // A trickle of rows to one receiver, which may have a LIMIT, is not held back for longer.
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
+  // From this size, a batch ends where its dictionary changes, instead of becoming flat.
+  private static final int MIN_ENCODED_ROW_COUNT = 256;
+
   private final Fragment fragment;
   private final int senderIndex;
   private final WorkerLayout layout;
@@ -182,6 +185,7 @@ final class ExchangeSender {
     }
     EncodedBatchBuilder target =
         builder.getRowCount() + count > Batch.MAX_ROW_COUNT
+                || (builder.getRowCount() >= MIN_ENCODED_ROW_COUNT && builder.losesEncoding(batch))
             ? sendRows(receiverIndex, builder)
             : builder;
     target.appendSelected(batch, partitioner.getRows(), partitioner.getOffset(partition), count);

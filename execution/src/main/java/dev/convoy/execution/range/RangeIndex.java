@@ -15,7 +15,6 @@ import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
@@ -80,19 +79,14 @@ final class RangeIndex {
             new RowOrder(condition.rightLayout(), condition.order()),
             context);
     groupStarts = sorted.starts();
-    BatchBuilder builder = new BatchBuilder(ColumnLayout.getTypes(payload));
-    builder.appendSelected(
-        rows.selectColumns(ColumnLayout.getIndexes(condition.rightLayout(), payload)),
-        sorted.rows(),
-        0,
-        sorted.rows().length);
-    sortedRows = builder.toBatch();
-    if (payload.contains(position)) {
-      positions = builder.getVector(payload.indexOf(position));
-    } else {
-      positions = FlatVector.create(position.type());
-      positions.appendSelected(unsortedPositions, sorted.rows(), 0, sorted.rows().length);
-    }
+    sortedRows = sorted.selectRows(rows, condition.rightLayout(), payload, position);
+    positions =
+        (payload.contains(position)
+                ? sortedRows.getVector(payload.indexOf(position))
+                : sorted
+                    .selectRows(rows, condition.rightLayout(), List.of(position), position)
+                    .getVector(0))
+            .flatten();
   }
 
   Batch getSortedRows() {

@@ -1,5 +1,7 @@
 package dev.convoy.execution.range;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -14,12 +16,13 @@ import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,13 +43,17 @@ public final class SelfJoinOperator implements BatchSource {
   private final List<End> ends = new ArrayList<>();
   private final int[] outputIndexes;
   private final BatchSource leftRows;
-  private final int[] leftStarts;
+  private final BatchSource leftPositions;
+  private final Batch groupKeys;
+  private final RowSelector keySelector;
+  private final RowSorter.SortedGroups left;
   private final int[] rightStarts;
   private final FlatVector positions;
   private final List<RangeAggregator> aggregators;
   private final FlatVector[] results;
   private final int[] rangeStarts = new int[Batch.MAX_ROW_COUNT];
   private final int[] rangeEnds = new int[Batch.MAX_ROW_COUNT];
+  private final int[] leftGroupIds = new int[Batch.MAX_ROW_COUNT];
   private int group;
   private int leftIndex;
 
@@ -72,10 +79,16 @@ public final class SelfJoinOperator implements BatchSource {
     RowSorter.SortedGroups sorted =
         RowSorter.sortGroups(
             rows, groupIds, groups.getGroupCount(), new RowOrder(layout, node.order()), context);
-    byte[] roles = getRoles(node, rows);
-    RowSorter.SortedGroups left = selectSide(sorted, roles, RangeSelfJoin.LEFT, groupIds);
-    RowSorter.SortedGroups right = selectSide(sorted, roles, RangeSelfJoin.RIGHT, sorted.rows());
-    leftStarts = left.starts();
+    byte[] roles = getRoles(node, rows, sorted.rows());
+    left =
+        selectSide(
+            sorted,
+            roles,
+            RangeSelfJoin.LEFT,
+            groupIds,
+            new LongVector(node.order().getFirst().column().type()));
+    RowSorter.SortedGroups right =
+        selectSide(sorted, roles, RangeSelfJoin.RIGHT, sorted.rows(), sorted.firstKeys());
     rightStarts = right.starts();
 
     Column position = node.order().getFirst().column();
@@ -83,18 +96,18 @@ public final class SelfJoinOperator implements BatchSource {
         Stream.concat(Stream.of(position), RangeJoins.getReadColumns(node.aggregates()).stream())
             .distinct()
             .toList();
-    BatchBuilder builder = new BatchBuilder(ColumnLayout.getTypes(payload));
-    builder.appendSelected(
-        select.apply(payload), right.rows(), 0, rightStarts[groups.getGroupCount()]);
-    positions = builder.getVector(0);
+    Batch rightRows = right.selectRows(rows, layout, payload, position);
+    positions = rightRows.getVector(0).flatten();
     aggregators =
         node.aggregates().stream()
             .map(
                 call ->
                     call.name().equals(RangeSelfJoin.FIRST_VALUE)
                         ? createFirstValue(
-                            builder.getVector(payload.indexOf(call.arguments().getFirst())))
-                        : RangeAggregator.create(call, payload, builder.toBatch(), context))
+                            rightRows
+                                .getVector(payload.indexOf(call.arguments().getFirst()))
+                                .flatten())
+                        : RangeAggregator.create(call, payload, rightRows, context))
             .toList();
     results =
         node.aggregates().stream()
@@ -104,10 +117,28 @@ public final class SelfJoinOperator implements BatchSource {
     Set<Column> leftColumns = new LinkedHashSet<>(node.columns());
     NodeExpressions.getExpressions(node)
         .forEach(bound -> Expressions.collectColumns(bound, leftColumns));
-    List<Column> leftLayout = List.copyOf(leftColumns);
+    // The position and the keys of a left row are known without reading it.
+    List<Column> sortedColumns =
+        left.firstKeys() != null && leftColumns.remove(position) ? List.of(position) : List.of();
+    List<Column> keyColumns =
+        getKeys(node).stream()
+            .distinct()
+            .filter(key -> key.type().isEqualityIdentity() && leftColumns.contains(key))
+            .toList();
+    keyColumns.forEach(leftColumns::remove);
+    List<Column> leftLayout =
+        Stream.of(leftColumns, keyColumns, sortedColumns).flatMap(Collection::stream).toList();
     outputIndexes = ColumnLayout.getIndexes(leftLayout, node.columns());
-    leftRows =
-        new BatchSlicer(select.apply(leftLayout), left.rows(), leftStarts[groups.getGroupCount()]);
+    int leftCount = left.starts()[groups.getGroupCount()];
+    leftRows = new BatchSlicer(select.apply(List.copyOf(leftColumns)), left.rows(), leftCount);
+    leftPositions =
+        new BatchSlicer(
+            sortedColumns.isEmpty()
+                ? new Batch(leftCount)
+                : new Batch(leftCount, requireNonNull(left.firstKeys())));
+    groupKeys =
+        groups.getGroupKeys().selectColumns(ColumnLayout.getIndexes(getKeys(node), keyColumns));
+    keySelector = new RowSelector(groupKeys.getTypes());
     isDescending = node.order().getFirst().isDescending();
     for (boolean isStart : new boolean[] {true, false}) {
       RangeSelfJoin.Bound bound = isStart != isDescending ? node.lower() : node.upper();
@@ -123,10 +154,10 @@ public final class SelfJoinOperator implements BatchSource {
   }
 
   /**
-   * Returns the role of each row. A row that can match nothing, because of a NULL, is not a right
-   * row.
+   * Returns the role of each of {@code sortedRows}. A row that can match nothing, because of a
+   * NULL, is not a right row.
    */
-  private static byte[] getRoles(RangeSelfJoin node, Batch rows) {
+  private static byte[] getRoles(RangeSelfJoin node, Batch rows, int[] sortedRows) {
     List<Column> layout = node.input().getOutputColumns();
     long[] values =
         ((LongVector) rows.getVector(ColumnLayout.getIndex(layout, node.role())).flatten())
@@ -148,30 +179,47 @@ public final class SelfJoinOperator implements BatchSource {
         }
       }
     }
-    return roles;
+    byte[] sortedRoles = new byte[sortedRows.length];
+    for (int index = 0; index < sortedRoles.length; index++) {
+      sortedRoles[index] = roles[sortedRows[index]];
+    }
+    return sortedRoles;
   }
 
   /**
-   * Writes the sorted rows with the role bit {@code side} to the start of {@code target}, which may
-   * be the source.
+   * Returns the sorted rows with the role bit {@code side}, in the given arrays, which may be those
+   * of {@code sorted}.
    */
   private static RowSorter.SortedGroups selectSide(
-      RowSorter.SortedGroups sorted, byte[] roles, long side, int[] target) {
+      RowSorter.SortedGroups sorted,
+      byte[] roles,
+      long side,
+      int[] rows,
+      @Nullable LongVector keys) {
     int[] starts = new int[sorted.starts().length];
-    int[] source = sorted.rows();
+    int[] sourceRows = sorted.rows();
     int shift = Long.numberOfTrailingZeros(side);
     int count = 0;
     for (int group = 0; group < sorted.getGroupCount(); group++) {
       for (int index = sorted.starts()[group], end = sorted.starts()[group + 1];
           index < end;
           index++) {
-        int row = source[index];
-        target[count] = row;
-        count += (roles[row] >> shift) & 1;
+        rows[count] = sourceRows[index];
+        count += (roles[index] >> shift) & 1;
       }
       starts[group + 1] = count;
     }
-    return new RowSorter.SortedGroups(target, starts);
+    if (keys == null || sorted.firstKeys() == null) {
+      return new RowSorter.SortedGroups(rows, starts, null);
+    }
+    long[] sourceKeys = sorted.firstKeys().getValues();
+    keys.reset(count);
+    long[] targetKeys = keys.getValues();
+    for (int index = 0, target = 0; target < count; index++) {
+      targetKeys[target] = sourceKeys[index];
+      target += (roles[index] >> shift) & 1;
+    }
+    return new RowSorter.SortedGroups(rows, starts, keys);
   }
 
   private static RangeAggregator createFirstValue(FlatVector values) {
@@ -195,23 +243,29 @@ public final class SelfJoinOperator implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    Batch left = leftRows.readBatch();
-    if (left == null) {
+    Batch values = leftRows.readBatch();
+    if (values == null) {
       return null;
     }
-    int rowCount = left.getRowCount();
+    int rowCount = values.getRowCount();
+    int[] leftStarts = left.starts();
     for (int row = 0; row < rowCount; row++, leftIndex++) {
       while (leftIndex == leftStarts[group + 1]) {
         group++;
       }
       rangeStarts[row] = rightStarts[group];
       rangeEnds[row] = rightStarts[group + 1];
+      leftGroupIds[row] = group;
     }
+    Batch rows =
+        values
+            .appendColumns(keySelector.selectRows(groupKeys, leftGroupIds, rowCount))
+            .appendColumns(requireNonNull(leftPositions.readBatch()));
     for (End end : ends) {
       SortedSearch.narrowRanges(
           positions,
           isDescending,
-          end.value().evaluate(left).flatten(),
+          end.value().evaluate(rows).flatten(),
           end.isStart(),
           end.isInclusive(),
           rangeStarts,
@@ -221,7 +275,7 @@ public final class SelfJoinOperator implements BatchSource {
       results[index].clear();
       aggregators.get(index).appendResults(rangeStarts, rangeEnds, 0, rowCount, results[index]);
     }
-    return left.selectColumns(outputIndexes).appendColumns(new Batch(rowCount, results));
+    return rows.selectColumns(outputIndexes).appendColumns(new Batch(rowCount, results));
   }
 
   @Override

@@ -32,6 +32,9 @@ final class InsertionTopRows implements TopRows {
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final long[] rowPrefixes = new long[Batch.MAX_ROW_COUNT];
   private final int[] candidates = new int[Batch.MAX_ROW_COUNT];
+  // The key and the halved prefix of a later candidate, at the low bits of the key's group id.
+  private final int[] slotGroupIds = new int[Batch.MAX_ROW_COUNT];
+  private final long[] slotPrefixes = new long[Batch.MAX_ROW_COUNT];
   private BatchBuilder buffer;
   // Group g has the entries from g * count. A row past the buffer's end is a candidate of the
   // batch.
@@ -52,10 +55,14 @@ final class InsertionTopRows implements TopRows {
   public void addBatch(Batch batch) {
     groups.insertGroups(batch.selectColumns(keyIndexes), groupIds);
     reserveEntries(Math.multiplyExact(groups.getGroupCount(), count));
+    int rowCount = batch.getRowCount();
     FlatVector[] keys = order.getKeyVectors(batch);
     FlatVector[] bufferKeys = order.getKeyVectors(buffer.toBatch());
     computePrefixes(keys, batch.getRowCount());
-    int survivorCount = selectSurvivors(batch.getRowCount());
+    int survivorCount = selectSurvivors(rowCount);
+    if (count == 1 && survivorCount > rowCount / 2) {
+      survivorCount = selectBatchMinima(survivorCount);
+    }
     int candidateCount = 0;
     for (int i = 0; i < survivorCount; i++) {
       int row = candidates[i];
@@ -108,6 +115,28 @@ final class InsertionTopRows implements TopRows {
       survivorCount += (int) (~((lastPrefix >> 1) - (rowPrefixes[row] >> 1)) >>> 63);
     }
     return survivorCount;
+  }
+
+  /**
+   * Drops the candidates that a later one of the same key precedes, as most are if the input has
+   * the reverse of the order.
+   */
+  private int selectBatchMinima(int candidateCount) {
+    int first = candidateCount;
+    Arrays.fill(slotGroupIds, EMPTY);
+    for (int i = candidateCount - 1; i >= 0; i--) {
+      int row = candidates[i];
+      int slot = groupIds[row] & (slotGroupIds.length - 1);
+      long prefix = rowPrefixes[row] >> 1;
+      int difference = slotGroupIds[slot] ^ groupIds[row];
+      long isKept = (difference | -difference) | ~(slotPrefixes[slot] - prefix);
+      candidates[first - 1] = row;
+      first -= (int) (isKept >>> 63);
+      slotGroupIds[slot] = groupIds[row];
+      slotPrefixes[slot] = prefix;
+    }
+    System.arraycopy(candidates, first, candidates, 0, candidateCount - first);
+    return candidateCount - first;
   }
 
   /** Returns whether {@code row} is now among the first rows of its group, as {@code bufferRow}. */

@@ -1,6 +1,8 @@
 package dev.convoy.execution.sort;
 
+import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
@@ -8,8 +10,11 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the row indexes of one batch, stably and one column at a time: a range is radix-sorted on a
@@ -31,27 +36,51 @@ public final class RowSorter {
   private final OperatorContext context;
   private int uncheckedRowCount;
 
-  private RowSorter(Batch batch, RowOrder order, int[] rows, OperatorContext context) {
+  private RowSorter(Batch batch, RowOrder order, int[] rows, long[] keys, OperatorContext context) {
     this.order = order;
     this.vectors = order.getKeyVectors(batch);
     this.rows = rows;
-    this.keys = new long[rows.length];
+    this.keys = keys;
     this.context = context;
   }
 
   /**
    * Row indexes ordered by group and then by the sort keys; group {@code g} is {@code
-   * rows[starts[g], starts[g + 1])}.
+   * rows[starts[g], starts[g + 1])}. {@code firstKeys} is the first sort column in that order, if
+   * the sort has produced it.
    */
-  public record SortedGroups(int[] rows, int[] starts) {
+  public record SortedGroups(int[] rows, int[] starts, @Nullable LongVector firstKeys) {
     public int getGroupCount() {
       return starts.length - 1;
+    }
+
+    /**
+     * Returns {@code columns} of {@code batch} in sorted order; {@code firstColumn} is the first
+     * sort column.
+     */
+    public Batch selectRows(
+        Batch batch, List<Column> layout, List<Column> columns, @Nullable Column firstColumn) {
+      int rowCount = starts[getGroupCount()];
+      Vector[] vectors = new Vector[columns.size()];
+      Arrays.setAll(
+          vectors,
+          index -> {
+            Column column = columns.get(index);
+            if (firstKeys != null && column.equals(firstColumn)) {
+              return firstKeys;
+            }
+            FlatVector vector = FlatVector.create(column.type());
+            vector.appendSelected(
+                batch.getVector(ColumnLayout.getIndex(layout, column)), rows, 0, rowCount);
+            return vector;
+          });
+      return new Batch(rowCount, vectors);
     }
   }
 
   public static int[] sortRows(Batch batch, RowOrder order, OperatorContext context) {
     int[] rows = IntStream.range(0, batch.getRowCount()).toArray();
-    new RowSorter(batch, order, rows, context).sortRange(0, rows.length, 0);
+    new RowSorter(batch, order, rows, new long[rows.length], context).sortRange(0, rows.length, 0);
     return rows;
   }
 
@@ -68,28 +97,73 @@ public final class RowSorter {
       starts[group + 1] += starts[group];
     }
     int[] rows = new int[starts[groupCount]];
+    if (order.getKeyCount() > 0
+        && order.getKeyVectors(batch)[0] instanceof LongVector longs
+        && !longs.mayHaveNulls()) {
+      return sortGroupsByLongs(batch, groupIds, starts, rows, order, context);
+    }
     int[] positions = starts.clone();
     for (int row = 0; row < batch.getRowCount(); row++) {
       if (groupIds[row] >= 0) {
         rows[positions[groupIds[row]]++] = row;
       }
     }
-    RowSorter sorter = new RowSorter(batch, order, rows, context);
+    RowSorter sorter = new RowSorter(batch, order, rows, new long[rows.length], context);
     for (int group = 0; group < groupCount; group++) {
       sorter.sortRange(starts[group], starts[group + 1], 0);
     }
-    return new SortedGroups(rows, starts);
+    return new SortedGroups(rows, starts, null);
+  }
+
+  /**
+   * Moves the first sort key with the row indexes, which saves reading it at random indexes before
+   * and after the sort.
+   */
+  private static SortedGroups sortGroupsByLongs(
+      Batch batch,
+      int[] groupIds,
+      int[] starts,
+      int[] rows,
+      RowOrder order,
+      OperatorContext context) {
+    LongVector source = (LongVector) order.getKeyVectors(batch)[0];
+    LongVector sorted = new LongVector(source.getType());
+    sorted.reset(rows.length);
+    long[] values = source.getValues();
+    long[] keys = sorted.getValues();
+    long inversion = order.getKey(0).isDescending() ? -1 : 0;
+    int[] positions = starts.clone();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (groupIds[row] >= 0) {
+        int position = positions[groupIds[row]]++;
+        rows[position] = row;
+        keys[position] = values[row] ^ inversion;
+      }
+    }
+    RowSorter sorter = new RowSorter(batch, order, rows, keys, context);
+    for (int group = 0; group + 1 < starts.length; group++) {
+      sorter.countRows(starts[group + 1] - starts[group]);
+      sorter.sortLoadedKeys(starts[group], starts[group + 1], 0, 0);
+    }
+    for (int i = 0; inversion != 0 && i < rows.length; i++) {
+      keys[i] = ~keys[i];
+    }
+    return new SortedGroups(rows, starts, sorted);
+  }
+
+  private void countRows(int count) {
+    uncheckedRowCount += count;
+    if (uncheckedRowCount > CHECKPOINT_ROW_COUNT) {
+      uncheckedRowCount = 0;
+      context.checkpoint();
+    }
   }
 
   private void sortRange(int from, int to, int keyIndex) {
     if (to - from < 2 || keyIndex == vectors.length) {
       return;
     }
-    uncheckedRowCount += to - from;
-    if (uncheckedRowCount > CHECKPOINT_ROW_COUNT) {
-      uncheckedRowCount = 0;
-      context.checkpoint();
-    }
+    countRows(to - from);
     if (!vectors[keyIndex].mayHaveNulls()) {
       sortValues(from, to, keyIndex, 0);
       return;
@@ -130,18 +204,28 @@ public final class RowSorter {
     for (int i = from; inversion != 0 && i < to; i++) {
       keys[i] = ~keys[i];
     }
+    sortLoadedKeys(from, to, keyIndex, textDepth);
+  }
+
+  /** Sorts by {@code keys}, which end up in order, and then each run of ties by the rest. */
+  private void sortLoadedKeys(int from, int to, int keyIndex, int textDepth) {
     radixSorter.sort(keys, rows, from, to);
-    boolean isText = vector instanceof TextVector;
+    long inversion = order.getKey(keyIndex).isDescending() ? -1 : 0;
+    boolean isText = vectors[keyIndex] instanceof TextVector;
     int start = from;
     while (start < to && (isText || keyIndex + 1 < vectors.length)) {
       int end = start + 1;
       while (end < to && keys[end] == keys[start]) {
         end++;
       }
-      if (isText && ((keys[start] ^ inversion) & 0xFF) > TEXT_PREFIX_BYTES) {
-        sortValues(start, end, keyIndex, textDepth + TEXT_PREFIX_BYTES);
-      } else {
-        sortRange(start, end, keyIndex + 1);
+      if (end - start > 1) {
+        long key = keys[start];
+        if (isText && ((key ^ inversion) & 0xFF) > TEXT_PREFIX_BYTES) {
+          sortValues(start, end, keyIndex, textDepth + TEXT_PREFIX_BYTES);
+        } else {
+          sortRange(start, end, keyIndex + 1);
+        }
+        Arrays.fill(keys, start, end, key);
       }
       start = end;
     }

@@ -15,7 +15,6 @@ import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
@@ -42,9 +41,9 @@ final class SortedPartitions {
     RowSorter.SortedGroups sorted =
         RowSorter.sortGroups(input, peerGroupIds, groups.getGroupCount(), rowOrder, context);
     partitionStarts = sorted.starts();
-    BatchBuilder builder = new BatchBuilder(input.getTypes());
-    builder.appendSelected(input, sorted.rows(), 0, rowCount);
-    rows = builder.toBatch();
+    rows =
+        sorted.selectRows(
+            input, layout, layout, order.isEmpty() ? null : order.getFirst().column());
 
     FlatVector[] keys = rowOrder.getKeyVectors(rows);
     int[] starts = new int[rowCount + 1];

@@ -23,12 +23,15 @@ import dev.convoy.types.vector.BatchSource;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -131,6 +134,40 @@ class OrderedOperatorsTest {
                     45,
                     OperatorContext.createStandalone(memoryLimit, directory))))
         .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 10, 1 << 30})
+  void topRowOfReversedInputIsKept(long memoryLimit) {
+    Random random = new Random(11);
+    List<List<Object>> rows =
+        LongStream.range(0, 20_000)
+            .mapToObj(
+                index ->
+                    List.<Object>of(
+                        (long) Math.pow(1e7, random.nextDouble()), "row " + index, index / 3))
+            .toList();
+    List<SortKey> order = List.of(new SortKey(AMOUNT, true, true), new SortKey(TEXT, false, false));
+    List<List<Object>> reduced =
+        readRows(
+            TopRowsOperator.create(
+                createSource(rows),
+                LAYOUT,
+                List.of(KEY),
+                order,
+                1,
+                OperatorContext.createStandalone(memoryLimit, directory)));
+    Collection<List<Object>> expected =
+        rows.stream()
+            .collect(
+                Collectors.toMap(
+                    List::getFirst,
+                    row -> row,
+                    BinaryOperator.minBy(
+                        compareColumn(2).reversed().thenComparing(compareColumn(1)))))
+            .values();
+    assertThat(reduced.stream().sorted(COMPARATOR).toList())
+        .isEqualTo(expected.stream().sorted(COMPARATOR).toList());
   }
 
   @ParameterizedTest

@@ -77,6 +77,21 @@ public final class EncodedBatchBuilder {
     return true;
   }
 
+  /**
+   * Returns whether appending rows of {@code batch} would flatten a column that an empty builder
+   * keeps encoded.
+   */
+  public boolean losesEncoding(Batch batch) {
+    for (int column = 0; column < vectors.length; column++) {
+      if (batch.getVector(column) instanceof DictionaryVector encoded
+          && !hasSameEntries(encoded.getDictionary(), dictionaries[column])
+          && encoded.getDictionary().getRowCount() <= MAX_DICTIONARY_SIZE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void clear() {
     for (FlatVector vector : vectors) {
       vector.clear();
