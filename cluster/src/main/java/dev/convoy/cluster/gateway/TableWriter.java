@@ -5,6 +5,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.PayloadEncoder;
+import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -29,6 +30,11 @@ import java.util.stream.IntStream;
 final class TableWriter {
   private static final int MAX_DELETED_ROW_COUNT = 1 << 16;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
+
+  private static final long MIN_RESERVED_BYTES = 128 << 10;
+
+  /** The rest of a buffer's limit is left for NULL flags and longer text. */
+  private static final double RESERVED_FRACTION = 0.9;
 
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
@@ -137,14 +143,46 @@ final class TableWriter {
     private BatchBuilder rows = new BatchBuilder(table.getColumnTypes());
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
+    private int maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
+    private boolean isReserved;
 
     Buffer(int shardId) {
       this.shardId = shardId;
     }
 
     synchronized void addRows(Batch batch, int[] indexes, int offset, int count) {
+      if (rows.getRowCount() + count > maxRowCount) {
+        send();
+      }
       rows.appendSelected(batch, indexes, offset, count);
+      reserveIfLarge();
       sendIfFull();
+    }
+
+    /**
+     * Gives a buffer that is a quarter full its final size. Growing it further in steps would copy
+     * it several times.
+     */
+    private void reserveIfLarge() {
+      if (isReserved || byteCount < MIN_RESERVED_BYTES) {
+        return;
+      }
+      double rowBytes =
+          (double) SegmentWriter.estimateDecodedBytes(rows.toBatch()) / rows.getRowCount();
+      int finalRowCount =
+          (int)
+              Math.min(PayloadEncoder.MAX_ROW_COUNT, RESERVED_FRACTION * getMaxBytes() / rowBytes);
+      // A vector that grows at all grows by up to its size.
+      if (rows.getRowCount() >= finalRowCount / 4 && rows.getRowCount() <= finalRowCount / 2) {
+        rows.reserveRows(finalRowCount);
+        maxRowCount = finalRowCount;
+        isReserved = true;
+      }
+    }
+
+    /** Skewed keys fill few buffers, which may then be larger. */
+    private long getMaxBytes() {
+      return Math.min(MAX_BUFFER_BYTES, memory.getShareBytes() / Math.max(1, buffers.size()));
     }
 
     synchronized void addDeletes(Vector rowIds, int[] indexes, int offset, int count) {
@@ -156,12 +194,7 @@ final class TableWriter {
       long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * deletedRowIds.getRowCount();
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
-      // Skewed keys fill few buffers, which may then be larger.
-      long maxBytes =
-          Math.min(MAX_BUFFER_BYTES, memory.getShareBytes() / Math.max(1, buffers.size()));
-      if (byteCount >= maxBytes
-          || rows.getRowCount() + Batch.MAX_ROW_COUNT > PayloadEncoder.MAX_ROW_COUNT
-          || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
+      if (byteCount >= getMaxBytes() || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
         send();
       }
     }
@@ -202,6 +235,8 @@ final class TableWriter {
       rows = new BatchBuilder(table.getColumnTypes());
       deletedRowIds.clear();
       byteCount = 0;
+      maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
+      isReserved = false;
     }
   }
 }

@@ -18,7 +18,7 @@ final class MessageReader {
   private int remainingCopyBytes;
 
   MessageReader(InputStream source) {
-    input = new DataInputStream(new BufferedInputStream(source, 16 << 10));
+    input = new DataInputStream(new BufferedInputStream(source, 64 << 10));
   }
 
   /** Reads a message without a type. {@code source} is not read past it, because TLS may follow. */

@@ -9,6 +9,11 @@ import org.apache.datasketches.hll.HllUnion;
 public final class DistinctSketch {
   private static final int LOG_REGISTER_COUNT = 10;
   private static final int RECENT_HASH_COUNT = 4096;
+  private static final int STEP_HASH_COUNT = 2048;
+  // With more values than this, the sketch holds registers and no longer lists the values.
+  private static final int MIN_DENSE_COUNT = 512;
+  // The library's seed, combined with the length of a value.
+  private static final long MURMUR_STATE = 9001 ^ Long.BYTES;
 
   private final HllUnion union = new HllUnion(LOG_REGISTER_COUNT);
 
@@ -19,13 +24,73 @@ public final class DistinctSketch {
     // A direct-mapped cache spares the sketch most repeated values.
     long[] recentHashes = new long[RECENT_HASH_COUNT];
     Arrays.fill(recentHashes, VectorHasher.NULL_HASH);
-    for (int i = 0; i < count; i++) {
-      long hash = hashes[i];
-      int slot = (int) hash & (RECENT_HASH_COUNT - 1);
-      if (recentHashes[slot] != hash && hash != VectorHasher.NULL_HASH) {
-        recentHashes[slot] = hash;
-        union.update(hash);
+    for (int start = 0; start < count; start += STEP_HASH_COUNT) {
+      int end = Math.min(count, start + STEP_HASH_COUNT);
+      if (union.getEstimate() > MIN_DENSE_COUNT) {
+        addRaisingHashes(hashes, start, count);
+        return;
       }
+      for (int i = start; i < end; i++) {
+        long hash = hashes[i];
+        int slot = (int) hash & (RECENT_HASH_COUNT - 1);
+        if (recentHashes[slot] != hash && hash != VectorHasher.NULL_HASH) {
+          recentHashes[slot] = hash;
+          union.update(hash);
+        }
+      }
+    }
+  }
+
+  /**
+   * Adds only the values that may raise a register, which are few. The sketch is the same as if all
+   * were added.
+   */
+  private void addRaisingHashes(long[] hashes, int start, int end) {
+    // By register: the smallest rank bits so far. A value's rank is their count of leading zeros.
+    long[] minimums = new long[1 << LOG_REGISTER_COUNT];
+    Arrays.fill(minimums, Long.MAX_VALUE);
+    long[] updates = new long[STEP_HASH_COUNT];
+    long[] scratch = new long[STEP_HASH_COUNT];
+    for (int offset = start; offset < end; offset += STEP_HASH_COUNT) {
+      int count = Math.min(STEP_HASH_COUNT, end - offset);
+      System.arraycopy(hashes, offset, updates, 0, count);
+      computeUpdates(updates, scratch, count);
+      for (int i = 0; i < count; i++) {
+        int register = (int) updates[i] & (minimums.length - 1);
+        if (updates[i] < minimums[register] && hashes[offset + i] != VectorHasher.NULL_HASH) {
+          minimums[register] = updates[i];
+          union.update(hashes[offset + i]);
+        }
+      }
+    }
+  }
+
+  /**
+   * Replaces each value by its rank bits, followed by its register. Both come from the 128-bit
+   * MurmurHash3 that the sketch's format prescribes. The JIT vectorizes these short loops, but not
+   * one long loop or the library's code.
+   */
+  private static void computeUpdates(long[] values, long[] scratch, int count) {
+    for (int i = 0; i < count; i++) {
+      long key = Long.rotateLeft(values[i] * 0x87c37b91114253d5L, 31) * 0x4cf5ad432745937fL;
+      values[i] = (key ^ MURMUR_STATE) + MURMUR_STATE;
+    }
+    System.arraycopy(values, 0, scratch, 0, count);
+    mixBits(values, 0, count);
+    mixBits(scratch, MURMUR_STATE, count);
+    long registerMask = (1 << LOG_REGISTER_COUNT) - 1;
+    for (int i = 0; i < count; i++) {
+      long low = values[i] + scratch[i];
+      values[i] = (((low + scratch[i]) >>> 1) & ~registerMask) | (low & registerMask);
+    }
+  }
+
+  private static void mixBits(long[] values, long addend, int count) {
+    for (int i = 0; i < count; i++) {
+      long bits = values[i] + addend;
+      bits = (bits ^ (bits >>> 33)) * 0xff51afd7ed558ccdL;
+      bits = (bits ^ (bits >>> 33)) * 0xc4ceb9fe1a85ec53L;
+      values[i] = bits ^ (bits >>> 33);
     }
   }
 

@@ -55,6 +55,20 @@ public final class BatchBuilder {
     rowCount++;
   }
 
+  /**
+   * Makes room for {@code totalCount} rows, whose text is as long as that of the present rows on
+   * average.
+   */
+  public void reserveRows(int totalCount) {
+    for (FlatVector vector : vectors) {
+      vector.reserveRows(totalCount);
+      if (vector instanceof TextVector text && rowCount > 0) {
+        long byteCount = (long) text.getOffsets()[rowCount] * totalCount / rowCount;
+        text.reserveBytes(Math.toIntExact(byteCount + byteCount / 16));
+      }
+    }
+  }
+
   public void clear() {
     for (FlatVector vector : vectors) {
       vector.clear();
