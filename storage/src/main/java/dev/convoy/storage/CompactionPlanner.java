@@ -141,7 +141,8 @@ final class CompactionPlanner {
 
   /**
    * Returns consecutive segments of {@code small} that are worth merging. The largest is at most
-   * two thirds of the result, so a row is rewritten a logarithmic number of times.
+   * two thirds of the result, so a row is rewritten a logarithmic number of times. If possible they
+   * end between two days, because a divided day has shorter runs.
    */
   private Optional<List<StoredSegment>> findNeighbours(
       List<Candidate> small, boolean requiresContiguity) {
@@ -151,8 +152,12 @@ final class CompactionPlanner {
       long firstDay = small.get(start).firstDay();
       boolean isSettled = true;
       int end = start;
+      int dayEnd = start;
       for (; end < small.size() && end - start < MAX_INPUT_COUNT; end++) {
         Candidate next = small.get(end);
+        if (next.lastDay() < firstDay && fill >= SMALL_FILL && largestFill * 3 <= fill * 2) {
+          dayEnd = end;
+        }
         if (fill + next.fill() > 1
             || (requiresContiguity && (double) firstDay - next.lastDay() > 1)) {
           break;
@@ -166,7 +171,12 @@ final class CompactionPlanner {
       boolean isFull = count == MAX_INPUT_COUNT || (requiresContiguity && fill > 1 - SMALL_FILL);
       if (largestFill * 3 <= fill * 2
           && (isFull || (isSettled && (count >= 4 || fill >= SMALL_FILL)))) {
-        return Optional.of(small.subList(start, end).stream().map(Candidate::stored).toList());
+        boolean dividesDay =
+            end < small.size() && small.get(end).lastDay() >= firstDay && dayEnd > start;
+        return Optional.of(
+            small.subList(start, dividesDay ? dayEnd : end).stream()
+                .map(Candidate::stored)
+                .toList());
       }
     }
     return Optional.empty();

@@ -44,6 +44,25 @@ class ManySegmentsTest {
   }
 
   @Test
+  void mergesWholeDays() {
+    try (TestShard shard = new TestShard(directory)) {
+      for (int day = 0; day < 5; day++) {
+        List<List<Object>> rows = createDay(day, 78_000);
+        for (int start = 0; start < rows.size(); start += 19_500) {
+          shard.write(TABLE, rows.subList(start, start + 19_500));
+        }
+      }
+      shard.compactFully();
+      try (SplittableScan scan =
+          (SplittableScan) shard.startScan(TestShard.requestAll(TABLE), shard.version)) {
+        assertThat(scan.detachParts(1))
+            .extracting(SplittableScan.Part::getStoredRowCount)
+            .containsExactly(78_000, 156_000, 156_000);
+      }
+    }
+  }
+
+  @Test
   void findsRowsAndKeysOfSegmentsLoadedInAnyOrder() {
     List<Integer> days = new ArrayList<>(IntStream.range(0, 600).boxed().toList());
     Collections.shuffle(days, new Random(1));
