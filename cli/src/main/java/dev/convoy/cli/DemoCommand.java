@@ -88,6 +88,7 @@ final class DemoCommand implements Callable<Integer> {
     if (status == 0) {
       try (Client client =
           Client.connect(CommandLine.populateCommand(new ConnectionOptions(), hosts), 0)) {
+        client.execute("SET convoy.enable_cache = off");
         for (Question question : QUESTIONS) {
           answerQuestion(client, question);
         }
@@ -122,7 +123,7 @@ final class DemoCommand implements Callable<Integer> {
                 question.columnNames(), rows.subList(0, Math.min(SHOWN_ROW_COUNT, rows.size())))
             .indent(4));
     System.out.printf(
-        "%n    %d rows in %d ms (fourth run), with %s round trips; the plan allows %s at any data size%n",
+        "%n    %d rows in %d ms (fourth run, cache off), with %s round trips; the plan allows %s at any data size%n",
         rows.size(), milliseconds, counters.get(0), counters.get(1));
   }
 }

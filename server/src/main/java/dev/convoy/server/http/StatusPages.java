@@ -167,12 +167,13 @@ record StatusPages(NodeServices node, Role viewer) {
                 "Round trips",
                 statistics.roundTripCount() + " (bound " + statistics.roundTripBound() + ")"),
             Html.createRow("Attempts", trace.getAttemptCount()),
+            Html.createRow("Cached subplans", statistics.cachedSubplanCount()),
             Html.createRow("CPU", formatDuration(statistics.cpuNanos())),
             Html.createRow(
                 "Skew",
                 "the busiest node used "
-                    + 100 * statistics.maxNodeCpuNanos() / Math.max(1, statistics.cpuNanos())
-                    + "% of the CPU time; EXPLAIN ANALYZE gives the skew per operator"),
+                    + formatDuration(statistics.maxNodeCpuNanos())
+                    + " of the CPU time; EXPLAIN ANALYZE gives the skew per operator"),
             Html.createRow(
                 "Network",
                 statistics.networkBytes() + " bytes in " + statistics.frameCount() + " frames"),
