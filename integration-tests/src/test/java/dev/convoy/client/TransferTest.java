@@ -93,6 +93,27 @@ class TransferTest {
   }
 
   @Test
+  void refusesANewColumnOfNumbersWithAStrayValueUnlessItIsDeclaredText() throws Exception {
+    byte[] content = "id,day\n1,31 Jan 2026\n2,\"Feb 1, 2026\"\nTotal,\n".getBytes(UTF_8);
+    CommandResult refused = importFile("import_new.csv", content);
+    assertThat(refused.exitStatus()).isEqualTo(1);
+    assertThat(refused.output()).contains("line 4, column id, value \"Total\"", "--text id");
+
+    importFile("import_new.csv", content, "--text=ID").getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM import_new ORDER BY id"))
+        .containsExactly("1|2026-01-31", "2|2026-02-01", "Total|null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"red, green, blue", "a;b;c;d", "a|b|c"})
+  void ignoresOtherDelimitersInsideText(String text) throws Exception {
+    importFile("import_new.csv", ("name,note\nx,plain\ny,\"" + text + "\"\n").getBytes(UTF_8))
+        .getCheckedOutput();
+    assertThat(client.queryRows("SELECT name, note FROM import_new ORDER BY name"))
+        .containsExactly("x|plain", "y|" + text);
+  }
+
+  @Test
   void createsATableWithInferredTypes() throws Exception {
     String output =
         importFile(

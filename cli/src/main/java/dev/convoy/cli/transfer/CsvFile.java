@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,8 +27,20 @@ final class CsvFile implements TableFile {
   private static final List<String> DELIMITERS = List.of(", ", "; ", ",", ";", "\t", "|");
   private static final int SAMPLE_ROW_COUNT = 30;
 
-  /** A row that may be the header, and how well it fits. */
-  private record Header(String delimiter, CsvRecords.Row row, long score) {}
+  /**
+   * The row that is most likely the header under {@code delimiter}.
+   *
+   * @param fittingRowCount the sampled rows that have its width; 0 for a single column, which fits
+   *     any file
+   */
+  private record Header(String delimiter, CsvRecords.Row row, long score, long fittingRowCount) {}
+
+  /**
+   * One row of text that contains another delimiter can be wider than the header, but few rows fit
+   * it.
+   */
+  private static final Comparator<Header> BY_FIT =
+      Comparator.comparingLong(Header::fittingRowCount).thenComparingLong(Header::score);
 
   private final Path path;
   private final CsvOptions options;
@@ -41,8 +54,9 @@ final class CsvFile implements TableFile {
   @Override
   public List<TableColumn> inferColumns() throws IOException {
     // The header is the first row that is as wide as any.
+
     Header found =
-        findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size())
+        findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size(), BY_FIT)
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
@@ -72,13 +86,15 @@ final class CsvFile implements TableFile {
           row != null;
           row = readDataRow(records, names.size())) {
         for (int index = 0; index < names.size(); index++) {
-          inferences.get(index).addValue(Objects.requireNonNullElse(row.fields()[index], ""));
+          inferences
+              .get(index)
+              .addValue(Objects.requireNonNullElse(row.fields()[index], ""), row.line());
         }
       }
     }
     List<TableColumn> columns =
         IntStream.range(0, names.size())
-            .mapToObj(index -> new TableColumn(names.get(index), inferences.get(index).getType()))
+            .mapToObj(index -> inferences.get(index).createColumn(names.get(index)))
             .toList();
     // A dry run, so that an ambiguous value is refused before the table exists.
     writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
@@ -95,7 +111,8 @@ final class CsvFile implements TableFile {
                         ? names.size()
                         : names.stream()
                             .filter(name -> TableColumn.findByName(tableColumns, name).isPresent())
-                            .count())
+                            .count(),
+                options.hasNoHeader ? BY_FIT : Comparator.comparingLong(Header::score))
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
@@ -175,8 +192,7 @@ final class CsvFile implements TableFile {
     if (row == null) {
       return null;
     }
-    if (row.fields().length < fieldCount
-        || (row.fields().length > fieldCount && row.getNames().size() > fieldCount)) {
+    if (!row.hasFieldCount(fieldCount)) {
       throw new IllegalArgumentException(
           "line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted"
               .formatted(row.line(), row.fields().length, fieldCount, row.getNames()));
@@ -187,8 +203,12 @@ final class CsvFile implements TableFile {
     return row;
   }
 
-  /** Returns the first row, under any delimiter, with the highest positive score. */
-  private Optional<Header> findHeader(ToLongFunction<List<String>> scorer) throws IOException {
+  /**
+   * Takes the first row with the highest positive score under each delimiter, and returns the first
+   * of those that {@code order} ranks highest.
+   */
+  private Optional<Header> findHeader(ToLongFunction<List<String>> scorer, Comparator<Header> order)
+      throws IOException {
     Header best = null;
     IllegalArgumentException firstFailure = null;
     for (String delimiter :
@@ -202,11 +222,9 @@ final class CsvFile implements TableFile {
             row = records.readRow()) {
           rows.add(row);
         }
-        for (CsvRecords.Row row : rows) {
-          long score = scorer.applyAsLong(row.getNames());
-          if (score > (best == null ? 0 : best.score())) {
-            best = new Header(delimiter, row, score);
-          }
+        Header candidate = findBestRow(delimiter, rows, scorer);
+        if (candidate != null && (best == null || order.compare(candidate, best) > 0)) {
+          best = candidate;
         }
       } catch (IllegalArgumentException failure) {
         firstFailure = Objects.requireNonNullElse(firstFailure, failure);
@@ -216,5 +234,23 @@ final class CsvFile implements TableFile {
       throw firstFailure;
     }
     return Optional.ofNullable(best);
+  }
+
+  private static @Nullable Header findBestRow(
+      String delimiter, List<CsvRecords.Row> rows, ToLongFunction<List<String>> scorer) {
+    Header best = null;
+    for (CsvRecords.Row row : rows) {
+      long score = scorer.applyAsLong(row.getNames());
+      if (score > (best == null ? 0 : best.score())) {
+        int width = row.getNames().size();
+        best =
+            new Header(
+                delimiter,
+                row,
+                score,
+                width == 1 ? 0 : rows.stream().filter(other -> other.hasFieldCount(width)).count());
+      }
+    }
+    return best;
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.cli.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,13 @@ final class CsvOptions {
       names = "--date-order",
       description = "dmy or mdy: how to read a date such as 01/02/2026.")
   @Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--text",
+      split = ",",
+      paramLabel = "COLUMN",
+      description = "Columns of a new table that are text, whatever their values look like.")
+  List<String> textColumnNames = List.of();
 
   @Option(names = "--decimal-comma", description = "Numbers are written as 1.234,5.")
   boolean usesDecimalComma;

@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class CsvRecords implements Closeable {
   /** A field is null if it is NULL. */
   record Row(long line, @Nullable String[] fields) {
+    /** Further fields do not count if they are empty. */
+    boolean hasFieldCount(int fieldCount) {
+      return fields.length == fieldCount
+          || (fields.length > fieldCount && getNames().size() <= fieldCount);
+    }
+
     /** Returns the fields without the empty ones at the end, and with "" for NULL. */
     List<String> getNames() {
       List<String> names =

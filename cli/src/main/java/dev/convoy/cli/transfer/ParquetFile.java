@@ -10,10 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file without nested columns. */
 record ParquetFile(Path path) implements TableFile {
+  /**
+   * The reader logs its SIMD support at level INFO. The field keeps the logger, and so its level,
+   * alive.
+   */
+  private static final Logger READER_LOGGER = Logger.getLogger("dev.hardwood");
+
+  static {
+    READER_LOGGER.setLevel(Level.WARNING);
+  }
+
   private static final int PROGRESS_ROW_COUNT = 10_000;
 
   /** The SQL type of a column, and the function that returns a non-NULL value as text. */

@@ -6,14 +6,27 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the narrowest type that holds all values of a CSV column. Codes with leading zeros stay
- * text.
+ * text. A column of mostly numbers or dates with a few other values is refused, because those are
+ * usually a total row, a row of units or a marker for missing values.
  */
 final class TypeInference {
-  private static final String DATE_PATTERN = "\\d{4}[-/]\\d{1,2}[-/]\\d{1,2}";
+  private static final String MONTH_PATTERN =
+      "(?i:jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(tember)?|oct(ober)?|nov(ember)?|dec(ember)?)";
+  private static final String DATE_PATTERN =
+      "(\\d{4}[-/]\\d{1,2}[-/]\\d{1,2}|\\d{1,2}[ -]%1$s[ -]\\d{4}|%1$s \\d{1,2},? \\d{4})"
+          .formatted(MONTH_PATTERN);
   private static final String TIME_PATTERN = "[ T]\\d{1,2}:\\d\\d(:\\d\\d(\\.\\d+)?)?";
+
+  private static final Pattern CODE = Pattern.compile("0\\d+");
+
+  /**
+   * With this many more untyped than typed values, a column is text and the rest is not examined.
+   */
+  private static final int MAX_UNTYPED_EXCESS = 1000;
 
   private enum Candidate {
     BOOLEAN("(?i)true|false"),
@@ -29,12 +42,21 @@ final class TypeInference {
     Candidate(String pattern) {
       this.pattern = Pattern.compile(pattern);
     }
+
+    boolean acceptsValue(String value) {
+      return pattern.matcher(value).matches();
+    }
   }
 
   private final CsvOptions options;
   private final boolean isPointAmbiguous;
   private final Set<Candidate> candidates = EnumSet.allOf(Candidate.class);
-  private boolean hasValue;
+  private long typedCount;
+  private long untypedCount;
+  private boolean hasCode;
+  private String firstUntypedValue = "";
+  private long firstUntypedLine;
+
   private int integerDigitCount;
   private int scale;
 
@@ -43,20 +65,49 @@ final class TypeInference {
     this.isPointAmbiguous = isPointAmbiguous;
   }
 
-  void addValue(String text) {
-    if (candidates.isEmpty() || text.isBlank()) {
+  void addValue(String text, long line) {
+    if (hasCode || untypedCount - typedCount > MAX_UNTYPED_EXCESS || text.isBlank()) {
       return;
     }
-    hasValue = true;
+
     String value = normalizeValue(text.strip());
-    candidates.removeIf(candidate -> !candidate.pattern.matcher(value).matches());
+    candidates.removeIf(candidate -> !candidate.acceptsValue(value));
+    if (!candidates.isEmpty()
+        || Stream.of(Candidate.values()).anyMatch(type -> type.acceptsValue(value))) {
+      typedCount++;
+    } else {
+      hasCode = CODE.matcher(value).matches();
+      if (untypedCount++ == 0) {
+        firstUntypedValue = text;
+        firstUntypedLine = line;
+      }
+    }
+
     int point = value.indexOf('.');
     integerDigitCount = Math.max(integerDigitCount, point < 0 ? value.length() : point);
     scale = Math.max(scale, point < 0 ? 0 : value.length() - point - 1);
   }
 
-  String getType() {
-    Optional<Candidate> best = candidates.stream().findFirst().filter(_ -> hasValue);
+  TableColumn createColumn(String name) {
+    if (options.textColumnNames.stream().map(TableColumn::normalizeName).anyMatch(name::equals)) {
+      return new TableColumn(name, "text");
+    }
+    if (!hasCode && untypedCount > 0 && typedCount > untypedCount) {
+      throw new IllegalArgumentException(
+          ("line %d, column %s, value \"%s\": %d of the column's %d values are numbers, dates or booleans, but not this one;"
+                  + " correct it, remove its row, name it with --null, or use --text %2$s")
+              .formatted(
+                  firstUntypedLine,
+                  name,
+                  firstUntypedValue,
+                  typedCount,
+                  typedCount + untypedCount));
+    }
+    return new TableColumn(name, getType());
+  }
+
+  private String getType() {
+    Optional<Candidate> best = candidates.stream().findFirst().filter(_ -> typedCount > 0);
     if (best.equals(Optional.of(Candidate.NUMERIC))
         && integerDigitCount + scale <= SqlType.MAX_LONG_PRECISION) {
       return "numeric(" + SqlType.MAX_LONG_PRECISION + "," + scale + ")";
