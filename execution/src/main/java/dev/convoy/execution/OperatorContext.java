@@ -22,6 +22,7 @@ public final class OperatorContext {
   private final EvaluationContext evaluationContext;
   private final Map<Object, CompletableFuture<Object>> nodeValues;
   private final Map<Integer, KeyFilter> runtimeFilters;
+  private boolean hasUniqueKeys;
 
   /**
    * Creates the context of one task.
@@ -71,6 +72,15 @@ public final class OperatorContext {
   /** See {@link TaskContext#checkpoint}. Needed in loops that run long without reading an input. */
   public void checkpoint() {
     task.checkpoint();
+  }
+
+  /** Records that a partial aggregate of this task has found nearly every key to be new. */
+  public void markUniqueKeys() {
+    hasUniqueKeys = true;
+  }
+
+  public boolean hasUniqueKeys() {
+    return hasUniqueKeys;
   }
 
   public void publishRuntimeFilter(int filterId, KeyFilter filter) {

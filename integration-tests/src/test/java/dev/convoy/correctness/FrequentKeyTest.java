@@ -53,6 +53,8 @@ class FrequentKeyTest {
   @ValueSource(
       strings = {
         "SELECT e.id, l.id FROM skewed_events e JOIN skewed_labels l ON e.k = l.k",
+        "SELECT e.id, l.id FROM skewed_labels l LEFT JOIN skewed_events e ON e.k = l.k AND e.amount < l.amount",
+        "SELECT e.id, l.id FROM skewed_events e FULL JOIN skewed_labels l ON e.k = l.k AND e.amount < l.amount",
         "SELECT e.id, l.id FROM skewed_events e LEFT JOIN skewed_labels l ON e.k IS NOT DISTINCT FROM l.k",
         "SELECT id FROM skewed_events e WHERE NOT EXISTS (SELECT FROM skewed_labels l WHERE l.k = e.k AND l.amount = e.amount + e.id % 2)",
         "SELECT id, amount IN (SELECT l.amount FROM skewed_labels l WHERE l.k = e.k) FROM skewed_events e",

@@ -119,6 +119,7 @@ final class RandomQueryTest {
             PlanVariant.STRATEGIES.get((int) (seed % 4)),
             random.nextInt(8) == 0,
             random.nextInt(8) == 0,
+            seed / 4 % 4 == 0,
             random.nextInt(3) == 0 ? 0 : seed + 1);
     new SqlClient(convoy).execute(variant.toSql());
     QueryOutcome actual = execute(convoy, query);

@@ -154,6 +154,7 @@ class RangeJoinTest {
                   "unnest",
                   false,
                   planIndex == 1,
+                  false,
                   planIndex == 0 ? 0 : random.nextInt(1, Integer.MAX_VALUE));
           convoy.execute(variant.toSql());
           plans.append(convoy.queryRows("EXPLAIN " + sql));

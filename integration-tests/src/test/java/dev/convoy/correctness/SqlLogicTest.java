@@ -51,7 +51,7 @@ final class SqlLogicTest {
                         .map(
                             strategy ->
                                 Arguments.of(
-                                    name, true, new PlanVariant(strategy, false, false, 0))),
+                                    name, true, new PlanVariant(strategy, false, false, false, 0))),
                     PlanVariant.listVariants().stream()
                         .map(variant -> Arguments.of(name, false, variant))));
   }

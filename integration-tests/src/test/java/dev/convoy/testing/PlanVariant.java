@@ -5,22 +5,29 @@ import java.util.stream.Stream;
 
 /** Session settings that change the plan and must never change an answer. */
 public record PlanVariant(
-    String strategy, boolean hasMinimalBudget, boolean forcesSpilling, long noiseSeed) {
+    String strategy,
+    boolean hasMinimalBudget,
+    boolean forcesSpilling,
+    boolean forcesReplanning,
+    long noiseSeed) {
   public static final List<String> STRATEGIES =
       List.of("auto", "unnest", "magic_set", "batched_apply");
 
   /**
-   * Returns each strategy by cost, and with a random plan, the least search effort or the least
-   * memory.
+   * Returns each strategy by cost, and with a random plan, the least search effort, forced
+   * replanning or the least memory.
    */
   public static List<PlanVariant> listVariants() {
     return STRATEGIES.stream()
         .flatMap(
             strategy ->
                 Stream.of(
-                    new PlanVariant(strategy, false, false, 0),
-                    new PlanVariant(strategy, true, false, 0),
-                    new PlanVariant(strategy, false, true, STRATEGIES.indexOf(strategy) + 1L)))
+                    new PlanVariant(strategy, false, false, false, 0),
+                    new PlanVariant(strategy, true, false, false, 0),
+                    new PlanVariant(
+                        strategy, false, false, true, STRATEGIES.indexOf(strategy) % 2 * 7L),
+                    new PlanVariant(
+                        strategy, false, true, false, STRATEGIES.indexOf(strategy) + 1L)))
         .toList();
   }
 
@@ -31,6 +38,8 @@ public record PlanVariant(
         + (hasMinimalBudget ? "1" : "DEFAULT")
         + "; SET convoy.query_memory_limit = "
         + (forcesSpilling ? "'1kB'" : "DEFAULT")
+        + "; SET convoy.replan_row_count = "
+        + (forcesReplanning ? "1" : "DEFAULT")
         + "; SET convoy.cost_noise_seed = "
         + noiseSeed
         + ";";

@@ -15,8 +15,12 @@ public record OptimizedPlan(
     double cost,
     List<SubqueryAlternatives> subqueries,
     SearchCounters counters) {
-  /** {@code pairCount} is the number of pairs on which a join tests a condition, or 0. */
-  public record NodeEstimate(double rowCount, double pairCount) {}
+  /**
+   * {@code pairCount} is the number of pairs on which a join tests a condition, or 0. {@code
+   * maxKeyFrequency} is the fraction of the rows that the most frequent hash key of an exchange
+   * has.
+   */
+  public record NodeEstimate(double rowCount, double pairCount, double maxKeyFrequency) {}
 
   /** The forms that were costed for one subquery of the plan. */
   public record SubqueryAlternatives(String description, List<CostedForm> forms) {}

@@ -1,6 +1,10 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.EstimateCorrections;
+import dev.convoy.optimizer.feedback.ErrorAttribution;
+import dev.convoy.optimizer.feedback.ExchangeLimits;
 import dev.convoy.optimizer.memo.MemoSearch;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.PlanExtractor;
@@ -9,15 +13,45 @@ import dev.convoy.optimizer.physical.ShardPruner;
 import dev.convoy.optimizer.rewrite.LogicalRewriter;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.evaluation.ExpressionFactory;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Turns a bound logical plan into a distributed physical plan. */
+/**
+ * Turns a bound logical plan into a distributed physical plan, and into another one if running that
+ * shows its estimates to be wrong.
+ */
 public final class Optimizer {
-  private Optimizer() {}
+  private final List<Column> resultColumns;
+  private final PlanNode plan;
+  private final IdAllocator ids;
+  private final Catalog catalog;
+  private final OptimizerSettings settings;
+  private final EvaluationContext context;
+  private final @Nullable List<Integer> shardIds;
+  private final EstimateCorrections corrections = new EstimateCorrections();
+
+  public Optimizer(
+      PlanNode boundPlan,
+      IdAllocator ids,
+      Catalog catalog,
+      OptimizerSettings settings,
+      EvaluationContext context) {
+    this.resultColumns = boundPlan.getOutputColumns();
+    this.plan = LogicalRewriter.rewrite(boundPlan, ids, context);
+    this.ids = ids;
+    this.catalog = catalog;
+    this.settings = settings;
+    this.context = context;
+    this.shardIds = ShardPruner.findShards(plan, settings.shardCount());
+  }
 
   /**
    * Returns the cheapest plan found. Its root returns the columns of {@code boundPlan}, in order.
@@ -28,21 +62,52 @@ public final class Optimizer {
       Catalog catalog,
       OptimizerSettings settings,
       EvaluationContext context) {
-    PlanNode plan = LogicalRewriter.rewrite(boundPlan, ids, context);
-    List<Integer> shardIds = ShardPruner.findShards(plan, settings.shardCount());
+    return new Optimizer(boundPlan, ids, catalog, settings, context).findPlan();
+  }
+
+  /** Returns the cheapest plan under the statistics and the corrections so far. */
+  public OptimizedPlan findPlan() {
+    PlanningContext planning =
+        new PlanningContext(
+            createCostModel(), ids, new PlanProperties(), new ExpressionFactory(context));
+    MemoSearch search =
+        new MemoSearch(
+            plan,
+            planning,
+            new CardinalityEstimator(catalog, corrections, planning.model().getWorkerCount()),
+            settings);
+    Candidate best = search.findBestPlan();
+    return PlanExtractor.extractPlan(best, resultColumns, shardIds, search.getCounters(), context);
+  }
+
+  /**
+   * Returns the executable form of {@code found}, with the limits of {@link ExchangeLimits}; with
+   * none if {@code minRowCount} is 0.
+   */
+  public PhysicalPlan addLimits(OptimizedPlan found, long minRowCount) {
+    return new PhysicalPlan(
+        found.plan().root(),
+        shardIds,
+        minRowCount == 0
+            ? List.of()
+            : ExchangeLimits.computeLimits(found, createCostModel(), minRowCount));
+  }
+
+  /**
+   * Corrects the estimates by an {@code observation} with which {@code running} has exceeded {@code
+   * limit}.
+   */
+  public void correctEstimates(
+      OptimizedPlan running, ExchangeObservation observation, ExchangeLimit limit) {
+    new ErrorAttribution(running, createCostModel(), corrections)
+        .addCorrections(observation, limit);
+  }
+
+  private CostModel createCostModel() {
     int workerCount =
         shardIds == null
             ? settings.workerCount()
             : Math.min(settings.workerCount(), shardIds.size());
-    PlanningContext planning =
-        new PlanningContext(
-            new CostModel(workerCount, settings.nodeCount(), settings.costNoiseSeed()),
-            ids,
-            new PlanProperties(),
-            new ExpressionFactory(context));
-    MemoSearch search = new MemoSearch(plan, planning, catalog, settings);
-    Candidate best = search.findBestPlan();
-    return PlanExtractor.extractPlan(
-        best, boundPlan.getOutputColumns(), shardIds, search.getCounters(), context);
+    return new CostModel(workerCount, settings.nodeCount(), settings.costNoiseSeed());
   }
 }

@@ -91,6 +91,7 @@ final class PartialAggregateOperator implements BatchSource {
       boolean isFull = byteCount > MAX_TABLE_BYTES || !reservation.tryResize(byteCount);
       if ((isFull || groups.getStoredGroupCount() >= SAMPLE_GROUP_COUNT)
           && groups.getStoredGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
+        context.markUniqueKeys();
         remainingBypassRowCount = nextBypassRowCount;
         nextBypassRowCount *= 2;
         break;

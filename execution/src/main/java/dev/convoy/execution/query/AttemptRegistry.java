@@ -59,6 +59,10 @@ final class AttemptRegistry {
         (_, start) ->
             CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
                 .thenCompose(NodeAttempt::getReport));
+    transport.registerReceiver(
+        SenderReport.ENDPOINT,
+        (_, report) ->
+            getSlot(report.attemptId()).deliver(attempt -> attempt.acceptReport(report)));
     transport.registerReceiver(AttemptInquiry.ENDPOINT, this::answerInquiry);
     transport.registerReceiver(AttemptInquiry.Reply.ENDPOINT, this::handleReply);
     transport.addDisconnectListener(this::handleDisconnect);
@@ -69,9 +73,11 @@ final class AttemptRegistry {
       long attemptId,
       AttemptStart.Program program,
       Map<Integer, byte[]> readTokens,
-      Function<TableDescriptor, Batch> virtualTables) {
+      Function<TableDescriptor, Batch> virtualTables,
+      Consumer<SenderReport> reportListener) {
     NodeAttempt attempt =
-        new NodeAttempt(attemptId, program, virtualTables, transport, resources, cache);
+        new NodeAttempt(
+            attemptId, program, virtualTables, reportListener, transport, resources, cache);
     // Without an exchange no message can arrive.
     Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
     running.add(attempt);
@@ -131,7 +137,8 @@ final class AttemptRegistry {
             table -> {
               throw new IllegalArgumentException(
                   "virtual table " + table.name() + " is readable only on the coordinator");
-            });
+            },
+            _ -> {});
     attempt.release();
     return attempt;
   }

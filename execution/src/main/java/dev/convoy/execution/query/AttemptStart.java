@@ -2,6 +2,7 @@ package dev.convoy.execution.query;
 
 import dev.convoy.execution.cache.PieceDirective;
 import dev.convoy.execution.exchange.WorkerLayout;
+import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
@@ -21,6 +22,7 @@ record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> 
   record Program(
       PlanNode root,
       List<PieceDirective> directives,
+      List<ExchangeLimit> limits,
       WorkerLayout layout,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,

@@ -44,6 +44,7 @@ final class CoordinatedAttempt implements BatchSource {
   // Counts as load, even if similar workers run the attempt because they hold cached results.
   private final ReplicaSelector.Assignment assignment;
   private final CachePlan plan;
+  private final PlanSupervisor supervisor;
   private final NodeAttempt local;
   private final TaskContext task;
   private final long roundTripBound;
@@ -62,6 +63,7 @@ final class CoordinatedAttempt implements BatchSource {
       @Nullable SubplanCache subplanCache,
       TaskContext waiter) {
     this.transport = transport;
+    supervisor = new PlanSupervisor(request.plan(), request.replanner());
     this.selector = selector;
     List<Fragment> plannedFragments = Fragment.collectFragments(request.plan().root());
     List<Integer> shardIds = getShardIds(request, plannedFragments);
@@ -101,6 +103,7 @@ final class CoordinatedAttempt implements BatchSource {
         new AttemptStart.Program(
             plan.root(),
             plan.directives(),
+            request.plan().limits(),
             layout,
             request.evaluationContext(),
             request.memoryLimitBytes(),
@@ -116,7 +119,9 @@ final class CoordinatedAttempt implements BatchSource {
             fragments.isEmpty()
                 ? Map.of()
                 : request.getReadTokens(layout, transport.getLocalNodeId()),
-            request.virtualTables());
+            request.virtualTables(),
+            supervisor::acceptReport);
+    var _ = supervisor.getStopSignal().thenRun(local::stop);
     local.getCounters().roundTrips().add(preparationRoundTripCount);
     task = local.getResources().createTask();
     task.markUrgent();
@@ -180,6 +185,10 @@ final class CoordinatedAttempt implements BatchSource {
                     .filter(report -> !report.isCompletedExceptionally())
                     .map(CompletableFuture::join)
                     .toList());
+  }
+
+  PlanSupervisor getSupervisor() {
+    return supervisor;
   }
 
   CachePlan getPlan() {

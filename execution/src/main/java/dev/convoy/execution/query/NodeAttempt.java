@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,8 @@ final class NodeAttempt {
 
   private final long attemptId;
   private final int nodeId;
+  private final Transport transport;
+  private final Consumer<SenderReport> reportListener;
   private final int coreCount;
   private final List<Fragment> fragments;
   private final QueryResources resources;
@@ -56,10 +59,13 @@ final class NodeAttempt {
       long attemptId,
       AttemptStart.Program program,
       Function<TableDescriptor, Batch> virtualTables,
+      Consumer<SenderReport> reportListener,
       Transport transport,
       NodeResources node,
       NodeCache cache) {
     this.attemptId = attemptId;
+    this.transport = transport;
+    this.reportListener = reportListener;
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
@@ -126,6 +132,10 @@ final class NodeAttempt {
   BatchSource createRoot(TaskContext task) {
     return getWorker(state.program().layout().getCoordinatorIndex())
         .createFragment(state.program().root(), task);
+  }
+
+  void acceptReport(SenderReport senderReport) {
+    reportListener.accept(senderReport);
   }
 
   void acceptMessage(int peerNodeId, StreamMessage message) {
@@ -251,12 +261,25 @@ final class NodeAttempt {
 
   private void runFragment(Fragment fragment, int workerIndex, TaskContext task) {
     try (BatchSource input =
-        getWorker(workerIndex).createFragment(fragment.exchange().input(), task)) {
+        getWorker(workerIndex)
+            .createSenderInput(
+                fragment.exchange(),
+                task,
+                observation -> sendReport(new SenderReport(attemptId, workerIndex, observation)))) {
       long sentBytes = state.exchanges().sendAll(fragment, workerIndex, input, task);
       PlanProfiler profiler = state.profiler();
       if (profiler != null) {
         profiler.addProfile(fragment.exchange(), new OperatorProfile(0, 0, 0, 0, sentBytes));
       }
+    }
+  }
+
+  private void sendReport(SenderReport senderReport) {
+    if (getCoordinatorNodeId() == nodeId) {
+      acceptReport(senderReport);
+    } else {
+      counters.frames().increment();
+      transport.send(getCoordinatorNodeId(), SenderReport.ENDPOINT, senderReport);
     }
   }
 

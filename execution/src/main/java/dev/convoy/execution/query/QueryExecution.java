@@ -3,6 +3,7 @@ package dev.convoy.execution.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.types.SqlException;
@@ -10,6 +11,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a running query. Read and close it on one thread at a time; cancel it from any. */
@@ -38,7 +41,6 @@ public final class QueryExecution implements BatchSource {
           SqlState.DATA_CORRUPTED,
           SqlState.SNAPSHOT_TOO_OLD);
 
-  private final QueryRequest request;
   private final QueryCoordinator coordinator;
   // Makes the waits outside an attempt cancellable.
   private final TaskContext waiter;
@@ -46,6 +48,8 @@ public final class QueryExecution implements BatchSource {
   private final Queue<Batch> withheld = new ArrayDeque<>();
   private final CompletableFuture<QueryStatistics> statistics = new CompletableFuture<>();
   private volatile @Nullable CoordinatedAttempt attempt;
+  private final List<CoordinatedAttempt> replacedAttempts = new ArrayList<>();
+  private QueryRequest request;
   private int attemptCount;
   private boolean isStarted;
   private boolean isEnded;
@@ -130,22 +134,67 @@ public final class QueryExecution implements BatchSource {
     }
   }
 
+  /**
+   * Runs an attempt, and another one for each better plan, until the withheld rows are complete.
+   */
   private void runAttempt(Map<Integer, Integer> suspicions) {
     attemptCount++;
-    CoordinatedAttempt current =
-        coordinator.startAttempt(request, suspicions, attemptCount == 1, waiter);
-    attempt = current;
-    waiter.checkpoint();
+    do {
+      CoordinatedAttempt current =
+          coordinator.startAttempt(
+              request, suspicions, attemptCount == 1 && replacedAttempts.isEmpty(), waiter);
+      attempt = current;
+      waiter.checkpoint();
+      boolean isComplete;
+      try {
+        isComplete = withholdRows(current);
+      } catch (SqlException e) {
+        if (switchPlan(current)) {
+          continue;
+        }
+        throw e;
+      }
+      if (isComplete && request.replanner().isForced()) {
+        waiter.await(current.getSupervisor().getSearches());
+      }
+      if (!switchPlan(current) && isComplete) {
+        finish();
+      }
+    } while (attempt == null && !isEnded);
+  }
+
+  /**
+   * Abandons {@code current} if a better plan has been found. Otherwise the plan of {@code current}
+   * is final.
+   */
+  private boolean switchPlan(CoordinatedAttempt current) {
+    PhysicalPlan betterPlan = current.getSupervisor().seal();
+    if (betterPlan == null) {
+      return false;
+    }
+    request = request.withPlan(betterPlan);
+    withheld.clear();
+    attempt = null;
+    current.cancel(
+        new SqlException(SqlState.QUERY_CANCELED, "the query continues with a better plan"));
+    current.close();
+    replacedAttempts.add(current);
+    return true;
+  }
+
+  /** Returns whether the withheld rows are all rows. */
+  private boolean withholdRows(CoordinatedAttempt current) {
     for (long byteCount = 0; byteCount < WITHHELD_BYTE_COUNT; ) {
-      Batch batch = readAttempt(current);
+      Batch batch = current.readBatch();
       if (batch == null) {
-        return;
+        return true;
       }
       Batch copy = batch.copy();
       withheld.add(copy);
       // A result may have no column.
       byteCount += Math.max(copy.getRetainedBytes(), copy.getRowCount());
     }
+    return false;
   }
 
   private @Nullable Batch readAttempt(CoordinatedAttempt current) {
@@ -165,15 +214,31 @@ public final class QueryExecution implements BatchSource {
     CoordinatedAttempt last = attempt;
     attempt = null;
     if (last == null) {
-      statistics.complete(summarize(List.of(), null));
+      statistics.complete(summarize(List.of(), List.of(), null));
       return;
     }
     last.close();
+    CompletableFuture<List<NodeReport>> replacedReports =
+        CompletableFuture.completedFuture(List.of());
+    for (CoordinatedAttempt replaced : replacedAttempts) {
+      replacedReports =
+          replacedReports.thenCombine(
+              replaced.collectReports(),
+              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+    }
     var _ =
-        last.collectReports().thenAccept(reports -> statistics.complete(summarize(reports, last)));
+        last.collectReports()
+            .thenAcceptBoth(
+                replacedReports,
+                (reports, earlier) -> statistics.complete(summarize(reports, earlier, last)));
   }
 
-  private QueryStatistics summarize(List<NodeReport> reports, @Nullable CoordinatedAttempt last) {
+  private QueryStatistics summarize(
+      List<NodeReport> reports,
+      List<NodeReport> replacedReports,
+      @Nullable CoordinatedAttempt last) {
+    List<NodeReport> allReports =
+        Stream.concat(replacedReports.stream(), reports.stream()).toList();
     List<OperatorProfile> profiles =
         reports.stream()
             .map(NodeReport::profiles)
@@ -185,15 +250,20 @@ public final class QueryExecution implements BatchSource {
             .orElse(List.of());
     long admissionRoundTripCount = admissionCounters.roundTrips().sum();
     return new QueryStatistics(
-        admissionRoundTripCount + reports.stream().mapToLong(NodeReport::roundTripCount).sum(),
-        admissionRoundTripCount + (last == null ? 0 : last.getRoundTripBound()),
+        admissionRoundTripCount + allReports.stream().mapToLong(NodeReport::roundTripCount).sum(),
+        admissionRoundTripCount
+            + (last == null ? 0 : last.getRoundTripBound())
+            + replacedAttempts.stream().mapToLong(CoordinatedAttempt::getRoundTripBound).sum(),
         attemptCount,
+        replacedAttempts.size(),
         last == null ? 0 : last.getPlan().getHitCount(),
-        reports.stream().mapToLong(NodeReport::frameCount).sum(),
-        reports.stream().mapToLong(NodeReport::networkBytes).sum(),
-        reports.stream().mapToLong(NodeReport::cpuNanos).sum()
+        allReports.stream().mapToLong(NodeReport::frameCount).sum(),
+        allReports.stream().mapToLong(NodeReport::networkBytes).sum(),
+        allReports.stream().mapToLong(NodeReport::cpuNanos).sum()
             + (last == null ? 0 : last.getPlan().checkCpuNanos()),
-        reports.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0),
+        Stream.of(replacedReports, reports)
+            .mapToLong(part -> part.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0))
+            .sum(),
         reports.stream().mapToLong(NodeReport::peakMemoryBytes).max().orElse(0),
         reports.stream().mapToLong(NodeReport::spilledBytes).sum(),
         profiles);

@@ -24,6 +24,7 @@ import java.util.function.IntFunction;
  */
 public record QueryRequest(
     PhysicalPlan plan,
+    Replanner replanner,
     double costMillis,
     int shardCount,
     IntFunction<List<Integer>> replicaNodeIds,
@@ -52,5 +53,20 @@ public record QueryRequest(
       }
     }
     return tokens;
+  }
+
+  QueryRequest withPlan(PhysicalPlan newPlan) {
+    return new QueryRequest(
+        newPlan,
+        replanner,
+        costMillis,
+        shardCount,
+        replicaNodeIds,
+        readTokens,
+        virtualTables,
+        evaluationContext,
+        memoryLimitBytes,
+        isCacheEnabled,
+        isProfiled);
   }
 }

@@ -4,7 +4,9 @@ import dev.convoy.plan.node.OperatorProfile;
 import java.util.List;
 
 /**
- * What a query used. Except for {@code attemptCount}, the figures describe the last attempt.
+ * What a query used. Except for {@code attemptCount}, the figures describe the last attempt. The
+ * traffic, the bound and the CPU time also include the attempts that were stopped for a better
+ * plan.
  *
  * @param roundTripBound computed from the plan and the workers before the attempt starts
  * @param peakMemoryBytes on the busiest node
@@ -14,6 +16,7 @@ public record QueryStatistics(
     long roundTripCount,
     long roundTripBound,
     int attemptCount,
+    int replanCount,
     int cachedSubplanCount,
     long frameCount,
     long networkBytes,
@@ -23,5 +26,5 @@ public record QueryStatistics(
     long spilledBytes,
     List<OperatorProfile> profiles) {
   public static final QueryStatistics EMPTY =
-      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 }

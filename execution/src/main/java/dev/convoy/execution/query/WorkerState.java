@@ -10,6 +10,7 @@ import dev.convoy.execution.aggregate.SingletonFilter;
 import dev.convoy.execution.cache.CachedAggregation;
 import dev.convoy.execution.cache.NodeCache;
 import dev.convoy.execution.cache.PieceDirective;
+import dev.convoy.execution.exchange.ExchangeMonitor;
 import dev.convoy.execution.exchange.NodeExchanges;
 import dev.convoy.execution.join.HashJoinOperator;
 import dev.convoy.execution.operator.BatchSlicer;
@@ -33,6 +34,8 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
@@ -67,6 +70,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -100,6 +104,28 @@ final class WorkerState {
 
   BatchSource createFragment(PlanNode root, TaskContext task) {
     return createOperator(root, createContext(task));
+  }
+
+  /**
+   * Returns the rows that this worker sends to {@code exchange}, and passes what exceeds the
+   * exchange's limits to {@code reporter}.
+   */
+  BatchSource createSenderInput(
+      Exchange exchange, TaskContext task, Consumer<ExchangeObservation> reporter) {
+    OperatorContext context = createContext(task);
+    BatchSource input = createOperator(exchange.input(), context);
+    for (ExchangeLimit limit : node.program().limits()) {
+      if (limit.exchangeId() == exchange.exchangeId()) {
+        return new ExchangeMonitor(
+            input,
+            exchange,
+            limit,
+            node.program().layout().getWorkerIndexes(exchange.source()).length,
+            context::hasUniqueKeys,
+            reporter);
+      }
+    }
+    return input;
   }
 
   /** Returns this worker's spool, which the first caller fills. */

@@ -113,7 +113,7 @@ class AttemptRegistryTest {
   }
 
   private static NodeAttempt startAttempt(AttemptRegistry registry, AttemptStart.Program program) {
-    return registry.start(ATTEMPT_ID, program, Map.of(), _ -> new Batch(0));
+    return registry.start(ATTEMPT_ID, program, Map.of(), _ -> new Batch(0), _ -> {});
   }
 
   private static PlanNode createExchange(int exchangeId, PlanNode input) {
@@ -127,6 +127,7 @@ class AttemptRegistryTest {
             .toList();
     return new AttemptStart.Program(
         root,
+        List.of(),
         List.of(),
         new WorkerLayout(workers, 0, 1, 0),
         EvaluationContext.DEFAULT,

@@ -50,11 +50,17 @@ public final class CardinalityEstimator {
 
   private final Catalog catalog;
 
+  private final EstimateCorrections corrections;
   private final int workerCount;
 
-  public CardinalityEstimator(Catalog catalog, int workerCount) {
+  public CardinalityEstimator(Catalog catalog, EstimateCorrections corrections, int workerCount) {
+    this.corrections = corrections;
     this.catalog = catalog;
     this.workerCount = workerCount;
+  }
+
+  public EstimateCorrections getCorrections() {
+    return corrections;
   }
 
   /**
@@ -141,8 +147,11 @@ public final class CardinalityEstimator {
                   column.type(), isUnique ? rowCount : DEFAULT_DISTINCT_COUNT);
       columns.put(
           column,
-          estimate.withDistinctCount(
-              isUnique ? rowCount : Math.min(rowCount, estimate.distinctCount())));
+          corrections.correctColumn(
+              new EstimateCorrections.TableColumn(scan.table().tableId(), ordinal),
+              estimate.withDistinctCount(
+                  isUnique ? rowCount : Math.min(rowCount, estimate.distinctCount())),
+              rowCount));
     }
     return new RelationEstimate(rowCount, columns, true);
   }

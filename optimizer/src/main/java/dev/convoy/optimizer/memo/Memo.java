@@ -8,12 +8,15 @@ import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,6 +32,7 @@ final class Memo {
   final PlanningContext context;
   final CardinalityEstimator estimator;
   private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, Set<Scan>> scansByNode = new IdentityHashMap<>();
   private final Map<Integer, With> spools = new HashMap<>();
   private final Map<DistinctKey, PlanNode> distinctNodes = new HashMap<>();
   private final Set<Column> filterOnlyColumns;
@@ -94,11 +98,35 @@ final class Memo {
       estimates.add(inputs.getLast().estimate);
     }
     Group group =
-        new Group(node, adjustment.apply(estimator.estimateNode(node, estimates)), inputs);
+        new Group(
+            node,
+            adjustment.apply(
+                correctEstimate(node, estimator.estimateNode(node, estimates), inputs)),
+            inputs);
     groups.put(node, group);
     groupCount++;
     addExpression(group, node);
     return group;
+  }
+
+  /**
+   * Applies the row counts that a running plan has observed. Filtered scans and joins are
+   * recognized by their scans.
+   */
+  private RelationEstimate correctEstimate(
+      PlanNode node, RelationEstimate estimate, List<Group> inputs) {
+    if (!estimator.getCorrections().hasRowCounts()) {
+      return estimate;
+    }
+    Set<Scan> scans = Collections.newSetFromMap(new IdentityHashMap<>());
+    inputs.forEach(input -> scans.addAll(requireNonNull(scansByNode.get(input.node))));
+    if (node instanceof Scan scan) {
+      scans.add(scan);
+    }
+    scansByNode.put(node, scans);
+    return node instanceof Scan || node instanceof Join || FilterOnlyColumns.isScanFilter(node)
+        ? estimator.getCorrections().correctRelation(estimate, scans)
+        : estimate;
   }
 
   RelationEstimate getEstimate(PlanNode node) {

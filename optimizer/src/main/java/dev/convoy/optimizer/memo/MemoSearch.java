@@ -17,7 +17,6 @@ import dev.convoy.optimizer.physical.PlanSet;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.optimizer.physical.RowwisePlanner;
 import dev.convoy.optimizer.physical.SpoolPlanner;
-import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Aggregate;
@@ -54,6 +53,7 @@ public final class MemoSearch {
   private static final List<ExplorationRule> RULES =
       List.of(
           new PropagateDomain(),
+          new SplitOuterJoin(),
           new ExcludeKeysWithNulls(),
           new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
@@ -73,15 +73,13 @@ public final class MemoSearch {
   private final Map<Integer, SpoolPlanner> spoolPlanners = new HashMap<>();
 
   public MemoSearch(
-      PlanNode root, PlanningContext context, Catalog catalog, OptimizerSettings settings) {
+      PlanNode root,
+      PlanningContext context,
+      CardinalityEstimator estimator,
+      OptimizerSettings settings) {
     this.root = root;
     this.context = context;
-    memo =
-        new Memo(
-            root,
-            context,
-            new CardinalityEstimator(catalog, context.model().getWorkerCount()),
-            settings.taskBudget());
+    memo = new Memo(root, context, estimator, settings.taskBudget());
     forcedStrategy = settings.strategy();
   }
 

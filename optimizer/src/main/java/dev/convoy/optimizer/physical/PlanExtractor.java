@@ -54,7 +54,7 @@ public final class PlanExtractor {
   private final Map<Integer, Set<Column>> spooledColumns = new HashMap<>();
   private final Set<Integer> placedSpoolIds = new HashSet<>();
   private final EvaluationContext context;
-  private int exchangeCount;
+  private final List<Double> keyFrequencies = new ArrayList<>();
   private int filterCount;
 
   private PlanExtractor(EvaluationContext context) {
@@ -102,7 +102,9 @@ public final class PlanExtractor {
   private void collectEstimates(PlanNode node, List<OptimizedPlan.NodeEstimate> result) {
     result.add(
         new OptimizedPlan.NodeEstimate(
-            requireNonNull(rowCounts.get(node)), pairCounts.getOrDefault(node, 0.0)));
+            requireNonNull(rowCounts.get(node)),
+            pairCounts.getOrDefault(node, 0.0),
+            node instanceof Exchange exchange ? keyFrequencies.get(exchange.exchangeId()) : 0));
     node.getInputs().forEach(input -> collectEstimates(input, result));
   }
 
@@ -247,7 +249,8 @@ public final class PlanExtractor {
   }
 
   private PlanNode extractExchange(Candidate candidate, Exchange exchange, Set<Column> required) {
-    int exchangeId = exchangeCount++;
+    int exchangeId = keyFrequencies.size();
+    keyFrequencies.add(candidate.estimate.getMaxFrequency(exchange.routing().getHashKeys()));
     Set<Column> used = NodeExpressions.getReadColumns(exchange);
     used.addAll(required);
     return new Exchange(

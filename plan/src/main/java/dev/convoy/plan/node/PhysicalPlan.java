@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param shardIds the only shards that hold rows of the scanned sharded tables, or null for all
  *     shards
  */
-public record PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {}
+public record PhysicalPlan(
+    PlanNode root, @Nullable List<Integer> shardIds, List<ExchangeLimit> limits) {
+  public PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {
+    this(root, shardIds, List.of());
+  }
+}

@@ -6,6 +6,15 @@ import java.util.List;
 
 /** How an exchange chooses the receivers of a row. */
 public sealed interface Routing {
+  /** Returns the columns whose hash selects a receiver, if any. */
+  default List<Column> getHashKeys() {
+    return switch (this) {
+      case Hash hash -> hash.keys();
+      case SkewedHash skewed -> List.of(skewed.key());
+      case Broadcast _, Merge _ -> List.of();
+    };
+  }
+
   /** To every receiver. With one receiver, this is a gather. */
   record Broadcast() implements Routing {}
 

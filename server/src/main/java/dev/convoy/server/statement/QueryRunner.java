@@ -4,7 +4,6 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.execution.query.QueryExecution;
 import dev.convoy.execution.query.QueryRequest;
 import dev.convoy.execution.query.QueryStatistics;
-import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
@@ -12,6 +11,7 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.settings.Setting;
@@ -68,11 +68,11 @@ public record QueryRunner(StatementContext context) {
                 SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + option.name() + "\"");
       }
     }
-    OptimizedPlan plan = optimizeQuery(getExplainedQuery(statement, isAnalyze));
+    AdaptivePlan plan = optimizeQuery(getExplainedQuery(statement, isAnalyze));
     List<String> lines =
         isAnalyze
             ? analyzePlan(plan, listsAlternatives)
-            : PlanExplainer.explainPlan(plan, listsAlternatives, List.of());
+            : PlanExplainer.explainPlan(plan.getCurrent(), listsAlternatives, List.of());
     return StatementResult.Rows.of(
         EXPLAIN_COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
   }
@@ -93,7 +93,7 @@ public record QueryRunner(StatementContext context) {
     };
   }
 
-  private List<String> analyzePlan(OptimizedPlan plan, boolean listsAlternatives) {
+  private List<String> analyzePlan(AdaptivePlan plan, boolean listsAlternatives) {
     long startNanos = System.nanoTime();
     long rowCount = 0;
     try (BatchSource source = openPlan(plan, true)) {
@@ -104,8 +104,12 @@ public record QueryRunner(StatementContext context) {
     long executionNanos = System.nanoTime() - startNanos;
     QueryStatistics statistics = context.trace().awaitStatistics();
     List<String> lines =
-        new ArrayList<>(PlanExplainer.explainPlan(plan, listsAlternatives, statistics.profiles()));
+        new ArrayList<>(
+            PlanExplainer.explainPlan(plan.getCurrent(), listsAlternatives, statistics.profiles()));
     lines.add("Rows: " + rowCount);
+    if (statistics.replanCount() > 0) {
+      lines.add("Replans: " + statistics.replanCount());
+    }
     lines.add(
         "Round Trips: %d (bound %d)"
             .formatted(statistics.roundTripCount(), statistics.roundTripBound()));
@@ -122,19 +126,28 @@ public record QueryRunner(StatementContext context) {
     return lines;
   }
 
-  private OptimizedPlan optimizeQuery(BoundQuery query) {
+  private AdaptivePlan optimizeQuery(BoundQuery query) {
     long startNanos = System.nanoTime();
-    OptimizedPlan plan =
-        Optimizer.optimize(
-            query.plan(),
-            query.ids(),
-            context.getCatalog(),
-            createOptimizerSettings(),
-            context.evaluation());
     StatementTrace trace = context.trace();
+    AdaptivePlan plan =
+        new AdaptivePlan(
+            new Optimizer(
+                query.plan(),
+                query.ids(),
+                getPlanningCatalog(),
+                createOptimizerSettings(),
+                context.evaluation()),
+            context.settings().getCount(Setting.REPLAN_ROW_COUNT),
+            trace);
     trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
-    trace.setPlan(plan);
     return plan;
+  }
+
+  private Catalog getPlanningCatalog() {
+    long distinctCount = context.settings().getCount(Setting.FALSE_DISTINCT_COUNT);
+    return distinctCount == 0
+        ? context.getCatalog()
+        : new FalsifiedCatalog(context.getCatalog(), distinctCount);
   }
 
   private OptimizerSettings createOptimizerSettings() {
@@ -156,7 +169,7 @@ public record QueryRunner(StatementContext context) {
         settings.getCount(Setting.COST_NOISE_SEED));
   }
 
-  private BatchSource openPlan(OptimizedPlan plan, boolean isProfiled) {
+  private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
     // A system table is computed once, so that all of its scans agree.
@@ -167,8 +180,9 @@ public record QueryRunner(StatementContext context) {
             .coordinator()
             .execute(
                 new QueryRequest(
-                    plan.plan(),
-                    plan.cost(),
+                    plan.createFirstPlan(),
+                    plan,
+                    plan.getCurrent().cost(),
                     snapshot.getShardCount(),
                     snapshot::getReplicaNodeIds,
                     snapshot::getReadToken,

@@ -76,6 +76,7 @@ final class ConvoyTables {
         .addColumn("round_trip_count", BIGINT, trace -> trace.getStatistics().roundTripCount())
         .addColumn("round_trip_bound", BIGINT, trace -> trace.getStatistics().roundTripBound())
         .addColumn("attempt_count", INTEGER, StatementTrace::getAttemptCount)
+        .addColumn("replan_count", INTEGER, trace -> trace.getStatistics().replanCount())
         .addColumn(
             "cached_subplan_count", INTEGER, trace -> trace.getStatistics().cachedSubplanCount())
         .addColumn("frame_count", BIGINT, trace -> trace.getStatistics().frameCount())

@@ -1,0 +1,119 @@
+package dev.convoy.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Feeds observations to the optimizer, and checks the plans that follow. */
+class FeedbackTest {
+  private static final long MIN_ROW_COUNT = 250_000;
+
+  private final TestPlanner planner = TestPlanner.createForCluster();
+
+  @Test
+  void partitionsAnOuterSideThatOutgrowsItsKeyShipment() {
+    Optimizer optimizer =
+        createOptimizer(
+            "SELECT count(*) FROM shipments s WHERE s.cost = 100 AND s.carrier_id = 7 AND s.weight_kg < 500 AND EXISTS (SELECT FROM invoices i WHERE i.invoice_id = s.shipment_id)");
+    OptimizedPlan first = optimizer.findPlan();
+    assertThat(describePlan(first))
+        .contains("Exchange broadcast")
+        .doesNotContain("from all workers to all workers");
+
+    correctLastExchange(
+        optimizer,
+        first,
+        (exchange, limit) ->
+            new ExchangeObservation(
+                exchange.exchangeId(), 20 * limit.rowCount(), false, List.of()));
+
+    assertThat(describePlan(optimizer.findPlan()))
+        .contains("Exchange hash [invoice_id]")
+        .doesNotContain("Exchange broadcast");
+  }
+
+  @Test
+  void findsRepeatedKeysOnceAGroupKeyProvesUnique() {
+    Optimizer optimizer =
+        createOptimizer(
+            "SELECT count(*) FROM shipments s WHERE EXISTS (SELECT FROM shipments p WHERE p.status = s.status AND p.shipment_id <> s.shipment_id)");
+    OptimizedPlan first = optimizer.findPlan();
+    assertThat(describePlan(first)).doesNotContain("key_hash");
+
+    correctLastExchange(
+        optimizer,
+        first,
+        (exchange, limit) ->
+            new ExchangeObservation(exchange.exchangeId(), limit.rowCount(), true, List.of()));
+
+    assertThat(describePlan(optimizer.findPlan())).contains("key_hash");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"JOIN, 42", "LEFT JOIN, 42", "LEFT JOIN,", "RIGHT JOIN, 42", "FULL JOIN, 42"})
+  void spreadsAKeyThatTurnsOutToBeFrequent(String kind, Long value) {
+    Optimizer optimizer =
+        createOptimizer(
+            "SELECT max(coalesce(s.cost, 0) - coalesce(i.amount, 0)) FROM invoices i "
+                + kind
+                + " shipments s ON i.invoice_id = s.shipment_id");
+    OptimizedPlan first = optimizer.findPlan();
+    assertThat(describePlan(first)).doesNotContain("spreading");
+
+    correctLastExchange(
+        optimizer,
+        first,
+        (exchange, limit) ->
+            new ExchangeObservation(
+                exchange.exchangeId(),
+                2 * limit.keyRowCount(),
+                false,
+                List.of(
+                    new ExchangeObservation.FrequentKey(
+                        List.of(new Constant(SqlType.BIGINT, value)), limit.keyRowCount()))));
+
+    assertThat(describePlan(optimizer.findPlan()))
+        .containsIgnoringCase("spreading [" + value + "]");
+  }
+
+  private Optimizer createOptimizer(String sql) {
+    BoundQuery query = (BoundQuery) planner.catalog().bindStatement(sql);
+    return new Optimizer(
+        query.plan(),
+        query.ids(),
+        planner.catalog(),
+        planner.settings(),
+        EvaluationContext.DEFAULT);
+  }
+
+  private static void correctLastExchange(
+      Optimizer optimizer,
+      OptimizedPlan plan,
+      BiFunction<Exchange, ExchangeLimit, ExchangeObservation> observer) {
+    Exchange exchange =
+        (Exchange)
+            TestPlanner.listNodes(plan).stream()
+                .filter(Exchange.class::isInstance)
+                .toList()
+                .getLast();
+    ExchangeLimit limit = optimizer.addLimits(plan, MIN_ROW_COUNT).limits().getLast();
+    optimizer.correctEstimates(plan, observer.apply(exchange, limit), limit);
+  }
+
+  private static String describePlan(OptimizedPlan plan) {
+    PhysicalPlanVerifier.verifyPlan(plan.plan());
+    return String.join("\n", PlanExplainer.explainPlan(plan, false, List.of()));
+  }
+}
