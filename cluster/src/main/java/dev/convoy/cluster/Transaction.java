@@ -33,6 +33,12 @@ public interface Transaction extends AutoCloseable {
    */
   void deleteRows(TableDescriptor table, Batch keys);
 
+  /**
+   * As {@link #insertRows}, for rows whose primary keys are those of rows that this statement has
+   * deleted. Their uniqueness is not checked again.
+   */
+  void reinsertRows(TableDescriptor table, Batch rows);
+
   /** Waits until all writes are prepared. Not needed before {@link #commit}. */
   void flush();
 

@@ -27,6 +27,8 @@ public final class PayloadEncoder {
 
   private static final byte ROWS = 1;
   private static final byte SEGMENT = 2;
+  // A bit of the last byte.
+  private static final byte REINSERTED = 4;
   private static final int MIN_SEGMENT_ROW_COUNT = 512;
   private static final int MIN_SEGMENT_BYTES = 1 << 18;
 
@@ -113,7 +115,19 @@ public final class PayloadEncoder {
    * list.
    */
   static boolean isSegment(byte[] payload) {
-    return payload[payload.length - 1] == SEGMENT;
+    return (payload[payload.length - 1] & SEGMENT) != 0;
+  }
+
+  /**
+   * Declares that every row in the non-empty {@code payload} has the primary key of a row that its
+   * statement has deleted. That delete locks the key, so replicas do not search for it.
+   */
+  public static void markReinserted(byte[] payload) {
+    payload[payload.length - 1] |= REINSERTED;
+  }
+
+  static boolean isReinserted(byte[] payload) {
+    return (payload[payload.length - 1] & REINSERTED) != 0;
   }
 
   static void writeRowList(Batch rows, ByteWriter output) {

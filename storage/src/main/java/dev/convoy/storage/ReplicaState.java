@@ -129,10 +129,12 @@ final class ReplicaState {
     Batch rows =
         PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(table.getDescriptor()));
     CommandResult result =
-        ConflictChecks.checkPrimaryKeys(
-            table,
-            PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows),
-            stamp.getTransaction());
+        PayloadEncoder.isReinserted(payload)
+            ? CommandResult.ACCEPTED
+            : ConflictChecks.checkPrimaryKeys(
+                table,
+                PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows),
+                stamp.getTransaction());
     if (result instanceof CommandResult.Accepted) {
       table.appendRows(rows, stamp);
     }
@@ -143,9 +145,14 @@ final class ReplicaState {
       StoredTable table, byte[] payload, WriteStamp stamp, TransactionState transaction) {
     TableDescriptor descriptor = table.getDescriptor();
     Segment segment = files.create(payload, payload.length - 1);
-    Batch keys =
-        TableScan.readSegment(segment, descriptor.primaryKey(), descriptor.getColumnTypes());
-    CommandResult result = ConflictChecks.checkPrimaryKeys(table, keys, stamp.getTransaction());
+    CommandResult result =
+        PayloadEncoder.isReinserted(payload)
+            ? CommandResult.ACCEPTED
+            : ConflictChecks.checkPrimaryKeys(
+                table,
+                TableScan.readSegment(
+                    segment, descriptor.primaryKey(), descriptor.getColumnTypes()),
+                stamp.getTransaction());
     if (result instanceof CommandResult.Accepted) {
       String checksum = Checkpoint.computeChecksum(payload, payload.length - 1);
       table.addSegment(

@@ -95,7 +95,14 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      awaitWriter(table).insertRows(rows);
+      awaitWriter(table).insertRows(rows, true);
+    }
+  }
+
+  @Override
+  public void reinsertRows(TableDescriptor table, Batch rows) {
+    if (rows.getRowCount() > 0) {
+      awaitWriter(table).insertRows(rows, false);
     }
   }
 

@@ -69,11 +69,13 @@ final class TableWriter {
     shardCount = gateway.getTopology().getShardCount();
   }
 
-  void insertRows(Batch rows) {
+  /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
+  void insertRows(Batch rows, boolean areKeysNew) {
     routeRows(
         rows,
         table.shardKey(),
-        (buffer, indexes, offset, count) -> buffer.addRows(rows, indexes, offset, count));
+        (buffer, indexes, offset, count) ->
+            buffer.addRows(rows, indexes, offset, count, areKeysNew));
     insertedRowCount.add(rows.getRowCount());
   }
 
@@ -143,6 +145,7 @@ final class TableWriter {
     private BatchBuilder rows = new BatchBuilder(table.getColumnTypes());
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
+    private boolean hasNewKeys;
     private int maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
     private boolean isReserved;
 
@@ -150,7 +153,9 @@ final class TableWriter {
       this.shardId = shardId;
     }
 
-    synchronized void addRows(Batch batch, int[] indexes, int offset, int count) {
+    synchronized void addRows(
+        Batch batch, int[] indexes, int offset, int count, boolean areKeysNew) {
+      hasNewKeys |= areKeysNew;
       if (rows.getRowCount() + count > maxRowCount) {
         send();
       }
@@ -208,6 +213,7 @@ final class TableWriter {
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
       long firstRowId = gateway.allocateIds(batch.getRowCount());
       int writeNumber = lastWriteNumber.incrementAndGet();
+      boolean isReinserted = !hasNewKeys && batch.getRowCount() > 0;
       AtomicLong heldBytes = new AtomicLong(byteCount);
       memory.addBufferedBytes(-byteCount);
       memory.addInFlightBytes(byteCount);
@@ -218,6 +224,9 @@ final class TableWriter {
                 batch.getRowCount() == 0
                     ? new byte[0]
                     : PayloadEncoder.encodeRows(table, batch, firstRowId);
+            if (isReinserted) {
+              PayloadEncoder.markReinserted(payload);
+            }
             // Each shard's request is a copy of the payload, and another is in its connection.
             long encodedBytes =
                 (payload.length + (long) Long.BYTES * rowIds.length)
@@ -234,6 +243,7 @@ final class TableWriter {
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
       rows = new BatchBuilder(table.getColumnTypes());
       deletedRowIds.clear();
+      hasNewKeys = false;
       byteCount = 0;
       maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
       isReserved = false;

@@ -41,7 +41,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final long attemptId = ThreadLocalRandom.current().nextLong();
   private final Transport transport;
   private final ReplicaSelector selector;
-  // Counts as load, even if similar workers run the attempt because they hold cached results.
+  // Other workers run the attempt if they hold cached results.
   private final ReplicaSelector.Assignment assignment;
   private final CachePlan plan;
   private final PlanSupervisor supervisor;
@@ -86,6 +86,9 @@ final class CoordinatedAttempt implements BatchSource {
     }
     WorkerLayout layout = plan.layout();
     List<Fragment> fragments = Fragment.collectFragments(plan.root());
+    if (!fragments.isEmpty() && (plan.getHitCount() > 0 || !layout.equals(assignedLayout))) {
+      selector.replacePlan(assignment, plan);
+    }
     long preparationRoundTripCount =
         assignment.arbiterId().stream().count() + cacheCounters.roundTrips().sum();
     Set<Integer> remoteNodeIds = new TreeSet<>();

@@ -142,7 +142,7 @@ public final class QueryExecution implements BatchSource {
     do {
       CoordinatedAttempt current =
           coordinator.startAttempt(
-              request, suspicions, attemptCount == 1 && replacedAttempts.isEmpty(), waiter);
+              request, suspicions, attemptCount == 1, waiter);
       attempt = current;
       waiter.checkpoint();
       boolean isComplete;

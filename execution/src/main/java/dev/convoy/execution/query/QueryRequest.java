@@ -15,6 +15,8 @@ import java.util.function.IntFunction;
  * A query to run.
  *
  * @param costMillis the estimated duration of {@code plan}
+ * @param prefersFixedReplicas whether the aggregates that a replica has cached matter more than its
+ *     load
  * @param replicaNodeIds the nodes that hold a shard, in placement order
  * @param readTokens what a replica of a shard needs to read the snapshot
  * @param virtualTables all rows and columns of a virtual table
@@ -26,6 +28,7 @@ public record QueryRequest(
     PhysicalPlan plan,
     Replanner replanner,
     double costMillis,
+    boolean prefersFixedReplicas,
     int shardCount,
     IntFunction<List<Integer>> replicaNodeIds,
     IntFunction<byte[]> readTokens,
@@ -60,6 +63,7 @@ public record QueryRequest(
         newPlan,
         replanner,
         costMillis,
+        prefersFixedReplicas,
         shardCount,
         replicaNodeIds,
         readTokens,

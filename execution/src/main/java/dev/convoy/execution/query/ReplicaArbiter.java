@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaArbiter {
   private static final Endpoint<Claim, Grant> CLAIM =
       new Endpoint<>("query.claim", TrafficClass.CONTROL, Claim.class, Grant.class);
+  private static final Endpoint<Claim, Void> MOVE =
+      Endpoint.createOneWay("query.move", TrafficClass.CONTROL, Claim.class);
   private static final Endpoint<Release, Void> RELEASE =
       Endpoint.createOneWay("query.release", TrafficClass.CONTROL, Release.class);
   private static final Duration TIMEOUT = Duration.ofMillis(50);
@@ -36,6 +38,7 @@ final class ReplicaArbiter {
     this.transport = transport;
     transport.registerHandler(
         CLAIM, (_, claim) -> CompletableFuture.completedFuture(grantReplicas(claim)));
+    transport.registerReceiver(MOVE, (_, claim) -> grantReplicas(claim));
     transport.registerReceiver(RELEASE, (_, release) -> completeQuery(release));
   }
 
@@ -51,6 +54,11 @@ final class ReplicaArbiter {
             .exceptionally(_ -> null)
             .join();
     return grant == null ? null : grant.nodeIds();
+  }
+
+  /** Replaces an earlier claim by one with a single candidate for each shard. */
+  void moveReplicas(int arbiterId, long attemptId, PlanNode plan, List<int[]> candidates) {
+    transport.send(arbiterId, MOVE, new Claim(attemptId, hashShape(plan), candidates));
   }
 
   /** See {@link ReplicaLoads#completeQuery}. */

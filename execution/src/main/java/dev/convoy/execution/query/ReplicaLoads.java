@@ -36,10 +36,12 @@ final class ReplicaLoads {
 
   /**
    * Returns one of the {@code candidates} of each shard. The query counts as load until {@link
-   * #completeQuery}, with the work that recent plans of the same {@code shapeHash} took.
+   * #completeQuery}, with the work that recent plans of the same {@code shapeHash} took. A second
+   * call replaces the first.
    */
   int[] assignReplicas(long attemptId, int shapeHash, List<int[]> candidates, long now) {
     expireLeases(now);
+    completeQuery(attemptId, Map.of(), now);
     long workNanos = workByShape.getOrDefault(shapeHash, DEFAULT_WORK_NANOS).longValue();
     int[] nodeIds = new int[candidates.size()];
     for (int index = 0; index < nodeIds.length; index++) {

@@ -1,5 +1,6 @@
 package dev.convoy.execution.query;
 
+import dev.convoy.execution.cache.CachePlan;
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.transport.Transport;
@@ -57,20 +58,41 @@ final class ReplicaSelector {
       List<Integer> shardIds,
       Map<Integer, Integer> suspicions) {
     OptionalInt arbiterId = findArbiterId(request, shardIds);
+    List<int[]> candidates =
+        shardIds.stream()
+            .map(shardId -> listCandidates(request.replicaNodeIds().apply(shardId), suspicions))
+            .map(nodeIds -> request.prefersFixedReplicas() ? new int[] {nodeIds[0]} : nodeIds)
+            .toList();
     int[] grantedNodeIds =
         arbiterId.isEmpty()
             ? null
             : arbiter.claimReplicas(
-                arbiterId.getAsInt(),
-                attemptId,
-                request.plan().root(),
-                shardIds.stream()
-                    .map(
-                        shardId ->
-                            listCandidates(request.replicaNodeIds().apply(shardId), suspicions))
-                    .toList());
+                arbiterId.getAsInt(), attemptId, request.plan().root(), candidates);
+    if (request.prefersFixedReplicas()) {
+      grantedNodeIds = candidates.stream().mapToInt(nodeIds -> nodeIds[0]).toArray();
+    }
     return new Assignment(
         attemptId, createLayout(request, shardIds, suspicions, grantedNodeIds), arbiterId);
+  }
+
+  /**
+   * Tells the arbiter, if any, that {@code plan} runs instead of the plan that the workers were
+   * assigned for.
+   */
+  void replacePlan(Assignment assignment, CachePlan plan) {
+    assignment
+        .arbiterId()
+        .ifPresent(
+            arbiterId ->
+                arbiter.moveReplicas(
+                    arbiterId,
+                    assignment.attemptId(),
+                    plan.root(),
+                    plan.layout().workers().stream()
+                        .flatMap(
+                            worker ->
+                                worker.shardIds().stream().map(_ -> new int[] {worker.nodeId()}))
+                        .toList()));
   }
 
   /**
@@ -102,7 +124,8 @@ final class ReplicaSelector {
     int localId = transport.getLocalNodeId();
     // A node with a free core for each shard runs the query alone, and nothing is serialized.
     boolean isLocal =
-        shardIds.size() <= resources.getCoreCount()
+        !request.prefersFixedReplicas()
+            && shardIds.size() <= resources.getCoreCount()
             && resources.getRunnableTaskCount() < 2 * resources.getCoreCount()
             && getPenalty(localId, suspicions) == 0
             && shardIds.stream()

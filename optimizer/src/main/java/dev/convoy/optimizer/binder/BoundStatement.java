@@ -45,6 +45,8 @@ public sealed interface BoundStatement
    *
    * @param hasConflictClause whether this is INSERT ON CONFLICT, so that a duplicate key means a
    *     concurrent write
+   * @param keepsPrimaryKey whether each inserted row has the primary key of the row that it
+   *     replaces
    */
   record Write(
       WriteKind kind,
@@ -52,7 +54,8 @@ public sealed interface BoundStatement
       BoundQuery query,
       boolean deletesRows,
       List<String> returningNames,
-      boolean hasConflictClause)
+      boolean hasConflictClause,
+      boolean keepsPrimaryKey)
       implements BoundStatement {
     public List<SqlType> getReturningTypes() {
       List<SqlType> types = query.getColumnTypes();

@@ -99,7 +99,8 @@ final class WriteBinder {
         row,
         createNamespace(targetName, row),
         insert.returning(),
-        onConflict != null);
+        onConflict != null,
+        false);
   }
 
   /** Returns whole rows in the table's column types. */
@@ -267,7 +268,9 @@ final class WriteBinder {
         newRow,
         createNamespace(targetName, newRow).concatenate(others),
         update.returning(),
-        false);
+        false,
+        table.primaryKey().stream()
+            .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal))));
   }
 
   BoundStatement.Write bindDelete(Statement.Delete delete) {
@@ -280,6 +283,7 @@ final class WriteBinder {
         List.of(),
         source.namespace(),
         delete.returning(),
+        false,
         false);
   }
 
@@ -356,7 +360,8 @@ final class WriteBinder {
       List<Column> insertedRow,
       Namespace returningNamespace,
       List<SelectItem> returning,
-      boolean hasConflictClause) {
+      boolean hasConflictClause,
+      boolean keepsPrimaryKey) {
     scope.block().clause = Clause.RETURNING;
     SelectList items = new SelectList(scope.withNamespace(returningNamespace), returning);
     List<Expression> values = new ArrayList<>(deletedRow);
@@ -377,6 +382,7 @@ final class WriteBinder {
         Binder.createQuery(context, rows),
         !deletedRow.isEmpty(),
         items.getNames(),
-        hasConflictClause);
+        hasConflictClause,
+        keepsPrimaryKey);
   }
 }

@@ -110,16 +110,11 @@ public final class LeafPlanner {
    * rows.
    */
   private static double getScanWork(Scan scan, RelationEstimate table, RelationEstimate scanned) {
-    List<Expression> pruning = new ArrayList<>();
-    List<Expression> evaluated = new ArrayList<>();
-    for (Expression conjunct : Expressions.getConjuncts(scan.filter())) {
-      Set<Column> columns = Expressions.getColumns(conjunct);
-      (columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered()
-              ? pruning
-              : evaluated)
-          .add(conjunct);
-    }
-    double readRowCount = table.rowCount() * FilterEstimator.estimateSelectivity(table, pruning);
+    List<Expression> evaluated =
+        Expressions.getConjuncts(scan.filter()).stream()
+            .filter(conjunct -> !skipsBlocks(conjunct, table))
+            .toList();
+    double readRowCount = estimateReadRowCount(scan, table);
     double work = CostModel.getDecodeWork(scanned.rowCount(), scanned.getRowByteCount());
     for (Expression conjunct : evaluated) {
       work += CostModel.getExpressionWork(conjunct, readRowCount);
@@ -128,5 +123,23 @@ public final class LeafPlanner {
       }
     }
     return work;
+  }
+
+  /**
+   * Returns the rows in the blocks that {@code scan} cannot skip; {@code table} estimates the whole
+   * table.
+   */
+  static double estimateReadRowCount(Scan scan, RelationEstimate table) {
+    return table.rowCount()
+        * FilterEstimator.estimateSelectivity(
+            table,
+            Expressions.getConjuncts(scan.filter()).stream()
+                .filter(conjunct -> skipsBlocks(conjunct, table))
+                .toList());
+  }
+
+  private static boolean skipsBlocks(Expression conjunct, RelationEstimate table) {
+    Set<Column> columns = Expressions.getColumns(conjunct);
+    return columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered();
   }
 }

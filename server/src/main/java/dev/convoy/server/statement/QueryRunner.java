@@ -10,6 +10,7 @@ import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.optimizer.physical.AggregatedScans;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.StatementTrace;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /** Optimizes, runs and explains bound queries. */
 public record QueryRunner(StatementContext context) {
   public static final ResultColumns EXPLAIN_COLUMNS = ResultColumns.ofText("QUERY PLAN");
+  // The rows per shard from which aggregating them on a second replica costs more than waiting for
+  // a busy one.
+  private static final double LONG_SCAN_ROW_COUNT = 16e6;
 
   public StatementResult.Rows runSelect(BoundQuery query) {
     return new StatementResult.Rows(
@@ -172,6 +176,7 @@ public record QueryRunner(StatementContext context) {
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
     Snapshot snapshot = context.snapshot();
     long memoryLimit = context.settings().getByteCount(Setting.QUERY_MEMORY_LIMIT);
+    boolean isCacheEnabled = context.settings().isEnabled(Setting.ENABLE_CACHE);
     // A system table is computed once, so that all of its scans agree.
     Map<Long, Batch> systemTables = new ConcurrentHashMap<>();
     QueryExecution execution =
@@ -183,6 +188,10 @@ public record QueryRunner(StatementContext context) {
                     plan.createFirstPlan(),
                     plan,
                     plan.getCurrent().cost(),
+                    isCacheEnabled
+                        && AggregatedScans.estimateMaxReadRowCount(
+                                plan.getCurrent().plan().root(), context.getCatalog())
+                            > LONG_SCAN_ROW_COUNT * snapshot.getShardCount(),
                     snapshot.getShardCount(),
                     snapshot::getReplicaNodeIds,
                     snapshot::getReadToken,
@@ -192,7 +201,7 @@ public record QueryRunner(StatementContext context) {
                             _ -> SystemCatalog.readTable(table, context.getSystemContext())),
                     context.evaluation(),
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
-                    context.settings().isEnabled(Setting.ENABLE_CACHE),
+                    isCacheEnabled,
                     isProfiled));
     context.trace().setStatistics(execution.getStatistics());
     return new BatchSource() {

@@ -40,7 +40,9 @@ public record RowWriter(StatementContext context) {
                     table,
                     batch.selectColumns(table.shardKey() < 0 ? new int[] {0} : new int[] {0, 1}));
               }
-              if (write.kind() != BoundStatement.WriteKind.DELETE) {
+              if (write.keepsPrimaryKey()) {
+                reinsertRows(table, batch.selectColumns(rowColumns));
+              } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }
               if (returningColumns.length > 0) {
@@ -101,6 +103,11 @@ public record RowWriter(StatementContext context) {
     prepareToWrite();
     NotNullConstraint.checkRows(table, rows);
     context.transaction().insertRows(table, rows);
+  }
+
+  private void reinsertRows(TableDescriptor table, Batch rows) {
+    NotNullConstraint.checkRows(table, rows);
+    context.transaction().reinsertRows(table, rows);
   }
 
   private void prepareToWrite() {
