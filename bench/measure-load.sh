@@ -2,7 +2,8 @@
 # Measures a local three-node cluster: the freight mix alone and beside heavy statements, then lookups,
 # commits, streaming and COPY. Prints one line per figure. Needs Linux, psql and pgbench.
 #   SHIPMENTS_PER_DAY (1000000), RATE (2000 queries a minute), DURATION (30 s per figure), MEMORY (16g per node),
-#   CORES (a third of the machine per node), PORT (5544), SCRATCH (a new temporary directory)
+#   CORES (a third of the machine per node), PORT (5544), SCRATCH (a new temporary directory),
+#   SECTIONS ("mix cache overload interference statements")
 set -euo pipefail
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -11,6 +12,7 @@ shipments_per_day=${SHIPMENTS_PER_DAY:-1000000}
 rate=${RATE:-2000}
 duration=${DURATION:-30}
 port=${PORT:-5544}
+sections=${SECTIONS:-mix cache overload interference statements}
 scratch=$(mktemp -d "${SCRATCH:-${TMPDIR:-/tmp}}/convoy-load.XXXXXX")
 freight=(--days 45 --shipments-per-day "$shipments_per_day" --hosts "127.0.0.1:$port,127.0.0.1:$((port + 3)),127.0.0.1:$((port + 6))")
 export PGHOST=127.0.0.1 PGPORT=$port PGUSER=convoy PGDATABASE=convoy PGOPTIONS='-c convoy.enable_cache=off'
@@ -24,6 +26,8 @@ clean_up() {
 trap clean_up EXIT
 
 run_sql() { psql --no-psqlrc --quiet --tuples-only --no-align --set ON_ERROR_STOP=1 --command "$1"; }
+
+has_section() { [[ " $sections " == *" $1 "* ]]; }
 
 get_milliseconds() { date +%s%3N; }
 
@@ -42,7 +46,9 @@ measure_mix() {
       $1 == "write" { write = $5; errors += $3 }
       $1 == "all" { cores = $8; errors += $4 }
       $1 == "dashboard" { p50 = $4; p99 = $5 }
-      END { printf "%s: p50 %s, p99 %s, write p99 %s ms, %s core-s, %d errors\n", label, p50, p99, write, cores, errors }'
+      $1 == "run" { answered = $(NF - 1) }
+      $1 == "answered" { successes = sprintf("; %s answered a minute, p50 %s, p99 %s ms", answered, $5, $6) }
+      END { printf "%s: p50 %s, p99 %s, write p99 %s ms, %s core-s, %d errors%s\n", label, p50, p99, write, cores, errors, successes }'
 }
 
 # Measures the mix while each argument after the label $1 is repeated on its own connection.
@@ -74,20 +80,26 @@ run_sql "$(sed -n '/CREATE TABLE shipments/,/;/{s/shipments/copied/;p}' "$root/b
 copy="\\copy copied FROM '$scratch/shipments.csv' csv"
 
 measure_mix warm-up "$rate" off
-measure_mix "$rate/min" "$rate" off
-measure_mix "$((2 * rate))/min" "$((2 * rate))" off
-measure_mix "cache warm-up" "$((2 * rate))" on
-measure_mix "$((6 * rate))/min, cache on" "$((6 * rate))" on
+if has_section mix || has_section interference; then measure_mix "$rate/min" "$rate" off; fi
+if has_section mix; then measure_mix "$((2 * rate))/min" "$((2 * rate))" off; fi
+if has_section cache; then
+  measure_mix "$((3 * rate))/min, cache on and empty" "$((3 * rate))" on
+  measure_mix "$((6 * rate))/min, cache on" "$((6 * rate))" on
+fi
+if has_section overload; then measure_mix "$((12 * rate))/min" "$((12 * rate))" off; fi
 
-q11=$(sed 's/{day}/2026-12-30/g' "$root"/bench/src/main/resources/dev/convoy/bench/freight/queries/q11_*.sql)
-measure_interference "beside three q11" "$q11" "$q11" "$q11"
-run_sql 'CREATE TABLE copied_repeatedly AS SELECT * FROM copied WHERE false'
-measure_interference "beside COPY" "${copy/copied/copied_repeatedly}"
-run_sql 'DROP TABLE copied_repeatedly'
-# One invoice in 38 on 38 days is about as many as the shipments of one day. The mix deletes invoices only on later days.
-measure_interference "beside UPDATE" "UPDATE invoices SET due_on = due_on + 1 WHERE issued_on < DATE '2026-12-24' AND shipment_id % 38 = 0"
-measure_mix "after UPDATE" "$rate" off
+if has_section interference; then
+  q11=$(sed 's/{day}/2026-12-30/g' "$root"/bench/src/main/resources/dev/convoy/bench/freight/queries/q11_*.sql)
+  measure_interference "beside three q11" "$q11" "$q11" "$q11"
+  run_sql 'CREATE TABLE copied_repeatedly AS SELECT * FROM copied WHERE false'
+  measure_interference "beside COPY" "${copy/copied/copied_repeatedly}"
+  run_sql 'DROP TABLE copied_repeatedly'
+  # One invoice in 38 on 38 days is about as many as the shipments of one day. The mix deletes invoices only on later days.
+  measure_interference "beside UPDATE" "UPDATE invoices SET due_on = due_on + 1 WHERE issued_on < DATE '2026-12-24' AND shipment_id % 38 = 0"
+  measure_mix "after UPDATE" "$rate" off
+fi
 
+has_section statements || exit 0
 measure_script "primary-key lookups" 1 "\\set id random(1, $((45 * shipments_per_day)))
 SELECT * FROM shipments WHERE shipment_id = :id"
 run_sql 'CREATE TABLE events (id bigint PRIMARY KEY, note text)'

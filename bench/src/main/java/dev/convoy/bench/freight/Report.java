@@ -85,6 +85,9 @@ final class Report {
         .forEach((kind, group) -> lines.add(formatRow(kind, group)));
     lines.add(formatRow("all queries", queries));
     lines.add(formatRow("dashboard", dashboards));
+    if (selectSuccesses(dashboards).size() < dashboards.size()) {
+      lines.add(formatRow("answered dashboard", selectSuccesses(dashboards)));
+    }
     dashboards.stream()
         .collect(
             Collectors.groupingBy(
@@ -108,7 +111,10 @@ final class Report {
             + queries.stream().filter(timing -> !timing.counters().isWithinBound()).count());
     timings.stream()
         .filter(timing -> !timing.error().isEmpty())
-        .collect(Collectors.groupingBy(Event.Timing::error, Collectors.counting()))
+        .collect(
+            Collectors.groupingBy(
+                timing -> timing.error().replaceAll("(?<=\\s)\\d+(?=\\s)", "N"),
+                Collectors.counting()))
         .entrySet()
         .stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())

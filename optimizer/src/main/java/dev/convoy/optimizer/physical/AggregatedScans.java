@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.physical;
 
 import dev.convoy.optimizer.cost.CardinalityEstimator;
+import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.node.Aggregate;
@@ -39,6 +40,7 @@ public final class AggregatedScans {
     return keyIndex >= 0 && aggregate.keys().contains(scan.columns().get(keyIndex))
         ? rowCount
         : LeafPlanner.estimateReadRowCount(
-            scan, new CardinalityEstimator(catalog, 1).estimateTable(scan));
+            scan,
+            new CardinalityEstimator(catalog, new EstimateCorrections(), 1).estimateTable(scan));
   }
 }
