@@ -66,10 +66,21 @@ public final class SpillFile implements AutoCloseable {
   }
 
   /** Returns the batches in the order written. Closing the reader keeps the file. */
-  public synchronized BatchSource openReader() {
+  public BatchSource openReader() {
+    return openReader(0);
+  }
+
+  /** Returns the position of the next batch that is written. */
+  public long markPosition() {
+    flushBuffer();
+    return byteCount;
+  }
+
+  /** As {@link #openReader()}, from a result of {@link #markPosition}. */
+  public synchronized BatchSource openReader(long position) {
     flushBuffer();
     buffer = new ByteWriter(0);
-    return new Reader(byteCount);
+    return new Reader(position, byteCount);
   }
 
   /** Deletes the file. */
@@ -146,7 +157,8 @@ public final class SpillFile implements AutoCloseable {
     private byte[] bytes = new byte[Integer.BYTES];
     private ByteReader block = new ByteReader(bytes, 0, 0);
 
-    Reader(long endPosition) {
+    Reader(long position, long endPosition) {
+      this.position = position;
       this.endPosition = endPosition;
     }
 

@@ -67,6 +67,7 @@ public final class AggregateOperator implements BatchSource {
             side,
             side,
             (rows, _) -> new AggregateOperator(node, new BatchSlicer(rows), context, 1),
+            null,
             context)
         .process(input, BatchSource.of(List.of()));
   }

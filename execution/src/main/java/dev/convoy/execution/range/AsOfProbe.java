@@ -63,9 +63,7 @@ final class AsOfProbe {
     int[] ends = new int[left.getRowCount()];
     index.findRanges(left, starts, ends);
     if (ranks == null) {
-      Arrays.setAll(
-          ends, row -> starts[row] + (int) Math.min(node.count(), ends[row] - starts[row]));
-      return new Pairs(left, starts, ends, null);
+      return pairRows(left, starts, ends, null);
     }
     int[] offsets = new int[starts.length + 1];
     for (int row = 0; row < starts.length; row++) {
@@ -82,7 +80,7 @@ final class AsOfProbe {
         ordinals[i] = i - offsets[row];
       }
     }
-    return new Pairs(
+    return pairRows(
         left,
         offsets,
         Arrays.copyOfRange(offsets, 1, offsets.length),
@@ -93,42 +91,21 @@ final class AsOfProbe {
    * Pairs left row i with the entries {@code [starts[i], ends[i])} of {@code matches}, or of the
    * sorted rows if that is null.
    */
-  private final class Pairs implements BatchSource {
-    private final Batch left;
-    private final int[] starts;
-    private final int[] ends;
-    private final int @Nullable [] matches;
-    private final int[] leftIndexes = new int[Batch.MAX_ROW_COUNT];
-    private final int[] rightIndexes = new int[Batch.MAX_ROW_COUNT];
-    private int row;
-
-    Pairs(Batch left, int[] starts, int[] ends, int @Nullable [] matches) {
-      this.left = left;
-      this.starts = starts;
-      this.ends = ends;
-      this.matches = matches;
-    }
-
-    @Override
-    public @Nullable Batch readBatch() {
-      int count = 0;
-      while (row < left.getRowCount() && count < Batch.MAX_ROW_COUNT) {
-        int entry = starts[row]++;
-        leftIndexes[count] = row;
-        rightIndexes[count++] =
-            entry == ends[row] ? nullRow : matches == null ? entry : matches[entry];
-        if (starts[row] >= ends[row]) {
-          row++;
-        }
-      }
-      return count == 0
-          ? null
-          : leftSelector
-              .selectRows(left, leftIndexes, count)
-              .appendColumns(rightSelector.selectRows(index.getSortedRows(), rightIndexes, count));
-    }
-
-    @Override
-    public void close() {}
+  private BatchSource pairRows(Batch left, int[] starts, int[] ends, int @Nullable [] matches) {
+    return new FirstMatches(
+        left,
+        starts,
+        ends,
+        node.count(),
+        leftSelector,
+        (entries, count) -> {
+          for (int i = 0; i < count; i++) {
+            entries[i] =
+                entries[i] == FirstMatches.NONE
+                    ? nullRow
+                    : matches == null ? entries[i] : matches[entries[i]];
+          }
+          return rightSelector.selectRows(index.getSortedRows(), entries, count);
+        });
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.execution.range;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.SpillPartitions;
@@ -12,22 +14,26 @@ import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a build input to an operator that needs all rows of a key at once. If the input fits in
  * memory it is one partition; otherwise it is split on disk by the hash of the keys, recursively,
- * and a probe input is split alike. The rows of a single key are held in memory even past the
- * query's limit.
+ * and a probe input is split alike. A partition that hashing cannot make small enough goes to the
+ * operator's external algorithm; without one it is held in memory even past the query's limit.
  */
 public final class KeyedPartitions {
   private static final int MAX_DEPTH = 3;
+  private static final double MAX_DIVISIBLE_FRACTION = 0.75;
   // Group ids, the sort, a sorted copy's indexes and prefix sums.
   private static final int WORKING_BYTES_PER_ROW = 56;
 
   private final Side build;
   private final Side probe;
   private final BiFunction<Batch, BatchSource, BatchSource> processor;
+  private final @Nullable BinaryOperator<BatchSource> externalProcessor;
   private final OperatorContext context;
 
   /** The layout of one input. */
@@ -35,13 +41,16 @@ public final class KeyedPartitions {
 
   /**
    * {@code processor} gets the build rows of a partition and its probe rows, and returns the
-   * partition's result.
+   * partition's result. {@code externalProcessor} does the same for build rows that do not fit in
+   * memory.
    */
   public KeyedPartitions(
       Side build,
       Side probe,
       BiFunction<Batch, BatchSource, BatchSource> processor,
+      @Nullable BinaryOperator<BatchSource> externalProcessor,
       OperatorContext context) {
+    this.externalProcessor = externalProcessor;
     this.build = build;
     this.probe = probe;
     this.processor = processor;
@@ -65,19 +74,23 @@ public final class KeyedPartitions {
             rows.addBatch(batch);
             long byteCount =
                 2 * rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
-            if (depth == MAX_DEPTH
-                || build.keys().isEmpty()
-                || rows.getRowCount() <= Batch.MAX_ROW_COUNT) {
+            boolean isDivisible = depth < MAX_DEPTH && !build.keys().isEmpty();
+            if (rows.getRowCount() <= Batch.MAX_ROW_COUNT
+                || (!isDivisible && externalProcessor == null)) {
               reservation.resize(byteCount);
             } else if (!reservation.tryResize(byteCount)) {
-              List<SpillFile> buildFiles =
-                  split(
-                      Concatenation.of(List.of(rows.openReader(), buildInput)),
-                      build,
-                      depth,
-                      files);
+              BatchSource allRows = Concatenation.of(List.of(rows.openReader(), buildInput));
+              if (!isDivisible) {
+                reservation.resize(0);
+                return requireNonNull(externalProcessor).apply(allRows, probeInput);
+              }
+              List<SpillFile> buildFiles = split(allRows, build, depth, files);
               reservation.resize(0);
               List<SpillFile> probeFiles = split(probeInput, probe, depth, files);
+              // A partition with nearly all rows is one key, so hashing it again gains nothing.
+              double maxDivisibleRowCount =
+                  MAX_DIVISIBLE_FRACTION
+                      * (double) buildFiles.stream().mapToLong(SpillFile::getRowCount).sum();
               return Concatenation.of(
                   IntStream.range(0, buildFiles.size())
                       .mapToObj(
@@ -85,7 +98,11 @@ public final class KeyedPartitions {
                               process(
                                   buildFiles.get(i).openReader(),
                                   probeFiles.get(i).openReader(),
-                                  depth + 1))
+                                  externalProcessor != null
+                                          && (double) buildFiles.get(i).getRowCount()
+                                              > maxDivisibleRowCount
+                                      ? MAX_DEPTH
+                                      : depth + 1))
                       .toList());
             }
           }

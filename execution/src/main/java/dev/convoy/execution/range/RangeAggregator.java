@@ -19,6 +19,8 @@ public interface RangeAggregator {
   static RangeAggregator create(
       AggregateCall call, List<Column> layout, Batch rows, OperatorContext context) {
     RangeAggregator prefixSums = PrefixAggregator.tryCreate(call, layout, rows);
-    return prefixSums != null ? prefixSums : new TreeAggregator(call, layout, rows, context);
+    return prefixSums != null
+        ? prefixSums
+        : new TreeAggregator(call, layout, new PagedRows(rows), context);
   }
 }

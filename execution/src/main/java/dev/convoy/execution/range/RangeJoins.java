@@ -10,7 +10,9 @@ import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The joins on equality keys and a range. The right side is sorted, and the left side streams
@@ -40,7 +42,11 @@ public final class RangeJoins {
         left,
         right,
         context,
-        (index, probe) -> new GroupJoinProbe(node, payload, index, context).probe(probe));
+        (index, probe) -> new GroupJoinProbe(node, payload, index, context).probe(probe),
+        node.secondRange() == null && SpilledRangeJoin.supportsCalls(node.aggregates())
+            ? (rows, probe) ->
+                SpilledRangeJoin.createGroupJoin(condition, node.aggregates(), probe, rows, context)
+            : null);
   }
 
   public static BatchSource createAsOfJoin(
@@ -62,7 +68,11 @@ public final class RangeJoins {
         left,
         right,
         context,
-        (index, probe) -> new AsOfProbe(node, index, context).probe(probe));
+        (index, probe) -> new AsOfProbe(node, index, context).probe(probe),
+        AsOfProbe.isOrderedByPosition(node)
+            ? (rows, probe) ->
+                SpilledRangeJoin.createAsOfJoin(condition, node.count(), probe, rows, context)
+            : null);
   }
 
   static List<Column> getReadColumns(List<AggregateCall> calls) {
@@ -84,11 +94,13 @@ public final class RangeJoins {
       BatchSource left,
       BatchSource right,
       OperatorContext context,
-      BiFunction<RangeIndex, BatchSource, BatchSource> prober) {
+      BiFunction<RangeIndex, BatchSource, BatchSource> prober,
+      @Nullable BinaryOperator<BatchSource> externalJoin) {
     return new KeyedPartitions(
             new KeyedPartitions.Side(condition.rightLayout(), condition.getRightKeys()),
             new KeyedPartitions.Side(condition.leftLayout(), condition.getLeftKeys()),
             (rows, probe) -> prober.apply(new RangeIndex(condition, rows, payload, context), probe),
+            externalJoin,
             context)
         .process(right, left);
   }

@@ -6,15 +6,26 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.runtime.SpillFile;
+import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
@@ -27,6 +38,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +73,75 @@ public final class SelfJoinOperator implements BatchSource {
     KeyedPartitions.Side side =
         new KeyedPartitions.Side(node.input().getOutputColumns(), getKeys(node));
     return new KeyedPartitions(
-            side, side, (rows, _) -> new SelfJoinOperator(node, rows, context), context)
+            side,
+            side,
+            (rows, _) -> new SelfJoinOperator(node, rows, context),
+            SpilledRangeJoin.supportsCalls(node.aggregates())
+                ? (rows, _) -> joinOnDisk(node, rows, context)
+                : null,
+            context)
         .process(input, BatchSource.of(List.of()));
+  }
+
+  /** Separates the two sides again. */
+  private static BatchSource joinOnDisk(
+      RangeSelfJoin node, BatchSource input, OperatorContext context) {
+    List<Column> layout = node.input().getOutputColumns();
+    SpillFile file = context.createSpillFile(ColumnLayout.getTypes(layout));
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      context.checkpoint();
+      file.writeBatch(batch);
+    }
+    EvaluationContext evaluation = context.getEvaluationContext();
+    LongFunction<BatchSource> readAllExcept =
+        role ->
+            MapOperator.createFilter(
+                file.openReader(),
+                layout,
+                new Comparison(
+                    ComparisonOperator.NOT_EQUAL,
+                    node.role(),
+                    new Constant(node.role().type(), role)),
+                layout,
+                evaluation);
+    List<Assignment> leftValues =
+        new ArrayList<>(
+            Stream.concat(node.columns().stream(), getKeys(node).stream())
+                .distinct()
+                .map(column -> new Assignment(column, column))
+                .toList());
+    RangeCondition range =
+        new RangeCondition(
+            node.order().getFirst().column(),
+            addBound(node.lower(), leftValues),
+            addBound(node.upper(), leftValues));
+    List<Column> leftLayout = leftValues.stream().map(Assignment::column).toList();
+    BatchSource joined =
+        SpilledRangeJoin.createGroupJoin(
+            new RangeIndex.Condition(leftLayout, layout, node.keys(), node.order(), range),
+            node.aggregates(),
+            MapOperator.createProjection(
+                readAllExcept.apply(RangeSelfJoin.RIGHT), layout, leftValues, evaluation),
+            readAllExcept.apply(RangeSelfJoin.LEFT),
+            context);
+    List<Column> joinedLayout =
+        Stream.concat(leftLayout.stream(), node.aggregates().stream().map(AggregateCall::output))
+            .toList();
+    return Concatenation.defer(
+        () -> MapOperator.selectColumns(joined, joinedLayout, node.getOutputColumns()),
+        file::close);
+  }
+
+  /** The bound's column gets a negative id, which no column of a plan has. */
+  private static @Nullable RangeBound addBound(
+      RangeSelfJoin.@Nullable Bound bound, List<Assignment> values) {
+    if (bound == null) {
+      return null;
+    }
+    values.add(
+        new Assignment(
+            new Column(-1 - values.size(), "bound", bound.value().type()), bound.value()));
+    return new RangeBound(values.getLast().column(), bound.isInclusive());
   }
 
   private static List<Column> getKeys(RangeSelfJoin node) {

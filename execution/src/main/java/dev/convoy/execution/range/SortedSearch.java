@@ -21,7 +21,7 @@ public final class SortedSearch {
    * {@code targets}, or, if {@code stopsAtEqual}, does not sort before it. No value involved is
    * NULL.
    */
-  public static int findBoundary(
+  private static int findBoundary(
       FlatVector sorted,
       int from,
       int to,
@@ -42,15 +42,62 @@ public final class SortedSearch {
     int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order =
-          Integer.signum(sorted.compareRows(middle, targets, targetRow)) * (isDescending ? -1 : 1);
-      if (order > 0 || (order == 0 && stopsAtEqual)) {
+      if (isPastBoundary(sorted, middle, isDescending, targets, targetRow, stopsAtEqual)) {
         high = middle;
       } else {
         low = middle + 1;
       }
     }
     return low;
+  }
+
+  /**
+   * As {@link #findBoundary(FlatVector, int, int, boolean, FlatVector, int, boolean)} in one column
+   * of {@code rows}.
+   */
+  public static int findBoundary(
+      PagedRows rows,
+      int columnIndex,
+      int from,
+      int to,
+      boolean isDescending,
+      FlatVector targets,
+      int targetRow,
+      boolean stopsAtEqual) {
+    Batch resident = rows.findResidentRows();
+    if (resident != null) {
+      return findBoundary(
+          resident.getVector(columnIndex).flatten(),
+          from,
+          to,
+          isDescending,
+          targets,
+          targetRow,
+          stopsAtEqual);
+    }
+    return rows.findFirst(
+        from,
+        to,
+        (page, row) ->
+            isPastBoundary(
+                page.getVector(columnIndex).flatten(),
+                row,
+                isDescending,
+                targets,
+                targetRow,
+                stopsAtEqual));
+  }
+
+  private static boolean isPastBoundary(
+      FlatVector sorted,
+      int row,
+      boolean isDescending,
+      FlatVector targets,
+      int targetRow,
+      boolean stopsAtEqual) {
+    int order =
+        Integer.signum(sorted.compareRows(row, targets, targetRow)) * (isDescending ? -1 : 1);
+    return order > 0 || (order == 0 && stopsAtEqual);
   }
 
   /**

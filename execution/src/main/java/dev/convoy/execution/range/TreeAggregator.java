@@ -10,39 +10,42 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Any aggregate over ranges. A range that extends the previous one continues its state; any other
- * is merged from a segment tree of states, in row order. Aggregates whose state grows with their
- * input read the rows of the range instead.
+ * is merged, in row order, from a tree of states for each page and one over the pages. Aggregates
+ * whose state grows with their input read the rows of the range instead.
  */
 public final class TreeAggregator implements RangeAggregator {
-  // Ranges are extended row by row, rather than through the tree, up to this length.
-  private static final int MAX_STEP_COUNT = 16;
-
   private final AggregateCall call;
   private final List<Column> layout;
-  private final Batch rows;
+  private final PagedRows rows;
   private final OperatorContext context;
   private final boolean isHolistic;
   private final Accumulator result;
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-  private final int[] deferredNodes = new int[Integer.SIZE];
-  private @Nullable Accumulator tree;
+  private final PageCache<StateTree> rowTrees = new PageCache<>(this::buildRowTree);
+  private @Nullable StateTree pageTree;
   private int currentStart;
   private int currentEnd;
 
   public TreeAggregator(
-      AggregateCall call, List<Column> layout, Batch rows, OperatorContext context) {
+      AggregateCall call, List<Column> layout, PagedRows rows, OperatorContext context) {
     this.call = call;
     this.layout = layout;
     this.rows = rows;
     this.context = context;
-    this.isHolistic =
-        call.isDistinct() || !call.order().isEmpty() || AggregateRegistry.isHolistic(call.name());
+    this.isHolistic = isHolistic(call);
     this.result = CallAccumulator.create(call, layout);
     result.ensureGroupCount(1);
+  }
+
+  static boolean isHolistic(AggregateCall call) {
+    return call.isDistinct()
+        || !call.order().isEmpty()
+        || AggregateRegistry.isHolistic(call.name());
   }
 
   @Override
@@ -74,59 +77,57 @@ public final class TreeAggregator implements RangeAggregator {
       return;
     }
     if (isHolistic) {
-      addRows(result, start, end, -1);
+      addRows(result, start, end, _ -> 0);
       return;
     }
-    Accumulator nodes = tree == null ? buildTree() : tree;
-    int left = start + rows.getRowCount();
-    int right = end + rows.getRowCount();
-    int deferredCount = 0;
-    for (; right - left > MAX_STEP_COUNT; left >>= 1, right >>= 1) {
-      if ((left & 1) == 1) {
-        result.mergeGroup(0, nodes, left++);
+    int firstPage = rows.getPageIndex(start);
+    int lastPage = rows.getPageIndex(end - 1);
+    if (firstPage == lastPage) {
+      addPageRange(start, end);
+      return;
+    }
+    addPageRange(start, rows.getPageStart(firstPage + 1));
+    if (firstPage + 1 < lastPage) {
+      if (pageTree == null) {
+        pageTree = buildTree(0, rows.getRowCount(), rows.getPageCount(), rows::getPageIndex);
       }
-      if ((right & 1) == 1) {
-        deferredNodes[deferredCount++] = --right;
-      }
+      pageTree.mergeLeaves(firstPage + 1, lastPage, result);
     }
-    while (left < right) {
-      result.mergeGroup(0, nodes, left++);
-    }
-    while (deferredCount > 0) {
-      result.mergeGroup(0, nodes, deferredNodes[--deferredCount]);
-    }
+    addPageRange(rows.getPageStart(lastPage), end);
   }
 
-  /**
-   * Node {@code n + i} is row i, and node {@code k} covers the nodes {@code 2k} and {@code 2k + 1}.
-   */
-  private Accumulator buildTree() {
-    int rowCount = rows.getRowCount();
+  private void addPageRange(int start, int end) {
+    rowTrees
+        .get(rows.getPageIndex(start))
+        .mergeLeaves(rows.getOffset(start), rows.getOffset(end - 1) + 1, result);
+  }
+
+  private StateTree buildRowTree(int pageIndex) {
+    int start = rows.getPageStart(pageIndex);
+    int end = rows.getPageStart(pageIndex + 1);
+    return buildTree(start, end, end - start, rows::getOffset);
+  }
+
+  private StateTree buildTree(int start, int end, int leafCount, IntUnaryOperator getLeaf) {
     Accumulator nodes = CallAccumulator.create(call, layout);
-    nodes.ensureGroupCount(2 * rowCount);
-    addRows(nodes, 0, rowCount, rowCount);
-    for (int node = rowCount - 1; node >= MAX_STEP_COUNT / 2; node--) {
-      nodes.mergeGroup(node, nodes, 2 * node);
-      nodes.mergeGroup(node, nodes, 2 * node + 1);
-    }
-    tree = nodes;
-    return nodes;
+    nodes.ensureGroupCount(2 * leafCount);
+    addRows(nodes, start, end, row -> leafCount + getLeaf.applyAsInt(row));
+    return new StateTree(nodes, leafCount);
   }
 
-  /**
-   * Adds row i to the group {@code firstGroupId + i}, or all rows to group 0 if {@code
-   * firstGroupId} is negative.
-   */
-  private void addRows(Accumulator target, int start, int end, int firstGroupId) {
-    BatchBuilder slice = new BatchBuilder(rows.getTypes());
-    for (int offset = start; offset < end; offset += Batch.MAX_ROW_COUNT) {
+  private void addRows(Accumulator target, int start, int end, IntUnaryOperator getGroupId) {
+    BatchBuilder slice = new BatchBuilder(rows.getPage(start).getTypes());
+    for (int first = start; first < end; first += slice.getRowCount()) {
       context.checkpoint();
-      int count = Math.min(Batch.MAX_ROW_COUNT, end - offset);
+      int count =
+          Math.min(
+              Batch.MAX_ROW_COUNT,
+              Math.min(end, rows.getPageStart(rows.getPageIndex(first) + 1)) - first);
       for (int i = 0; i < count; i++) {
-        groupIds[i] = firstGroupId < 0 ? 0 : firstGroupId + offset + i;
+        groupIds[i] = getGroupId.applyAsInt(first + i);
       }
       slice.clear();
-      slice.appendRange(rows, offset, count);
+      slice.appendRange(rows.getPage(first), rows.getOffset(first), count);
       target.addRows(slice.toBatch(), groupIds);
     }
   }

@@ -8,9 +8,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowSelector;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,32 +61,24 @@ public final class TopRowsOperator {
       long count,
       OperatorContext context) {
     List<SortKey> keyOrder = keys.stream().map(key -> new SortKey(key, false, false)).toList();
-    RowOrder keyComparison = new RowOrder(layout, keyOrder);
-    BatchBuilder previous = new BatchBuilder(ColumnLayout.getTypes(layout));
+    RunNumbering runs = new RunNumbering(layout, keyOrder);
     RowSelector selector = new RowSelector(ColumnLayout.getTypes(layout));
     int[] rows = new int[Batch.MAX_ROW_COUNT];
     long[] rank = {0};
+    long[] previousRunId = {-1};
     return new MapOperator(
         SortOperator.create(
             input, layout, Stream.concat(keyOrder.stream(), order.stream()).toList(), context),
         batch -> {
-          FlatVector[] current = keyComparison.getKeyVectors(batch);
+          long[] runIds = runs.numberRows(batch).getValues();
           int selectedCount = 0;
           for (int row = 0; row < batch.getRowCount(); row++) {
-            boolean isSameKey =
-                row > 0
-                    ? keyComparison.compareRows(current, row, current, row - 1) == 0
-                    : previous.getRowCount() > 0
-                        && keyComparison.compareRows(
-                                current, 0, keyComparison.getKeyVectors(previous.toBatch()), 0)
-                            == 0;
-            rank[0] = isSameKey ? rank[0] + 1 : 0;
+            rank[0] = runIds[row] == previousRunId[0] ? rank[0] + 1 : 0;
+            previousRunId[0] = runIds[row];
             if (rank[0] < count) {
               rows[selectedCount++] = row;
             }
           }
-          previous.clear();
-          previous.appendRow(batch, batch.getRowCount() - 1);
           return selector.selectRows(batch, rows, selectedCount);
         });
   }

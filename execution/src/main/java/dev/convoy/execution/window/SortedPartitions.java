@@ -3,11 +3,8 @@ package dev.convoy.execution.window;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.range.PagedRows;
 import dev.convoy.execution.range.SortedSearch;
-import dev.convoy.execution.sort.RowOrder;
-import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.Window;
@@ -19,44 +16,57 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
-/** Whole partitions in window order, with their peer groups and frames. */
+/**
+ * Whole partitions in window order, with their peer groups and frames. They are visited in chunks
+ * of one batch.
+ */
 final class SortedPartitions {
   private final List<Column> layout;
   private final List<SortKey> order;
-  private final Batch rows;
-  private final int[] partitionStarts;
-  private final int[] peerGroupIds;
-  private final int[] peerGroupStarts;
+  private final PagedRows rows;
+  private final IntUnaryOperator partitionStarts;
+  private final IntUnaryOperator peerGroupIds;
+  private final IntUnaryOperator peerGroupStarts;
+  private int chunkStart;
+  private int chunkEnd;
+  private int firstPartitionId;
 
-  SortedPartitions(Window node, Batch input, OperatorContext context) {
+  /**
+   * Partitions and peer groups are numbered from 0. The start of the group after the last is the
+   * row count.
+   */
+  SortedPartitions(
+      Window node,
+      PagedRows rows,
+      IntUnaryOperator partitionStarts,
+      IntUnaryOperator peerGroupIds,
+      IntUnaryOperator peerGroupStarts) {
     layout = node.input().getOutputColumns();
     order = node.order();
-    int rowCount = input.getRowCount();
-    GroupIdTable groups = new GroupIdTable(ColumnLayout.getTypes(node.partitionKeys()));
-    peerGroupIds = new int[rowCount];
-    groups.insertGroups(
-        input.selectColumns(ColumnLayout.getIndexes(layout, node.partitionKeys())), peerGroupIds);
-    RowOrder rowOrder = new RowOrder(layout, order);
-    RowSorter.SortedGroups sorted =
-        RowSorter.sortGroups(input, peerGroupIds, groups.getGroupCount(), rowOrder, context);
-    partitionStarts = sorted.starts();
-    rows =
-        sorted.selectRows(
-            input, layout, layout, order.isEmpty() ? null : order.getFirst().column());
+    this.rows = rows;
+    this.partitionStarts = partitionStarts;
+    this.peerGroupIds = peerGroupIds;
+    this.peerGroupStarts = peerGroupStarts;
+  }
 
-    FlatVector[] keys = rowOrder.getKeyVectors(rows);
-    int[] starts = new int[rowCount + 1];
-    int[] peerGroupCount = {0};
-    forEachRow(
-        (row, partitionStart, _) -> {
-          if (row == partitionStart || rowOrder.compareRows(keys, row, keys, row - 1) != 0) {
-            starts[peerGroupCount[0]++] = row;
-          }
-          peerGroupIds[row] = peerGroupCount[0] - 1;
-        });
-    starts[peerGroupCount[0]] = rowCount;
-    peerGroupStarts = starts;
+  /**
+   * Moves to the next chunk and returns its size, which is 0 after the last. A chunk lies within
+   * one page.
+   */
+  int advanceChunk() {
+    chunkStart = chunkEnd;
+    chunkEnd += Math.min(Batch.MAX_ROW_COUNT, rows.getRowCount() - chunkStart);
+    while (chunkStart < chunkEnd
+        && partitionStarts.applyAsInt(firstPartitionId + 1) <= chunkStart) {
+      firstPartitionId++;
+    }
+    return chunkEnd - chunkStart;
+  }
+
+  int getChunkStart() {
+    return chunkStart;
   }
 
   /** Receives a row and the bounds of its partition. */
@@ -64,11 +74,13 @@ final class SortedPartitions {
     void visitRow(int row, int partitionStart, int partitionEnd);
   }
 
+  /** Visits the rows of the current chunk. */
   void forEachRow(RowVisitor visitor) {
-    for (int partition = 0; partition + 1 < partitionStarts.length; partition++) {
-      int start = partitionStarts[partition];
-      int end = partitionStarts[partition + 1];
-      for (int row = start; row < end; row++) {
+    int row = chunkStart;
+    for (int partition = firstPartitionId; row < chunkEnd; partition++) {
+      int start = partitionStarts.applyAsInt(partition);
+      int end = partitionStarts.applyAsInt(partition + 1);
+      for (; row < Math.min(end, chunkEnd); row++) {
         visitor.visitRow(row, start, end);
       }
     }
@@ -78,27 +90,45 @@ final class SortedPartitions {
     return layout;
   }
 
-  Batch getRows() {
+  PagedRows getRows() {
     return rows;
   }
 
-  FlatVector getVector(Column column) {
-    return rows.getVector(ColumnLayout.getIndex(layout, column)).flatten();
+  /** One column, read at any row. */
+  record ColumnValues(PagedRows rows, int columnIndex) {
+    boolean isNull(int row) {
+      return rows.getVector(columnIndex, row).isNull(rows.getOffset(row));
+    }
+
+    long getLong(int row) {
+      return ((LongVector) rows.getVector(columnIndex, row)).getValues()[rows.getOffset(row)];
+    }
+
+    void copyRow(int row, FlatVector output) {
+      output.appendRow(rows.getVector(columnIndex, row), rows.getOffset(row));
+    }
+  }
+
+  ColumnValues getValues(Column column) {
+    return new ColumnValues(rows, ColumnLayout.getIndex(layout, column));
   }
 
   int getPeerGroupId(int row) {
-    return peerGroupIds[row];
+    return peerGroupIds.applyAsInt(row);
   }
 
   int getPeerStart(int row) {
-    return peerGroupStarts[peerGroupIds[row]];
+    return peerGroupStarts.applyAsInt(getPeerGroupId(row));
   }
 
   int getPeerEnd(int row) {
-    return peerGroupStarts[peerGroupIds[row] + 1];
+    return peerGroupStarts.applyAsInt(getPeerGroupId(row) + 1);
   }
 
-  /** Each row's frame before exclusion is the rows {@code [starts[row], ends[row])}. */
+  /**
+   * Before exclusion, the frame of row i of the current chunk is the rows {@code [starts[i],
+   * ends[i])}.
+   */
   record Frames(int[] starts, int[] ends) {}
 
   Frames computeFrames(WindowFrame frame) {
@@ -113,8 +143,8 @@ final class SortedPartitions {
    * be empty or inverted.
    */
   int[] getFrameRanges(Frames frames, WindowFrame.Exclusion exclusion, int row) {
-    int start = frames.starts()[row];
-    int end = frames.ends()[row];
+    int start = frames.starts()[row - chunkStart];
+    int end = frames.ends()[row - chunkStart];
     return switch (exclusion) {
       case NO_OTHERS -> new int[] {start, end};
       case CURRENT_ROW -> new int[] {start, Math.min(end, row), Math.max(start, row + 1), end};
@@ -135,14 +165,14 @@ final class SortedPartitions {
   }
 
   private int[] computeBounds(WindowFrame.Unit unit, WindowFrame.Bound bound, boolean isStart) {
-    int[] bounds = new int[rows.getRowCount()];
+    int[] bounds = new int[chunkEnd - chunkStart];
     forEachRow(
         switch (bound.kind()) {
-          case UNBOUNDED_PRECEDING -> (row, start, _) -> bounds[row] = start;
-          case UNBOUNDED_FOLLOWING -> (row, _, end) -> bounds[row] = end;
+          case UNBOUNDED_PRECEDING -> (row, start, _) -> bounds[row - chunkStart] = start;
+          case UNBOUNDED_FOLLOWING -> (row, _, end) -> bounds[row - chunkStart] = end;
           case CURRENT_ROW ->
               (row, _, _) ->
-                  bounds[row] =
+                  bounds[row - chunkStart] =
                       unit == WindowFrame.Unit.ROWS
                           ? row + (isStart ? 0 : 1)
                           : getPeerBound(row, isStart);
@@ -160,49 +190,52 @@ final class SortedPartitions {
 
   private RowVisitor createOffsetVisitor(
       WindowFrame.Unit unit, WindowFrame.Bound bound, boolean isStart, int[] bounds) {
-    LongVector offsets = (LongVector) getVector(requireNonNull(bound.value()));
+    ColumnValues offsets = getValues(requireNonNull(bound.value()));
     String description = "frame " + (isStart ? "starting" : "ending") + " offset must not be ";
     return (row, start, end) -> {
       if (offsets.isNull(row)) {
         throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, description + "null");
       }
-      if (offsets.getValues()[row] < 0) {
+      if (offsets.getLong(row) < 0) {
         throw new SqlException(
             SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, description + "negative");
       }
-      long distance = Math.min(offsets.getValues()[row], Integer.MAX_VALUE);
+      long distance = Math.min(offsets.getLong(row), Integer.MAX_VALUE);
       long step =
           (bound.kind() == WindowFrame.BoundKind.PRECEDING ? -distance : distance)
               + (isStart ? 0 : 1);
-      bounds[row] =
+      bounds[row - chunkStart] =
           unit == WindowFrame.Unit.ROWS
               ? Math.clamp(row + step, start, end)
-              : peerGroupStarts[
+              : peerGroupStarts.applyAsInt(
                   Math.clamp(
-                      peerGroupIds[row] + step, peerGroupIds[start], peerGroupIds[end - 1] + 1)];
+                      getPeerGroupId(row) + step,
+                      getPeerGroupId(start),
+                      getPeerGroupId(end - 1) + 1));
     };
   }
 
   private RowVisitor createRangeVisitor(WindowFrame.Bound bound, boolean isStart, int[] bounds) {
     SortKey key = order.getFirst();
-    FlatVector keys = getVector(key.column());
-    FlatVector targets = getVector(requireNonNull(bound.value()));
+    ColumnValues keys = getValues(key.column());
+    ColumnValues targets = getValues(requireNonNull(bound.value()));
     return (row, start, end) -> {
       if (keys.isNull(row)) {
-        bounds[row] = getPeerBound(row, isStart);
+        bounds[row - chunkStart] = getPeerBound(row, isStart);
         return;
       }
       if (targets.isNull(row)) {
         throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
       }
-      bounds[row] =
+      bounds[row - chunkStart] =
           SortedSearch.findBoundary(
-              keys,
+              rows,
+              keys.columnIndex(),
               keys.isNull(start) ? getPeerEnd(start) : start,
               keys.isNull(end - 1) ? getPeerStart(end - 1) : end,
               key.isDescending(),
-              targets,
-              row,
+              rows.getVector(targets.columnIndex(), row),
+              rows.getOffset(row),
               isStart);
     };
   }

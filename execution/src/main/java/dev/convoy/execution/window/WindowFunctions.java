@@ -16,27 +16,30 @@ import dev.convoy.types.vector.LongVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates one window call for all rows. */
+/** Evaluates one window call for one chunk of rows after another. */
 final class WindowFunctions {
   private final WindowCall call;
   private final SortedPartitions partitions;
   private final FlatVector output;
 
-  private WindowFunctions(WindowCall call, SortedPartitions partitions) {
+  private final OperatorContext context;
+  private @Nullable RangeAggregator aggregator;
+
+  WindowFunctions(WindowCall call, SortedPartitions partitions, OperatorContext context) {
     this.call = call;
     this.partitions = partitions;
+    this.context = context;
     this.output = FlatVector.create(call.output().type());
   }
 
-  static FlatVector evaluate(
-      WindowCall call, SortedPartitions partitions, OperatorContext context) {
-    WindowFunctions functions = new WindowFunctions(call, partitions);
-    context.checkpoint();
-    partitions.forEachRow(functions.createVisitor(context));
-    return functions.output;
+  /** Returns the results for the current chunk, valid until the next call. */
+  FlatVector evaluateChunk() {
+    output.clear();
+    partitions.forEachRow(createVisitor());
+    return output;
   }
 
-  private SortedPartitions.RowVisitor createVisitor(OperatorContext context) {
+  private SortedPartitions.RowVisitor createVisitor() {
     return switch (call.name()) {
       case "row_number" -> (row, start, _) -> appendLong(row - start + 1L);
       case "rank" -> (row, start, _) -> appendLong(partitions.getPeerStart(row) - start + 1L);
@@ -54,7 +57,7 @@ final class WindowFunctions {
       case "lag" -> createShiftVisitor(-1);
       case "lead" -> createShiftVisitor(1);
       case "first_value", "last_value", "nth_value" -> createValueVisitor();
-      default -> createAggregateVisitor(context);
+      default -> createAggregateVisitor();
     };
   }
 
@@ -62,20 +65,20 @@ final class WindowFunctions {
     ((LongVector) output).appendLong(value);
   }
 
-  private @Nullable FlatVector findArgument(int index) {
+  private SortedPartitions.@Nullable ColumnValues findArgument(int index) {
     return index < call.arguments().size()
-        ? partitions.getVector(call.arguments().get(index))
+        ? partitions.getValues(call.arguments().get(index))
         : null;
   }
 
   private SortedPartitions.RowVisitor createTileVisitor() {
-    LongVector tileCounts = (LongVector) requireNonNull(findArgument(0));
+    SortedPartitions.ColumnValues tileCounts = requireNonNull(findArgument(0));
     return (row, start, end) -> {
       if (tileCounts.isNull(start)) {
         output.appendNull();
         return;
       }
-      long tileCount = tileCounts.getValues()[start];
+      long tileCount = tileCounts.getLong(start);
       if (tileCount <= 0) {
         throw new SqlException(
             SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
@@ -92,17 +95,17 @@ final class WindowFunctions {
   }
 
   private SortedPartitions.RowVisitor createShiftVisitor(int direction) {
-    FlatVector values = requireNonNull(findArgument(0));
-    LongVector offsets = (LongVector) findArgument(1);
-    FlatVector defaults = findArgument(2);
+    SortedPartitions.ColumnValues values = requireNonNull(findArgument(0));
+    SortedPartitions.ColumnValues offsets = findArgument(1);
+    SortedPartitions.ColumnValues defaults = findArgument(2);
     return (row, start, end) -> {
-      long source = row + direction * (offsets == null ? 1 : offsets.getValues()[row]);
+      long source = row + direction * (offsets == null ? 1 : offsets.getLong(row));
       if (offsets != null && offsets.isNull(row)) {
         output.appendNull();
       } else if (source >= start && source < end) {
-        output.appendRow(values, (int) source);
+        values.copyRow((int) source, output);
       } else if (defaults != null) {
-        output.appendRow(defaults, row);
+        defaults.copyRow(row, output);
       } else {
         output.appendNull();
       }
@@ -110,14 +113,14 @@ final class WindowFunctions {
   }
 
   private SortedPartitions.RowVisitor createValueVisitor() {
-    FlatVector values = requireNonNull(findArgument(0));
-    LongVector ordinals = (LongVector) findArgument(1);
+    SortedPartitions.ColumnValues values = requireNonNull(findArgument(0));
+    SortedPartitions.ColumnValues ordinals = findArgument(1);
     SortedPartitions.Frames frames = partitions.computeFrames(call.frame());
     boolean isLast = call.name().equals("last_value");
     return (row, _, _) -> {
       int source = -1;
       if (ordinals == null || !ordinals.isNull(row)) {
-        long remaining = ordinals == null ? 1 : ordinals.getValues()[row];
+        long remaining = ordinals == null ? 1 : ordinals.getLong(row);
         if (remaining <= 0) {
           throw new SqlException(
               SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE,
@@ -136,35 +139,31 @@ final class WindowFunctions {
       if (source < 0) {
         output.appendNull();
       } else {
-        output.appendRow(values, source);
+        values.copyRow(source, output);
       }
     };
   }
 
-  private SortedPartitions.RowVisitor createAggregateVisitor(OperatorContext context) {
-    AggregateCall aggregate =
-        new AggregateCall(
-            call.output(), call.name(), call.arguments(), false, call.filter(), List.of());
+  private SortedPartitions.RowVisitor createAggregateVisitor() {
+    boolean hasExclusion = call.frame().exclusion() != WindowFrame.Exclusion.NO_OTHERS;
+    if (aggregator == null) {
+      AggregateCall aggregate =
+          new AggregateCall(
+              call.output(), call.name(), call.arguments(), false, call.filter(), List.of());
+      Batch resident = partitions.getRows().findResidentRows();
+      aggregator =
+          hasExclusion || resident == null
+              ? new TreeAggregator(aggregate, partitions.getLayout(), partitions.getRows(), context)
+              : RangeAggregator.create(aggregate, partitions.getLayout(), resident, context);
+    }
     SortedPartitions.Frames frames = partitions.computeFrames(call.frame());
-    if (call.frame().exclusion() != WindowFrame.Exclusion.NO_OTHERS) {
-      TreeAggregator aggregator =
-          new TreeAggregator(aggregate, partitions.getLayout(), partitions.getRows(), context);
+    if (hasExclusion) {
+      TreeAggregator tree = (TreeAggregator) aggregator;
       return (row, _, _) ->
-          aggregator.appendUnionResult(
+          tree.appendUnionResult(
               partitions.getFrameRanges(frames, call.frame().exclusion(), row), output);
     }
-    RangeAggregator aggregator =
-        RangeAggregator.create(aggregate, partitions.getLayout(), partitions.getRows(), context);
-    return (row, _, _) -> {
-      if (row % Batch.MAX_ROW_COUNT == 0) {
-        context.checkpoint();
-        aggregator.appendResults(
-            frames.starts(),
-            frames.ends(),
-            row,
-            Math.min(row + Batch.MAX_ROW_COUNT, frames.starts().length),
-            output);
-      }
-    };
+    aggregator.appendResults(frames.starts(), frames.ends(), 0, frames.starts().length, output);
+    return (_, _, _) -> {};
   }
 }

@@ -1,17 +1,31 @@
 package dev.convoy.execution.window;
 
+import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.range.KeyedPartitions;
+import dev.convoy.execution.range.PagedRows;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts the rows of each partition and evaluates the window functions over them. */
-public final class WindowOperator {
-  private WindowOperator() {}
+public final class WindowOperator implements BatchSource {
+  private final SortedPartitions partitions;
+  private final List<WindowFunctions> functions;
+  private final BatchBuilder chunk;
+  private final OperatorContext context;
+
+  private WindowOperator(Window node, SortedPartitions partitions, OperatorContext context) {
+    this.partitions = partitions;
+    this.context = context;
+    functions =
+        node.calls().stream().map(call -> new WindowFunctions(call, partitions, context)).toList();
+    chunk = new BatchBuilder(ColumnLayout.getTypes(partitions.getLayout()));
+  }
 
   public static BatchSource create(Window node, BatchSource input, OperatorContext context) {
     KeyedPartitions.Side side =
@@ -19,16 +33,38 @@ public final class WindowOperator {
     return new KeyedPartitions(
             side,
             side,
-            (rows, _) -> {
-              SortedPartitions partitions = new SortedPartitions(node, rows, context);
-              FlatVector[] results =
-                  node.calls().stream()
-                      .map(call -> WindowFunctions.evaluate(call, partitions, context))
-                      .toArray(FlatVector[]::new);
-              return new BatchSlicer(
-                  partitions.getRows().appendColumns(new Batch(rows.getRowCount(), results)));
-            },
+            (rows, _) ->
+                new WindowOperator(
+                    node, PartitionSorter.sortInMemory(node, rows, context), context),
+            (rows, _) ->
+                new WindowOperator(node, PartitionSorter.sortOnDisk(node, rows, context), context),
             context)
         .process(input, BatchSource.of(List.of()));
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    int rowCount = partitions.advanceChunk();
+    if (rowCount == 0) {
+      return null;
+    }
+    context.checkpoint();
+    PagedRows rows = partitions.getRows();
+    chunk.clear();
+    chunk.appendRange(
+        rows.getPage(partitions.getChunkStart()),
+        rows.getOffset(partitions.getChunkStart()),
+        rowCount);
+    return chunk
+        .toBatch()
+        .appendColumns(
+            new Batch(
+                rowCount,
+                functions.stream().map(WindowFunctions::evaluateChunk).toArray(FlatVector[]::new)));
+  }
+
+  @Override
+  public void close() {
+    partitions.getRows().close();
   }
 }
