@@ -66,8 +66,11 @@ final class SegmentFiles {
     }
   }
 
+  /** {@code source} is a file of a checkpoint, and so durable. */
   Segment link(Path source) throws IOException {
-    return open(Files.createLink(createUniquePath(), source));
+    Segment segment = open(Files.createLink(createUniquePath(), source));
+    segment.markSynced();
+    return segment;
   }
 
   // Random, because scans of an earlier store may still use and then delete files in this

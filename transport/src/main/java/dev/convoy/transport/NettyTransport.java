@@ -184,6 +184,14 @@ final class NettyTransport implements Transport, Connection.Listener {
   }
 
   @Override
+  public void probeOverdue(int nodeId) {
+    Peer peer = peers.get(nodeId);
+    if (peer != null) {
+      peer.probeOverdue();
+    }
+  }
+
+  @Override
   public void addDisconnectListener(IntConsumer listener) {
     disconnectListeners.add(listener);
   }

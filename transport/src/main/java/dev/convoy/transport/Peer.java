@@ -21,6 +21,7 @@ final class Peer {
   private final Function<TrafficClass, Connection> connector;
   private final Map<TrafficClass, Connection> connections = new EnumMap<>(TrafficClass.class);
   private volatile long lastHeardNanos = System.nanoTime() - RECENT_NANOS;
+  private volatile long lastAnswerNanos = lastHeardNanos;
   private volatile boolean isReachable = true;
   private volatile boolean isPingPending;
   private volatile int silentTicks;
@@ -54,6 +55,7 @@ final class Peer {
   void markHeard(boolean isAnswer) {
     lastHeardNanos = System.nanoTime();
     if (isAnswer) {
+      lastAnswerNanos = lastHeardNanos;
       isReachable = true;
       isPingPending = false;
     } else if (!isReachable && !isPingPending) {
@@ -74,7 +76,15 @@ final class Peer {
   }
 
   void probe() {
-    if (isReachable && !isPingPending && System.nanoTime() - lastHeardNanos > RECENT_NANOS) {
+    pingUnlessRecent(lastHeardNanos);
+  }
+
+  void probeOverdue() {
+    pingUnlessRecent(lastAnswerNanos);
+  }
+
+  private void pingUnlessRecent(long evidenceNanos) {
+    if (isReachable && !isPingPending && System.nanoTime() - evidenceNanos > RECENT_NANOS) {
       sendPing();
     }
   }

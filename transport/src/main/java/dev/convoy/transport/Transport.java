@@ -77,6 +77,12 @@ public interface Transport extends AutoCloseable {
   void probe(int nodeId);
 
   /**
+   * As {@link #probe}, but only a recent answer omits the ping: a node that cannot receive may
+   * still send.
+   */
+  void probeOverdue(int nodeId);
+
+  /**
    * Registers a listener for the id of a node that became unreachable or with which a connection
    * broke, so that messages may have been lost.
    */

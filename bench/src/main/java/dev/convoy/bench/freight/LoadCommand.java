@@ -175,9 +175,10 @@ public final class LoadCommand implements Callable<Integer> {
             : copyChunk(connection, data, chunk);
       } catch (SQLException failure) {
         String state = Objects.requireNonNullElse(failure.getSQLState(), "");
-        // Classes 22, 23, 28 and 42 are errors in the data, the credentials or the schema.
+        // Classes 22, 23, 28 and 42 are errors in the data, the credentials or the schema. But an
+        // earlier COPY of the chunk can commit after the check above, and so cause a duplicate key.
         boolean isPermanent =
-            state.matches("(22|28|42).*") || (attempt == 1 && state.startsWith("23"));
+            state.matches("(22|28|42).*") || (attempt == 1 && !isResumed && state.startsWith("23"));
         if (isPermanent || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
         }

@@ -7,11 +7,11 @@ import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -28,13 +28,16 @@ public final class LeaderClient {
   /** A node that takes this long to fail an attempt was working on it: a dead one fails sooner. */
   private static final long BUSY_ATTEMPT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Most replies come sooner, and so cost no ping. */
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final long MAX_BACKOFF_MILLIS = 50;
 
   private final Transport transport;
   private final Relay relay;
   private final IntFunction<List<Integer>> candidateIds;
   private final Map<Integer, Integer> leaderIds = new ConcurrentHashMap<>();
-  private final Map<Integer, AtomicInteger> pendingCounts = new ConcurrentHashMap<>();
+  private final Set<Attempt> pendingAttempts = ConcurrentHashMap.newKeySet();
   private final LongAdder retryCount = new LongAdder();
   private volatile boolean isClosed;
 
@@ -43,6 +46,7 @@ public final class LeaderClient {
     private final int groupId;
     private final int nodeId;
     private final boolean isRetry;
+    private final long startNanos = System.nanoTime();
 
     private Attempt(int groupId, int nodeId, boolean isRetry) {
       this.groupId = groupId;
@@ -126,14 +130,17 @@ public final class LeaderClient {
     return new Call<>(groupId, timeout, true, requests).start();
   }
 
-  /** Probes the nodes that owe a reply, so that a paused one fails within a second. Call often. */
+  /**
+   * Probes the nodes whose reply is overdue, so that a paused one fails within a second. Call
+   * often.
+   */
   public void tick() {
-    pendingCounts.forEach(
-        (nodeId, count) -> {
-          if (count.get() > 0) {
-            transport.probe(nodeId);
-          }
-        });
+    long now = System.nanoTime();
+    for (Attempt attempt : pendingAttempts) {
+      if (now - attempt.startNanos > OVERDUE_NANOS) {
+        transport.probeOverdue(attempt.nodeId);
+      }
+    }
   }
 
   public long getRetryCount() {
@@ -180,21 +187,22 @@ public final class LeaderClient {
     }
 
     private void sendTo(int nodeId) {
-      long startNanos = System.nanoTime();
-      AtomicInteger pendingCount = pendingCounts.computeIfAbsent(nodeId, _ -> new AtomicInteger());
-      pendingCount.incrementAndGet();
+      Attempt attempt = new Attempt(groupId, nodeId, attemptCount > 0);
+      pendingAttempts.add(attempt);
       var _ =
           requests
-              .apply(new Attempt(groupId, nodeId, attemptCount > 0))
+              .apply(attempt)
               .whenComplete(
                   (reply, failure) -> {
-                    pendingCount.decrementAndGet();
+                    pendingAttempts.remove(attempt);
                     if (failure == null) {
                       leaderIds.put(groupId, nodeId);
                       result.complete(reply);
                     } else {
                       retryAfter(
-                          nodeId, System.nanoTime() - startNanos, SqlException.from(failure));
+                          nodeId,
+                          System.nanoTime() - attempt.startNanos,
+                          SqlException.from(failure));
                     }
                   });
     }

@@ -48,7 +48,7 @@ final class Relay {
     if (endpoint == null || !transport.isReachable(request.targetId())) {
       throw Futures.createUnavailable("node " + request.targetId() + " is unreachable");
     }
-    transport.probe(request.targetId());
+    transport.probeOverdue(request.targetId());
     return transport
         .call(
             request.targetId(),

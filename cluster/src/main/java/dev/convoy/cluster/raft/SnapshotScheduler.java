@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,7 +17,10 @@ final class SnapshotScheduler {
   /** A save links every file, so the idle interval grows by this much per unit of stored bytes. */
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private static final long STORED_BYTES_PER_INTERVAL = 64 << 20;
+  private static final long STORED_BYTES_PER_INTERVAL = 16 << 20;
+
+  /** Scales the limits: replicas with equal ages and loads would otherwise all save at once. */
+  private final double jitterFactor = ThreadLocalRandom.current().nextDouble(0.7, 1);
 
   private final JRaftNode node;
   private final RaftLog log;
@@ -50,7 +54,8 @@ final class SnapshotScheduler {
     long logBytes = log.getAppendedBytes();
     long deletedBytes = index == savedIndex ? savedDeletedBytes : state.getDeletedBytes();
     boolean isUrgent =
-        index != savedIndex && (logBytes - savedLogBytes > maxLogBytes || hasGarbage());
+        index != savedIndex
+            && (logBytes - savedLogBytes > jitterFactor * maxLogBytes || hasGarbage());
     // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
     if (isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index)) {
       isSaving = true;
@@ -68,7 +73,9 @@ final class SnapshotScheduler {
 
   private boolean isIdleIntervalOver() {
     return System.nanoTime() - saveNanos
-        > IDLE_INTERVAL_NANOS * (1 + state.getStoredBytes() / STORED_BYTES_PER_INTERVAL);
+        > jitterFactor
+            * IDLE_INTERVAL_NANOS
+            * (1 + (double) state.getStoredBytes() / STORED_BYTES_PER_INTERVAL);
   }
 
   private void finishSave(boolean isSaved, long index, long logBytes, long deletedBytes) {

@@ -158,6 +158,7 @@ final class StateApplier extends StateMachineAdapter {
 
   @Override
   public void onLeaderStop(Status status) {
+    LOG.info("No longer leading {}: {}", node.getGroupId(), status.getErrorMsg());
     leaderTerm = 0;
   }
 

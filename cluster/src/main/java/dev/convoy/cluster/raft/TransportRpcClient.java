@@ -19,8 +19,10 @@ import dev.convoy.cluster.raft.RaftProtocol.Kind;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound requests of one replica. */
@@ -35,11 +37,26 @@ final class TransportRpcClient implements RpcClient {
           .setErrorMsg("the source failed")
           .build();
 
+  /**
+   * How long after a large entry the small ones still take the bulk connection. A large entry can
+   * overtake a small one on the other connection, and the follower then rejects all that are in
+   * flight.
+   */
+  private static final long BULK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * JRaft gives a heartbeat half an election timeout. It would then ignore a busy follower's late
+   * reply, and a leader that cannot receive would keep its followers from an election with further
+   * heartbeats.
+   */
+  private static final int HEARTBEAT_TIMEOUT_FACTOR = 2;
+
   private final Map<Integer, Link> links = new ConcurrentHashMap<>();
   private @Nullable GroupOptions options;
 
   /** The traffic to one peer. */
-  private record Link(OrderedExecutor callbackExecutor, AtomicInteger bulkCallCount) {}
+  private record Link(
+      OrderedExecutor callbackExecutor, AtomicInteger bulkCallCount, AtomicLong bulkEndNanos) {}
 
   @Override
   public boolean init(RpcOptions rpcOptions) {
@@ -71,16 +88,29 @@ final class TransportRpcClient implements RpcClient {
     Link link =
         links.computeIfAbsent(
             endpoint.getPort(),
-            _ -> new Link(new OrderedExecutor(host.getExecutor()), new AtomicInteger()));
+            _ ->
+                new Link(
+                    new OrderedExecutor(host.getExecutor()),
+                    new AtomicInteger(),
+                    new AtomicLong(System.nanoTime())));
+    boolean isLarge = call.body().length > RaftProtocol.MAX_CONTROL_BYTES;
+    if (isLarge) {
+      link.bulkEndNanos().set(System.nanoTime() + BULK_PERIOD_NANOS);
+    }
     // Small entries follow large ones on the bulk connection, so that they arrive in order.
     boolean isBulk =
         kind == Kind.GET_FILE
             || (call.hasEntries()
-                && (call.body().length > RaftProtocol.MAX_CONTROL_BYTES
-                    || link.bulkCallCount().get() > 0));
+                && (isLarge
+                    || link.bulkCallCount().get() > 0
+                    || System.nanoTime() - link.bulkEndNanos().get() < 0));
     if (isBulk) {
       link.bulkCallCount().incrementAndGet();
     }
+    long minTimeoutMillis =
+        kind == Kind.APPEND_ENTRIES
+            ? HEARTBEAT_TIMEOUT_FACTOR * host.getElectionTimeout().toMillis()
+            : 0;
     AtomicBoolean hasReturned = new AtomicBoolean();
     var _ =
         host.getTransport()
@@ -88,7 +118,7 @@ final class TransportRpcClient implements RpcClient {
                 endpoint.getPort(),
                 isBulk ? RaftProtocol.BULK_CALL : RaftProtocol.CONTROL_CALL,
                 call,
-                Duration.ofMillis(timeoutMillis))
+                Duration.ofMillis(Math.max(timeoutMillis, minTimeoutMillis)))
             .thenApply(reply -> reply.parseResponse(kind))
             .whenComplete(
                 (response, failure) -> {

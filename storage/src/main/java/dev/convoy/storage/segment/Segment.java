@@ -106,6 +106,11 @@ public final class Segment implements AutoCloseable {
         readChunk(new Chunk(trailerOffset - Integer.BYTES - headerLength, headerLength)));
   }
 
+  /** Declares that the file is durable, so that {@link #sync} does nothing. */
+  public void markSynced() {
+    isSynced = true;
+  }
+
   /** Makes the file durable, unless an earlier call did. */
   public void sync() throws IOException {
     if (!isSynced) {
