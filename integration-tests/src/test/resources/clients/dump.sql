@@ -63,7 +63,7 @@ ALTER TABLE public."Import Notes" OWNER TO postgres;
 CREATE TABLE sales.import_orders (
     customer text COLLATE pg_catalog."C",
     order_id integer NOT NULL,
-    updated_at timestamp with time zone DEFAULT now(),
+    updated_at timestamp(3) with time zone DEFAULT now(),
     placed_on date NOT NULL,
     status character varying(9) DEFAULT 'new;'::character varying,
     total numeric(9,2),

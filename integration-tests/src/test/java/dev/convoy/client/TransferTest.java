@@ -167,6 +167,8 @@ class TransferTest {
             "FOREIGN KEY",
             "CHECK",
             "import_orders.details: the type jsonb; the column is text");
+    assertThat(client.queryValue("SELECT pg_typeof(updated_at)::text FROM import_orders LIMIT 1"))
+        .isEqualTo("timestamp with time zone");
     assertThat(client.queryRows("SELECT * FROM import_totals")).containsExactly("2|12.50");
     assertThat(client.queryValue("SELECT \"Text\" FROM \"Import Notes\"")).isEqualTo("a;\nb");
     client.assertFails(

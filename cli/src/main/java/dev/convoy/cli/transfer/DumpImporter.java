@@ -162,7 +162,12 @@ final class DumpImporter {
 
   private TableColumn convertColumn(String table, Matcher column) {
     String name = unquoteName(column.group(1));
-    String type = column.group(2);
+    // Convoy stores every timestamp in microseconds, which holds the values of any lower precision.
+    String type = column.group(2).replaceFirst("^(timestamp|interval)\\(\\d\\)", "$1");
+    if (!type.equals(column.group(2))) {
+      reportOmission("%s.%s: the precision of %s".formatted(table, name, column.group(2)));
+    }
+
     if (findFailure("SELECT NULL::" + type).isPresent()) {
       reportOmission("%s.%s: the type %s; the column is text".formatted(table, name, type));
       type = "text";
