@@ -92,7 +92,7 @@ public final class DateTimeTemplate {
               case "YYYY", "YYY", "YY", "Y" ->
                   formatNumber(token, interval.months() / 12, token.field().length());
               case "MM" -> formatNumber(token, interval.months() % 12, 2);
-              case "DD" -> formatNumber(token, interval.days(), 2);
+              case "DD" -> formatNumber(token, interval.days(), interval.days() < 0 ? 1 : 2);
               default -> formatTimeField(token, interval.microseconds());
             });
   }

@@ -73,7 +73,7 @@ final class PatternFunctions {
             "regexp_like",
             BOOLEAN,
             THREE_TEXTS,
-            call -> !findMatches(call, call.getText(2, ""), 1).isEmpty())
+            call -> compileRegex(call, call.getText(2, "")).hasMatch(getSubject(call)))
         .requireOnly(2)
         .markFailing();
     table
@@ -153,7 +153,8 @@ final class PatternFunctions {
             prefix + "~" + suffix,
             BOOLEAN,
             List.of(type, TEXT),
-            call -> findMatches(call, ignoresCase ? "i" : "", 1).isEmpty() == isNegated)
+            call ->
+                compileRegex(call, ignoresCase ? "i" : "").hasMatch(getSubject(call)) != isNegated)
         .markFailingUnless(PatternFunctions::hasValidRegex);
   }
 

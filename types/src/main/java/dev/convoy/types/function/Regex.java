@@ -2,7 +2,9 @@ package dev.convoy.types.function;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +16,8 @@ final class Regex {
   private static final Pattern BRACKET_ITEM = Pattern.compile("\\[:(\\w+):]|\\\\.|[\\[\\]&]");
   private static final Pattern TOKEN =
       Pattern.compile("\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^\\]])*+]|\\\\.|\\$|\\{(?!\\d)");
+
+  private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[*+?}]\\?");
 
   /** Counts the reads of a match, because a match cannot be interrupted otherwise. */
   private static final class BoundedText implements CharSequence {
@@ -50,6 +54,12 @@ final class Regex {
 
   private final Pattern pattern;
 
+  /**
+   * Java takes the first alternative that matches, where PostgreSQL takes the longest unless a
+   * quantifier is lazy.
+   */
+  private final boolean prefersLongest;
+
   /** Raises 2201B for an invalid expression and 22023 for an invalid flag. */
   Regex(String expression, String flags) {
     int options = Pattern.DOTALL | Pattern.UNIX_LINES;
@@ -67,6 +77,8 @@ final class Regex {
                     "invalid regular expression option: \"" + flags.charAt(i) + "\"");
           };
     }
+    String operators = TOKEN.matcher(expression).replaceAll("_");
+    prefersLongest = operators.contains("|") && !LAZY_QUANTIFIER.matcher(operators).find();
     boolean isMultiline = (options & Pattern.MULTILINE) != 0;
     try {
       pattern =
@@ -87,11 +99,59 @@ final class Regex {
 
   /** Returns at most {@code limit} matches, in order. */
   List<MatchResult> findMatches(String text, int limit) {
+    return runMatcher(
+        text,
+        matcher -> {
+          List<MatchResult> matches = new ArrayList<>();
+          for (int start = 0;
+              matches.size() < limit && start <= text.length() && matcher.find(start); ) {
+            MatchResult match =
+                prefersLongest ? extendMatch(matcher, text.length()) : matcher.toMatchResult();
+            matches.add(match);
+            boolean isEmpty = match.end() == match.start();
+            start =
+                match.end()
+                    + (!isEmpty
+                        ? 0
+                        : match.end() < text.length()
+                            ? Character.charCount(text.codePointAt(match.end()))
+                            : 1);
+          }
+          return matches;
+        });
+  }
+
+  boolean hasMatch(String text) {
+    return runMatcher(text, Matcher::find);
+  }
+
+  private <T> T runMatcher(String text, Function<Matcher, T> search) {
     try {
-      return pattern.matcher(new BoundedText(text)).results().limit(limit).toList();
+      return search.apply(
+          pattern
+              .matcher(new BoundedText(text))
+              .useTransparentBounds(true)
+              .useAnchoringBounds(false));
     } catch (StackOverflowError e) {
       throw createTooComplex();
     }
+  }
+
+  /**
+   * Tries each later end of the current match, until an attempt fails without reading up to its
+   * end.
+   */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
+  private static MatchResult extendMatch(Matcher matcher, int textLength) {
+    MatchResult longest = matcher.toMatchResult();
+    for (int end = longest.end() + 1; end <= textLength; end++) {
+      if (matcher.region(longest.start(), end).matches()) {
+        longest = matcher.toMatchResult();
+      } else if (!matcher.hitEnd()) {
+        break;
+      }
+    }
+    return longest;
   }
 
   private static String translateToken(String token, boolean isMultiline) {
