@@ -141,8 +141,7 @@ public final class QueryExecution implements BatchSource {
     attemptCount++;
     do {
       CoordinatedAttempt current =
-          coordinator.startAttempt(
-              request, suspicions, attemptCount == 1, waiter);
+          coordinator.startAttempt(request, suspicions, attemptCount == 1, waiter);
       attempt = current;
       waiter.checkpoint();
       boolean isComplete;
