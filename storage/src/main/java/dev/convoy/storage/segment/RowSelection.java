@@ -11,6 +11,8 @@ import java.util.Arrays;
 public final class RowSelection {
   // With more gaps, gathering rows is faster than copying ranges.
   private static final int MAX_GAP_COUNT = 64;
+  private static final int MIN_ROWS_PER_GAP = 32;
+  private static final int GAP_SEARCH_STEP = 8;
 
   private final int[] gaps = new int[MAX_GAP_COUNT];
   private int[] rows = new int[0];
@@ -41,6 +43,10 @@ public final class RowSelection {
     if (count == getRowCount()) {
       return;
     }
+    if (isWholeBlock() && isWorthGaps(pieceEnds[0] - count, count)) {
+      findGaps(indexes, count);
+      return;
+    }
     if (isWholeBlock()) {
       reserveRows(count);
       System.arraycopy(indexes, 0, rows, 0, count);
@@ -52,6 +58,27 @@ public final class RowSelection {
     }
     pieceEnds[0] = count;
     isDense = false;
+  }
+
+  private static boolean isWorthGaps(int removedCount, int retainedCount) {
+    return removedCount <= MAX_GAP_COUNT && removedCount * MIN_ROWS_PER_GAP <= retainedCount;
+  }
+
+  private void findGaps(int[] indexes, int count) {
+    int removedCount = pieceEnds[0] - count;
+    // Exactly indexes[i] - i rows are removed before the retained row i.
+    for (int i = 0; gapCount < removedCount; ) {
+      while (i + GAP_SEARCH_STEP < count
+          && indexes[i + GAP_SEARCH_STEP] - (i + GAP_SEARCH_STEP) <= gapCount) {
+        i += GAP_SEARCH_STEP;
+      }
+      while (i < count && indexes[i] - i <= gapCount) {
+        i++;
+      }
+      gaps[gapCount] = i + gapCount;
+      gapCount++;
+    }
+    pieceEnds[0] = count;
   }
 
   /**

@@ -12,6 +12,9 @@ import java.math.BigDecimal;
 
 /** Fast paths for numerics with a scale per row. Rows of more than 18 digits use BigDecimal. */
 public final class NumericPaths {
+  // A magnitude of at most 2 to this power is below ScaledLongs.MAGNITUDE_LIMIT.
+  private static final int MAX_COMPACT_BIT_COUNT = 59;
+
   private NumericPaths() {}
 
   /** Returns {@code left + sign * right}. */
@@ -57,7 +60,14 @@ public final class NumericPaths {
       NumericVector result = (NumericVector) output;
       long[] values = result.getUnscaled();
       byte[] scales = result.getScales();
-      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+      int rowCount = result.getRowCount();
+      if (countBits(leftValues, rowCount) + countBits(rightValues, rowCount)
+              <= MAX_COMPACT_BIT_COUNT
+          && tryAddScales(leftScales, rightScales, scales, rowCount)) {
+        multiplyValues(leftValues, rightValues, values, rowCount);
+        return true;
+      }
+      for (int row = 0; row < rowCount; row++) {
         long product = ScaledLongs.multiplyOrSaturate(leftValues[row], rightValues[row]);
         byte scale = (byte) (leftScales[row] + rightScales[row]);
         if (product != ScaledLongs.MAGNITUDE_LIMIT
@@ -73,6 +83,36 @@ public final class NumericPaths {
       }
       return true;
     };
+  }
+
+  /**
+   * Returns an {@code n} such that no magnitude exceeds {@code 2^n}. The loops from here to {@link
+   * #multiplyValues} are vectorized.
+   */
+  private static int countBits(long[] values, int rowCount) {
+    long bits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      bits |= values[row] ^ (values[row] >> 63);
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(bits);
+  }
+
+  /** Returns false if an operand is wide, or a sum is not a valid scale. */
+  private static boolean tryAddScales(byte[] left, byte[] right, byte[] sums, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] = (byte) ((left[row] + right[row]) | ((left[row] | right[row]) & Byte.MIN_VALUE));
+    }
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      signs |= sums[row];
+    }
+    return signs >= 0;
+  }
+
+  private static void multiplyValues(long[] left, long[] right, long[] products, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      products[row] = left[row] * right[row];
+    }
   }
 
   /**
