@@ -14,7 +14,7 @@ import psycopg
 
 KEY_COLUMNS = ["uniform", "skewed_40", "skewed_90", "null_90"]
 # Hides the frequent values and the NULLs, and keeps the distinct counts.
-FALSE_DISTINCT_COUNT = 10**12
+FALSE_DISTINCT_COUNT = 10**9
 MATCH = "FROM skew_labels l WHERE l.k = e.{key}"
 QUERIES = {
     "inner": "SELECT count(*), sum(e.v * l.v) FROM skew_events e JOIN skew_labels l ON l.k = e.{key} AND l.v <> e.v",

@@ -62,15 +62,21 @@ class FeedbackTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"JOIN, 42", "LEFT JOIN, 42", "LEFT JOIN,", "RIGHT JOIN, 42", "FULL JOIN, 42"})
-  void spreadsAKeyThatTurnsOutToBeFrequent(String kind, Long value) {
+  @CsvSource({
+    "JOIN, 42, spreading [42]",
+    "LEFT JOIN, 42, spreading [42]",
+    "LEFT JOIN, , spreading [NULL]",
+    "RIGHT JOIN, 42, Filter invoice_id IN (42)",
+    "FULL JOIN, 42, Filter invoice_id IN (42)"
+  })
+  void spreadsAKeyThatTurnsOutToBeFrequent(String kind, Long value, String expectedText) {
     Optimizer optimizer =
         createOptimizer(
             "SELECT max(coalesce(s.cost, 0) - coalesce(i.amount, 0)) FROM invoices i "
                 + kind
                 + " shipments s ON i.invoice_id = s.shipment_id");
     OptimizedPlan first = optimizer.findPlan();
-    assertThat(describePlan(first)).doesNotContain("spreading");
+    assertThat(describePlan(first)).doesNotContain(expectedText);
 
     correctLastExchange(
         optimizer,
@@ -84,8 +90,7 @@ class FeedbackTest {
                     new ExchangeObservation.FrequentKey(
                         List.of(new Constant(SqlType.BIGINT, value)), limit.keyRowCount()))));
 
-    assertThat(describePlan(optimizer.findPlan()))
-        .containsIgnoringCase("spreading [" + value + "]");
+    assertThat(describePlan(optimizer.findPlan())).contains(expectedText);
   }
 
   private Optimizer createOptimizer(String sql) {

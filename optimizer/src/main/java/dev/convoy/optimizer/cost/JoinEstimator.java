@@ -86,8 +86,8 @@ public final class JoinEstimator {
               left.withRowCount(left.rowCount() * leftFraction), leftKeys, rightKeys, left, right);
       case ANTI ->
           residual.isEmpty() && keyFraction < 1 && hasFrequentKeys(left, leftKeys, right, rightKeys)
-              ? removeFrequentKeys(
-                  left, leftKeys, Math.max(unmatchedCount, left.rowCount() * MIN_RARE_KEY_FRACTION))
+              ? left.removeFrequentKeys(
+                  leftKeys, Math.max(unmatchedCount, left.rowCount() * MIN_RARE_KEY_FRACTION))
               : left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
       case MARK ->
           CardinalityEstimator.appendColumns(left, List.of(requireNonNull(join.mark()).output()));
@@ -171,25 +171,6 @@ public final class JoinEstimator {
             index ->
                 probe.getColumn(probeKeys.get(index)).isSkewed()
                     && build.getColumn(buildKeys.get(index)).hasSkewedSource());
-  }
-
-  /**
-   * Returns {@code rowCount} rows of {@code input} in which no value of a skewed one of {@code
-   * keys} is frequent.
-   */
-  private static RelationEstimate removeFrequentKeys(
-      RelationEstimate input, List<Column> keys, double rowCount) {
-    Map<Column, ColumnEstimate> columns =
-        new LinkedHashMap<>(input.withRowCount(rowCount).columns());
-    for (Column key : keys) {
-      columns.computeIfPresent(
-          key,
-          (_, estimate) ->
-              estimate.isSkewed()
-                  ? estimate.withMaxFrequency(1 / estimate.distinctCount())
-                  : estimate);
-    }
-    return new RelationEstimate(rowCount, columns);
   }
 
   /**

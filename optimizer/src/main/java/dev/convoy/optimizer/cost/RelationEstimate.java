@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The estimated size of a relation. {@code columns} has exactly its output columns. {@code isTable}
@@ -117,6 +118,37 @@ public record RelationEstimate(
       frequency *= Math.max(column.maxFrequency(), column.nullFraction());
     }
     return Math.max(frequency, 1 / rowCount);
+  }
+
+  /**
+   * Returns the values of {@code key}, NULL included, that hold at least {@code minFraction} of the
+   * rows, the most frequent one first.
+   */
+  public List<Constant> getFrequentKeys(Column key, double minFraction) {
+    ColumnEstimate column = getColumn(key);
+    return Stream.concat(
+            column.getFrequentValues(minFraction).stream()
+                .map(value -> new Constant(key.type(), value.value())),
+            Stream.of(new Constant(key.type(), null))
+                .filter(_ -> column.nullFraction() >= minFraction))
+        .toList();
+  }
+
+  /**
+   * Returns {@code newRowCount} of these rows, among which no value of {@code keys} is far more
+   * frequent than the mean.
+   */
+  public RelationEstimate removeFrequentKeys(List<Column> keys, double newRowCount) {
+    Map<Column, ColumnEstimate> remaining =
+        new LinkedHashMap<>(withRowCount(newRowCount).columns());
+    for (Column key : keys) {
+      remaining.computeIfPresent(
+          key,
+          (_, column) ->
+              (column.isSkewed() ? column.withMaxFrequency(1 / column.distinctCount()) : column)
+                  .withNullFraction(0));
+    }
+    return new RelationEstimate(newRowCount, remaining);
   }
 
   /**

@@ -128,7 +128,12 @@ final class FindRepeatedKeysFirst implements ExplorationRule {
                 List.of(new AggregateCall(count, "count", List.of())),
                 false),
             new Comparison(ComparisonOperator.GREATER, count, new Constant(SqlType.BIGINT, 1L)));
-    memo.insertNode(repeatedHashes, rowCount / (1 << EXTRA_HASH_BITS), keyHash.column()::equals);
+    memo.insertEstimatedNode(
+        repeatedHashes,
+        estimate ->
+            estimate
+                .selectColumns(keyHash.column()::equals)
+                .withRowCount(rowCount / (1 << EXTRA_HASH_BITS)));
 
     Assignment rowHash = createHash(rows.getColumn(keyOrdinal), bitCount, memo);
     List<Assignment> columns =

@@ -33,6 +33,7 @@ final class Memo {
   final CardinalityEstimator estimator;
   private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, Set<Scan>> scansByNode = new IdentityHashMap<>();
+  private final Set<PlanNode> finalNodes = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Map<Integer, With> spools = new HashMap<>();
   private final Map<DistinctKey, PlanNode> distinctNodes = new HashMap<>();
   private final Set<Column> filterOnlyColumns;
@@ -67,18 +68,11 @@ final class Memo {
    * that are {@code isUsed}.
    */
   Group insertNode(PlanNode node, Predicate<Column> isUsed) {
-    return insertGroup(node, estimate -> estimate.selectColumns(isUsed));
+    return insertEstimatedNode(node, estimate -> estimate.selectColumns(isUsed));
   }
 
-  /**
-   * As {@link #insertNode(PlanNode, Predicate)}, for a rule that knows the {@code rowCount} better
-   * than the estimator.
-   */
-  void insertNode(PlanNode node, double rowCount, Predicate<Column> isUsed) {
-    insertGroup(node, estimate -> estimate.selectColumns(isUsed).withRowCount(rowCount));
-  }
-
-  private Group insertGroup(PlanNode node, UnaryOperator<RelationEstimate> adjustment) {
+  /** As {@link #insertNode}, for a rule that knows more than the estimator. */
+  Group insertEstimatedNode(PlanNode node, UnaryOperator<RelationEstimate> adjustment) {
     List<PlanNode> sources =
         switch (node) {
           case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
@@ -166,6 +160,15 @@ final class Memo {
    */
   boolean isPromising(boolean predictsGain) {
     return predictsGain || context.model().isRandomized();
+  }
+
+  /** Keeps the rule that created {@code node} from applying to it again. */
+  void markFinal(PlanNode node) {
+    finalNodes.add(node);
+  }
+
+  boolean isFinal(PlanNode node) {
+    return finalNodes.contains(node);
   }
 
   void countTask() {

@@ -1,14 +1,11 @@
 package dev.convoy.optimizer.memo;
 
-import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.rewrite.WindowBuckets;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.InList;
-import dev.convoy.plan.expression.IsNull;
-import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Window;
 import java.util.List;
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitFrequentWindowKeys implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
-  private static final int BUCKETS_PER_WORKER = 16;
+  private static final int BUCKETS_PER_WORKER = 64;
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
@@ -43,8 +40,7 @@ final class SplitFrequentWindowKeys implements ExplorationRule {
     Expression isLarge =
         keys.isEmpty()
             ? Constant.TRUE
-            : findFrequentRows(
-                keys.getFirst(), input.getColumn(keys.getFirst()), 0.5 / workerCount);
+            : findFrequentRows(keys.getFirst(), input, 0.5 / workerCount);
     if (isLarge == null || !Double.isFinite(storedSpan)) {
       return List.of();
     }
@@ -58,15 +54,8 @@ final class SplitFrequentWindowKeys implements ExplorationRule {
   }
 
   private static @Nullable Expression findFrequentRows(
-      Column key, ColumnEstimate estimate, double minFraction) {
-    List<Constant> values =
-        estimate.getFrequentValues(minFraction).stream()
-            .map(value -> new Constant(key.type(), value.value()))
-            .toList();
-    Expression hasValue = values.isEmpty() ? null : new InList(key, values);
-    if (estimate.nullFraction() < minFraction) {
-      return hasValue;
-    }
-    return hasValue == null ? new IsNull(key) : new Or(List.of(new IsNull(key), hasValue));
+      Column key, RelationEstimate input, double minFraction) {
+    List<Constant> values = input.getFrequentKeys(key, minFraction);
+    return values.isEmpty() ? null : Expressions.createMembership(key, values);
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -112,21 +111,15 @@ record JoinPlacement(Candidate left, Candidate right) {
       boolean isNullSafe,
       BiConsumer<Candidate, Candidate> consumer) {
     CostModel model = skewed.model;
-    ColumnEstimate column = skewed.getCheapest().estimate.getColumn(skewedKey);
+
     for (Placement placement : PlanSet.getTargetPlacements(model)) {
       double minFraction = FREQUENT_KEY_LOAD / model.getWidth(placement);
-      if (Distribution.isSingleton(placement)
-          || Math.max(column.maxFrequency(), column.nullFraction()) < minFraction) {
+      if (Distribution.isSingleton(placement)) {
         continue;
       }
-      List<Constant> values =
-          column.getFrequentValues(minFraction).stream()
-              .map(value -> new Constant(skewedKey.type(), value.value()))
-              .toList();
-      List<Constant> spreadValues = new ArrayList<>(values);
-      if (column.nullFraction() >= minFraction) {
-        spreadValues.add(new Constant(skewedKey.type(), null));
-      }
+      List<Constant> spreadValues =
+          skewed.getCheapest().estimate.getFrequentKeys(skewedKey, minFraction);
+      List<Constant> values = spreadValues.stream().filter(value -> value.value() != null).toList();
       if (!spreadValues.isEmpty()) {
         Distribution target = Distribution.createArbitrary(placement);
         consumer.accept(

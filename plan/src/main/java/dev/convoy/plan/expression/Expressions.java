@@ -82,4 +82,19 @@ public final class Expressions {
     return containsMatch(
         expression, node -> node instanceof Call call && call.function().isVolatile());
   }
+
+  /**
+   * Returns a predicate that is true if {@code key} is one of {@code values}, of which there is at
+   * least one, and which may include NULL.
+   */
+  public static Expression createMembership(Column key, List<Constant> values) {
+    List<Constant> nonNullValues = values.stream().filter(value -> value.value() != null).toList();
+    if (nonNullValues.isEmpty()) {
+      return new IsNull(key);
+    }
+    Expression hasValue = new InList(key, nonNullValues);
+    return nonNullValues.size() == values.size()
+        ? hasValue
+        : new Or(List.of(new IsNull(key), hasValue));
+  }
 }
