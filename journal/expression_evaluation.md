@@ -52,3 +52,7 @@ time than January 31, 01:00. So are zones with daylight saving time.
 The first run of `ExpressionTest` differed in four expressions. `power(numeric)` chose its scale from an exact logarithm,
 where PostgreSQL uses eight digits; fixed. The other three were taken out of the test: `cbrt(27)` is `3.0000000000000004` in glibc and
 `3` here; `Infinity::numeric` is refused; and PostgreSQL reads some malformed zone names as POSIX rules, which we reject.
+
+All three are tested again. The cube root is compared after rounding, because 3 is the exact answer and PostgreSQL's last digit is that of its C
+library. The refusal of numeric infinity is asserted. Zone names with a POSIX offset are now read as PostgreSQL reads them, which exposed
+the wrong answers listed in [differential_testing.md](differential_testing.md).

@@ -59,7 +59,7 @@ that need a missing table, type or function are not counted. The files are not p
 The other rows in `subselect.sql`, `join.sql` and DuckDB's files come from `LIMIT` without `ORDER BY`, and in one case from a
 volatile subquery that PostgreSQL runs once after folding its outer column to a constant. Those in `groupingsets.sql` are regression tests for bugs that PostgreSQL fixed after
 version 15; in those that were compared with the suite's own expected output, Convoy matches that.
-The refusals are mostly composite values, `WITH RECURSIVE` and `FOR UPDATE`. CockroachDB's suite was not run.
+The refusals are mostly composite values and `WITH RECURSIVE`: in `subselect.sql`, six are recursive and two compare nested rows. CockroachDB's suite was not run.
 
 The first run found one wrong answer in the binder: `DISTINCT ON` ran after the expansion of a set-returning function, where
 PostgreSQL runs it before. It also found that `GROUP BY x, ROLLUP (y)` over two aliases of one column needs two keys.
