@@ -122,7 +122,7 @@ public final class DateTimeTemplate {
     int year = fields.getOrDefault("YYYY", 0);
     long date =
         fields.containsKey("DDD")
-            ? Timestamps.createDate(year, 1, 1) + fields.get("DDD") - 1
+            ? getDateOfDay(year, fields.get("DDD"))
             : Timestamps.createDate(
                 year, fields.getOrDefault("MM", 1), fields.getOrDefault("DD", 1));
     int hour =
@@ -144,6 +144,14 @@ public final class DateTimeTemplate {
                 * (fields.get("TZH") * 60L + fields.getOrDefault("TZM", 0))
                 * Timestamps.MICROSECONDS_PER_MINUTE
         : Timestamps.toInstant(local, zone);
+  }
+
+  private static long getDateOfDay(int year, int dayOfYear) {
+    long date = Timestamps.createDate(year, 1, 1) + dayOfYear - 1;
+    if (dayOfYear < 1 || date > Timestamps.createDate(year, 12, 31)) {
+      throw Timestamps.createOutOfRange("day " + dayOfYear + " of year " + year);
+    }
+    return date;
   }
 
   private static int parseField(

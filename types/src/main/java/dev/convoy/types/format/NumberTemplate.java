@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 /** A number template of {@code to_char}, in locale C. */
 public final class NumberTemplate {
   private static final Pattern TOKEN =
-      Pattern.compile("(?i:FM|MI|PL|SG|PR|TH|RN|EEEE|[SDGLV])|\"[^\"]*\"|(?s:.)");
+      Pattern.compile(
+          "(?i:FM|MI|PL|SG|PR|TH|RN|EEEE|[SDGLV])|\\\\\"|\"(?:\\\\.|[^\"])*+\"?|(?s:.)");
 
   private final List<String> tokens = new ArrayList<>();
   private final boolean isPadded;
@@ -84,7 +85,10 @@ public final class NumberTemplate {
                     ? ""
                     : DateTimeTemplate.getOrdinalSuffix(rounded.longValue())
                         .toLowerCase(Locale.ROOT);
-            default -> token.replace("\"", "");
+            default ->
+                token.length() == 1
+                    ? token.replace("\"", "")
+                    : token.replaceAll("\\\\(.)|\"", "$1");
           });
     }
     return result.toString();

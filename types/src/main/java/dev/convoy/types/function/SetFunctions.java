@@ -73,11 +73,15 @@ public final class SetFunctions {
           .markFailing();
     }
     CatalogFunctions.registerSetFunctions(TABLE);
-    TABLE.define(
-        "string_to_table",
-        TEXT,
-        List.of(TEXT, TEXT),
-        call -> requireNonNull(ArrayFunctions.splitText(call)).iterator());
+    TABLE
+        .define(
+            "string_to_table",
+            TEXT,
+            List.of(TEXT, TEXT, TEXT),
+            call ->
+                Objects.requireNonNullElse(ArrayFunctions.splitText(call), List.of()).iterator())
+        .requireOnly(2)
+        .acceptNulls();
     TABLE
         .define(
             "regexp_split_to_table",
@@ -128,15 +132,15 @@ public final class SetFunctions {
   }
 
   /**
-   * Returns a function from boxed arguments of the resolved types to boxed values. A NULL argument
-   * gives no value.
+   * Returns a function from boxed arguments of the resolved types to boxed values. For a strict
+   * function, a NULL argument gives no value.
    */
   public static Function<List<@Nullable Object>, Iterator<?>> createGenerator(
       String name, List<SqlType> argumentTypes, EvaluationContext context) {
     Overload overload = TABLE.findOverload(name, argumentTypes);
     FunctionSignature signature = overload.createSignature(name, argumentTypes, List.of());
     return values ->
-        values.stream().anyMatch(Objects::isNull)
+        signature.isStrict() && values.stream().anyMatch(Objects::isNull)
             ? Collections.emptyIterator()
             : (Iterator<?>) requireNonNull(overload.applyBody(signature, values, context));
   }

@@ -56,7 +56,7 @@ public final class Decimals {
 
   /** Rounds to {@code scale} digits, which may be negative; the result's scale never is. */
   public static BigDecimal round(BigDecimal value, long scale, RoundingMode mode) {
-    int clamped = Math.clamp(scale, -2 * MAX_RESULT_SCALE, 2 * MAX_RESULT_SCALE);
+    int clamped = Math.clamp(scale, -MAX_INTEGER_DIGITS - 1, MAX_SCALE);
     return value.setScale(clamped, mode).setScale(Math.max(clamped, 0), mode);
   }
 
