@@ -73,6 +73,9 @@ public interface SplittableScan extends BatchSource {
   /** Returns whether a runtime filter lists few enough keys to search for each. */
   boolean searchesJoinKeys();
 
+  /** Makes the scan read its segments newest first. Call it before the first read. */
+  void reverseSegments();
+
   /**
    * Reads parts of this scan. Only without the request's key filters are the rows exactly those
    * that the parts' keys identify.

@@ -84,6 +84,11 @@ final class TableScan implements SplittableScan {
   }
 
   @Override
+  public void reverseSegments() {
+    segments = segments.reversed();
+  }
+
+  @Override
   public TableScan openParts(List<Part> parts, boolean appliesKeyFilters) {
     ScanRequest request = filter.getRequest();
     ScanFilter partFilter =

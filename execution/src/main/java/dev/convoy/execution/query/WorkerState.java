@@ -49,6 +49,7 @@ import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
@@ -57,12 +58,15 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.SplittableScan;
 import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.KeyFilter;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,6 +98,8 @@ final class WorkerState {
 
   private final NodeState node;
   private final int workerIndex;
+  private final Set<Scan> reversedScans =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
   private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
 
@@ -206,13 +212,13 @@ final class WorkerState {
           case Limit limit ->
               LimitOperator.create(
                   limit,
-                  createOperator(limit.input(), context),
+                  createTopInput(limit.input(), limit.order(), context),
                   limit.input() instanceof Exchange exchange
                       && exchange.routing().equals(new Routing.Merge(limit.order())),
                   context);
           case TopNPerKey top ->
               TopRowsOperator.create(
-                  createOperator(top.input(), context),
+                  createTopInput(top.input(), top.order(), context),
                   top.getOutputColumns(),
                   top.keys(),
                   top.order(),
@@ -307,6 +313,25 @@ final class WorkerState {
         scan.producerColumns());
   }
 
+  /**
+   * Creates the input of an operator that keeps the first rows in {@code order}. Values tend to
+   * grow with the age of a table, so for a descending order the newest segments come first, and
+   * most later rows fail one comparison.
+   */
+  private BatchSource createTopInput(PlanNode input, List<SortKey> order, OperatorContext context) {
+    PlanNode source = input;
+    while (source instanceof Project || source instanceof Filter || source instanceof HashJoin) {
+      source =
+          source instanceof HashJoin join && join.buildsLeft()
+              ? join.right()
+              : source.getInputs().getFirst();
+    }
+    if (source instanceof Scan scan && !order.isEmpty() && order.getFirst().isDescending()) {
+      reversedScans.add(scan);
+    }
+    return createOperator(input, context);
+  }
+
   private BatchSource createScan(Scan scan, OperatorContext context) {
     if (scan.table().distribution() == TableDistribution.VIRTUAL) {
       int[] ordinals = scan.ordinals().stream().mapToInt(Integer::intValue).toArray();
@@ -345,15 +370,20 @@ final class WorkerState {
       }
     }
     TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
-    return reader.scan(
-        new ScanRequest(
-            scan.table(),
-            scan.columns(),
-            scan.ordinals(),
-            scan.outputCount(),
-            scan.filter(),
-            keyFilters,
-            context.getEvaluationContext()),
-        new OperatorScanTask(context.getTask()));
+    BatchSource rows =
+        reader.scan(
+            new ScanRequest(
+                scan.table(),
+                scan.columns(),
+                scan.ordinals(),
+                scan.outputCount(),
+                scan.filter(),
+                keyFilters,
+                context.getEvaluationContext()),
+            new OperatorScanTask(context.getTask()));
+    if (reversedScans.contains(scan) && rows instanceof SplittableScan splittable) {
+      splittable.reverseSegments();
+    }
+    return rows;
   }
 }
