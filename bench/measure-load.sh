@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Measures a local three-node cluster: the freight mix alone and beside heavy statements, then lookups,
-# commits, streaming and COPY. Prints one line per figure. Needs Linux, psql and pgbench.
+# commits, streaming and COPY. Prints one line per figure. Needs Linux, curl, psql and pgbench.
 #   SHIPMENTS_PER_DAY (1000000), RATE (2000 queries a minute), DURATION (30 s per figure), MEMORY (16g per node),
 #   CORES (a third of the machine per node), PORT (5544), SCRATCH (a new temporary directory),
-#   SECTIONS ("mix cache overload interference statements")
+#   SECTIONS ("mix cache overload interference statements transfer")
 set -euo pipefail
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -12,7 +12,7 @@ shipments_per_day=${SHIPMENTS_PER_DAY:-1000000}
 rate=${RATE:-2000}
 duration=${DURATION:-30}
 port=${PORT:-5544}
-sections=${SECTIONS:-mix cache overload interference statements}
+sections=${SECTIONS:-mix cache overload interference statements transfer}
 scratch=$(mktemp -d "${SCRATCH:-${TMPDIR:-/tmp}}/convoy-load.XXXXXX")
 freight=(--days 45 --shipments-per-day "$shipments_per_day" --hosts "127.0.0.1:$port,127.0.0.1:$((port + 3)),127.0.0.1:$((port + 6))")
 export PGHOST=127.0.0.1 PGPORT=$port PGUSER=convoy PGDATABASE=convoy PGOPTIONS='-c convoy.enable_cache=off'
@@ -99,19 +99,37 @@ if has_section interference; then
   measure_mix "after UPDATE" "$rate" off
 fi
 
-has_section statements || exit 0
-measure_script "primary-key lookups" 1 "\\set id random(1, $((45 * shipments_per_day)))
+if has_section statements; then
+  measure_script "primary-key lookups" 1 "\\set id random(1, $((45 * shipments_per_day)))
 SELECT * FROM shipments WHERE shipment_id = :id"
-run_sql 'CREATE TABLE events (id bigint PRIMARY KEY, note text)'
-measure_script "single-row commits" 256 "\\set id random(1, 1000000000000000000)
+  run_sql 'CREATE TABLE events (id bigint PRIMARY KEY, note text)'
+  measure_script "single-row commits" 256 "\\set id random(1, 1000000000000000000)
 INSERT INTO events VALUES (:id, 'note')"
+fi
+
+has_section transfer || exit 0
+for columns in "shipment_id, lane_id, cost" "*"; do
+  query="SELECT $columns FROM shipments WHERE ship_date > DATE '2026-12-26'"
+  for protocol in simple extended; do
+    pgbench --no-vacuum --protocol "$protocol" --transactions 2 --file <(echo "$query") |
+      awk -v label="SELECT $columns, $protocol protocol" -v rows="$((5 * shipments_per_day))" \
+        '/^tps/ { printf "%s: %d rows a second\n", label, $3 * rows }'
+  done
+done
 
 start=$(get_milliseconds)
 row_count=$(run_sql "\\copy (SELECT shipment_id, lane_id, cost FROM shipments WHERE ship_date > DATE '2026-12-21') TO STDOUT" | wc -l)
 echo "COPY TO: $((row_count * 1000 / ($(get_milliseconds) - start))) rows a second"
 
-start=$(get_milliseconds)
-start_cpu=$(get_node_cpu_milliseconds)
-run_sql "$copy"
+# The nodes' warm-up workload would count as CPU time of COPY.
+for http_port in $("$convoy" cluster status --directory "$scratch/cluster" --json | grep -oE '"http_port": *[0-9]+' | grep -oE '[0-9]+'); do
+  while [[ $(curl --silent "http://127.0.0.1:$http_port/metrics") =~ convoy_warm_up_remaining_rounds\ [1-9] ]]; do sleep 1; done
+done
 kilobytes=$(($(stat -c %s "$scratch/shipments.csv") / 1000))
-echo "COPY FROM: $((kilobytes / ($(get_milliseconds) - start))) MB/s, $((kilobytes / ($(get_node_cpu_milliseconds) - start_cpu))) MB per core-second"
+for _ in 1 2 3 4 5; do
+  run_sql 'TRUNCATE copied'
+  start=$(get_milliseconds)
+  start_cpu=$(get_node_cpu_milliseconds)
+  run_sql "$copy"
+  echo "COPY FROM: $((kilobytes / ($(get_milliseconds) - start))) MB/s, $((kilobytes / ($(get_node_cpu_milliseconds) - start_cpu))) MB per core-second"
+done
