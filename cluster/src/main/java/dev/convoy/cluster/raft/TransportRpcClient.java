@@ -19,10 +19,7 @@ import dev.convoy.cluster.raft.RaftProtocol.Kind;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The outbound requests of one replica. */
@@ -38,25 +35,14 @@ final class TransportRpcClient implements RpcClient {
           .build();
 
   /**
-   * How long after a large entry the small ones still take the bulk connection. A large entry can
-   * overtake a small one on the other connection, and the follower then rejects all that are in
-   * flight.
-   */
-  private static final long BULK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /**
    * JRaft gives a heartbeat half an election timeout. It would then ignore a busy follower's late
    * reply, and a leader that cannot receive would keep its followers from an election with further
    * heartbeats.
    */
   private static final int HEARTBEAT_TIMEOUT_FACTOR = 2;
 
-  private final Map<Integer, Link> links = new ConcurrentHashMap<>();
+  private final Map<Integer, RaftLink> links = new ConcurrentHashMap<>();
   private @Nullable GroupOptions options;
-
-  /** The traffic to one peer. */
-  private record Link(
-      OrderedExecutor callbackExecutor, AtomicInteger bulkCallCount, AtomicLong bulkEndNanos) {}
 
   @Override
   public boolean init(RpcOptions rpcOptions) {
@@ -78,6 +64,21 @@ final class TransportRpcClient implements RpcClient {
         message instanceof AppendEntriesRequest entries
             ? entries
             : AppendEntriesRequest.getDefaultInstance();
+    long sendNanos = System.nanoTime();
+    RaftLink link =
+        links.computeIfAbsent(
+            endpoint.getPort(),
+            _ -> new RaftLink(host.getExecutor(), host.getElectionTimeout(), sendNanos));
+    // A probe of the follower's log differs from a heartbeat by its empty data field.
+    if (kind == Kind.APPEND_ENTRIES
+        && append.getEntriesCount() == 0
+        && !append.hasData()
+        && link.isHeartbeatRedundant(append.getTerm(), sendNanos)) {
+      Message acceptance =
+          AppendEntriesResponse.newBuilder().setTerm(append.getTerm()).setSuccess(true).build();
+      link.getCallbackExecutor().execute(() -> callback.complete(acceptance, null));
+      return;
+    }
     Call call =
         new Call(
             options.getGroupId(),
@@ -85,28 +86,7 @@ final class TransportRpcClient implements RpcClient {
             append.getTerm(),
             append.getEntriesCount() > 0,
             message.toByteArray());
-    Link link =
-        links.computeIfAbsent(
-            endpoint.getPort(),
-            _ ->
-                new Link(
-                    new OrderedExecutor(host.getExecutor()),
-                    new AtomicInteger(),
-                    new AtomicLong(System.nanoTime())));
-    boolean isLarge = call.body().length > RaftProtocol.MAX_CONTROL_BYTES;
-    if (isLarge) {
-      link.bulkEndNanos().set(System.nanoTime() + BULK_PERIOD_NANOS);
-    }
-    // Small entries follow large ones on the bulk connection, so that they arrive in order.
-    boolean isBulk =
-        kind == Kind.GET_FILE
-            || (call.hasEntries()
-                && (isLarge
-                    || link.bulkCallCount().get() > 0
-                    || System.nanoTime() - link.bulkEndNanos().get() < 0));
-    if (isBulk) {
-      link.bulkCallCount().incrementAndGet();
-    }
+    boolean isBulk = link.startCall(call, sendNanos);
     long minTimeoutMillis =
         kind == Kind.APPEND_ENTRIES
             ? HEARTBEAT_TIMEOUT_FACTOR * host.getElectionTimeout().toMillis()
@@ -123,7 +103,12 @@ final class TransportRpcClient implements RpcClient {
             .whenComplete(
                 (response, failure) -> {
                   if (isBulk) {
-                    link.bulkCallCount().decrementAndGet();
+                    link.finishBulkCall();
+                  }
+                  boolean isAccepted =
+                      response instanceof AppendEntriesResponse reply && reply.getSuccess();
+                  if (isAccepted && call.hasEntries()) {
+                    link.recordAcceptedEntries(call.term(), sendNanos);
                   }
                   Runnable completion =
                       kind == Kind.GET_FILE && !(response instanceof GetFileResponse)
@@ -131,13 +116,10 @@ final class TransportRpcClient implements RpcClient {
                           : () -> callback.complete(response, failure);
                   // JRaft holds locks until this method returns. Only a failure makes it wait for
                   // the disk.
-                  if (hasReturned.get()
-                      && !isBulk
-                      && response instanceof AppendEntriesResponse reply
-                      && reply.getSuccess()) {
-                    link.callbackExecutor().executeInlineIfIdle(completion);
+                  if (hasReturned.get() && !isBulk && isAccepted) {
+                    link.getCallbackExecutor().executeInlineIfIdle(completion);
                   } else {
-                    link.callbackExecutor().execute(completion);
+                    link.getCallbackExecutor().execute(completion);
                   }
                 });
     hasReturned.set(true);
