@@ -150,6 +150,8 @@ class JdbcTest {
     }
     client.execute("SET statement_timeout = '200ms'");
     assertThat(client.assertFails("57014", SLOW_QUERY)).contains("statement timeout");
+    client.execute("RESET statement_timeout");
+
     assertThat(client.queryValue("SELECT 1")).isEqualTo("1");
   }
 

@@ -111,9 +111,10 @@ class SessionTest {
     second.execute("SET statement_timeout = '300ms'");
     second.assertFails("57014", "UPDATE session_accounts SET balance = 5");
     second.execute("BEGIN; SAVEPOINT s");
+
     second.assertFails("57014", "DELETE FROM session_accounts");
-    second.execute(
-        "ROLLBACK TO s; SET statement_timeout = 0; INSERT INTO session_accounts VALUES (3, 30); COMMIT");
+    second.execute("ROLLBACK TO s; SET statement_timeout = 0");
+    second.execute("INSERT INTO session_accounts VALUES (3, 30); COMMIT");
     first.execute("COMMIT");
     assertThat(second.queryRows(BALANCES)).containsExactly("1|0", "2|20", "3|30");
   }
