@@ -101,6 +101,16 @@ class FrequentKeyTest {
     assertThat(compareUnderRandomCosts(sql, "unnest")).contains("key_hash");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, count(*), sum(amount) FROM skewed_events e WHERE position > 0 OR amount > (SELECT l.amount FROM skewed_labels l WHERE l.id = e.position + 100) GROUP BY k",
+        "SELECT count(*), max(id) FROM skewed_events e WHERE EXISTS (SELECT FROM skewed_labels l WHERE l.k = e.k) OR amount IN (SELECT l.amount FROM skewed_labels l WHERE l.id = e.position)"
+      })
+  void aggregatesAcceptedRowsWithoutJoiningThem(String sql) throws IOException, SQLException {
+    assertThat(compareUnderRandomCosts(sql, "unnest")).contains("NOT coalesce(");
+  }
+
   @Test
   void keepsPeersTogetherInSplitWindow() throws IOException, SQLException {
     String sql =

@@ -46,6 +46,19 @@ public record ColumnEstimate(
         0);
   }
 
+  static ColumnEstimate createBoolean(double trueFraction) {
+    return createFromStatistics(
+        SqlType.BOOLEAN,
+        new ColumnStatistics(
+            2,
+            0,
+            1,
+            List.of(),
+            List.of(new ColumnStatistics.FrequentValue(true, trueFraction)),
+            false),
+        0);
+  }
+
   static ColumnEstimate createFromStatistics(
       SqlType type, ColumnStatistics statistics, double tableRowCount) {
     double count = Math.max(1, statistics.distinctCount());

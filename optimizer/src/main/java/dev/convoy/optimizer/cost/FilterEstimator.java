@@ -106,6 +106,11 @@ public final class FilterEstimator {
         yield 1 - rejected;
       }
       case Call _ -> FUNCTION_SELECTIVITY;
+      case Column column when input.getColumn(column).statistics() != null ->
+          estimateValue(input.getColumn(column), true);
+      case Coalesce(List<Expression> operands)
+          when operands.equals(List.of(operands.getFirst(), Constant.FALSE)) ->
+          estimateOperand(operands.getFirst());
       case Column _, Cast _, Case _, Coalesce _ -> UNKNOWN_SELECTIVITY;
     };
   }

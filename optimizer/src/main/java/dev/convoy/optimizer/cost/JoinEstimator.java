@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.Mark;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -89,9 +91,25 @@ public final class JoinEstimator {
               ? left.removeFrequentKeys(
                   leftKeys, Math.max(unmatchedCount, left.rowCount() * MIN_RARE_KEY_FRACTION))
               : left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
-      case MARK ->
-          CardinalityEstimator.appendColumns(left, List.of(requireNonNull(join.mark()).output()));
+      case MARK -> appendMark(left, requireNonNull(join.mark()), leftFraction);
     };
+  }
+
+  /**
+   * The mark of an EXISTS is true for {@code matchFraction} of the rows, an estimate that is not
+   * trusted near 0 or 1.
+   */
+  private static RelationEstimate appendMark(
+      RelationEstimate left, Mark mark, double matchFraction) {
+    if (!mark.test().equals(Constant.TRUE)) {
+      return CardinalityEstimator.appendColumns(left, List.of(mark.output()));
+    }
+    Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(left.columns());
+    columns.put(
+        mark.output(),
+        ColumnEstimate.createBoolean(
+            Math.clamp(matchFraction, MIN_ANTI_FRACTION, 1 - MIN_ANTI_FRACTION)));
+    return new RelationEstimate(left.rowCount(), columns);
   }
 
   /**

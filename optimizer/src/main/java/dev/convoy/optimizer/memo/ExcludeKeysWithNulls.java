@@ -77,7 +77,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
         yield input == null ? null : project.withInputs(List.of(input));
       }
       case Choice choice -> {
-        int index = choice.strategies().indexOf("unnest");
+        int index = choice.strategies().indexOf(Memo.UNNESTED_FORM);
         PlanNode form = index < 0 ? null : rewriteJoin(choice.forms().get(index), predicate, memo);
         if (form == null) {
           yield null;

@@ -3,11 +3,14 @@ package dev.convoy.optimizer.memo;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -24,10 +27,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The groups of one search, and its task budget. */
 final class Memo {
   private record DistinctKey(Group input, List<Column> keys, boolean isPartial) {}
+
+  static final String UNNESTED_FORM = "unnest";
 
   final PlanningContext context;
   final CardinalityEstimator estimator;
@@ -38,14 +44,20 @@ final class Memo {
   private final Map<DistinctKey, PlanNode> distinctNodes = new HashMap<>();
   private final Set<Column> filterOnlyColumns;
   private final int taskBudget;
+  private final SubqueryStrategy forcedStrategy;
   private int groupCount;
   private int expressionCount;
   private int taskCount;
 
-  Memo(PlanNode root, PlanningContext context, CardinalityEstimator estimator, int taskBudget) {
+  Memo(
+      PlanNode root,
+      PlanningContext context,
+      CardinalityEstimator estimator,
+      OptimizerSettings settings) {
+    forcedStrategy = settings.strategy();
     this.context = context;
     this.estimator = estimator;
-    this.taskBudget = taskBudget;
+    taskBudget = settings.taskBudget();
     filterOnlyColumns = FilterOnlyColumns.findColumns(root);
   }
 
@@ -148,6 +160,19 @@ final class Memo {
     return node instanceof Project project && project.isColumnSelection()
         ? skipColumnSelections(project.input())
         : node;
+  }
+
+  /**
+   * Returns the form of {@code choice} that joins the inner side for all keys, or null if there is
+   * none or another one is forced.
+   */
+  @Nullable PlanNode findUnnestedForm(Choice choice) {
+    int index = choice.strategies().indexOf(UNNESTED_FORM);
+    return index >= 0
+            && (forcedStrategy == SubqueryStrategy.AUTO
+                || forcedStrategy == SubqueryStrategy.UNNEST)
+        ? choice.forms().get(index)
+        : null;
   }
 
   With getSpool(int spoolId) {

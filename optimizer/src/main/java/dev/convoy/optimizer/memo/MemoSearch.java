@@ -58,6 +58,7 @@ public final class MemoSearch {
           new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
           new PushAggregateBelowJoin(),
+          new BypassJoin(),
           new PushLimitBelowJoin(),
           new ReplaceWindowByJoin(),
           new SplitFrequentRangeKeys(),
@@ -79,7 +80,7 @@ public final class MemoSearch {
       OptimizerSettings settings) {
     this.root = root;
     this.context = context;
-    memo = new Memo(root, context, estimator, settings.taskBudget());
+    memo = new Memo(root, context, estimator, settings);
     forcedStrategy = settings.strategy();
   }
 
