@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     description =
         "Times queries that return millions of rows or read the whole history. May run beside 'run'. Exits with 1 if an answer is wrong.")
 public final class QuestionsCommand implements Callable<Integer> {
-  private static final List<String> NAMES =
+  static final List<String> NAMES =
       List.of(
           "all_above_average",
           "never_late_last_week",
@@ -40,7 +40,7 @@ public final class QuestionsCommand implements Callable<Integer> {
           "first_time_customers",
           "first_shipments");
   // The newest day that no driver writes to, so that the answers do not depend on the run logs.
-  private static final int DAY = DataSet.LAST_DAY - WriteGenerator.RECENT_DAY_COUNT;
+  static final int DAY = DataSet.LAST_DAY - WriteGenerator.RECENT_DAY_COUNT;
   private static final int WINDOW_DAY_COUNT = 30;
   private static final int FETCH_ROW_COUNT = 100_000;
 
@@ -89,7 +89,7 @@ public final class QuestionsCommand implements Callable<Integer> {
     return verifies && !verifyAnswers(digests) ? 1 : 0;
   }
 
-  private static String readSql(String name) {
+  static String readSql(String name) {
     return QueryTemplate.readResource("questions/" + name + ".sql")
         .orElseThrow()
         .replace("{day}", LocalDate.ofEpochDay(DAY).toString());
@@ -133,11 +133,10 @@ public final class QuestionsCommand implements Callable<Integer> {
   private boolean verifyAnswers(Map<String, Set<String>> digests)
       throws IOException, SQLException, ExecutionException, InterruptedException {
     DataSet data = dataOptions.getDataSet();
-    int firstDay = Math.max(data.getFirstDay(), DAY - WINDOW_DAY_COUNT);
+
     boolean areAllRight = true;
     try (Reference reference = new Reference(scratchDirectory)) {
-      reference.loadDays(data, firstDay, DAY + 1, DAY);
-      reference.loadShipments(data, HistoryWitnesses.findIds(data, firstDay, DAY));
+      loadReference(reference, data);
       for (Map.Entry<String, Set<String>> entry : digests.entrySet()) {
         String expected = computeDigest(reference.queryRows(readSql(entry.getKey())));
         boolean isRight = entry.getValue().equals(Set.of(expected));
@@ -148,6 +147,13 @@ public final class QuestionsCommand implements Callable<Integer> {
       }
     }
     return areAllRight;
+  }
+
+  static void loadReference(Reference reference, DataSet data)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
+    int firstDay = Math.max(data.getFirstDay(), DAY - WINDOW_DAY_COUNT);
+    reference.loadDays(data, firstDay, DAY + 1, DAY);
+    reference.loadShipments(data, HistoryWitnesses.findIds(data, firstDay, DAY));
   }
 
   private static String computeDigest(String rows) {
