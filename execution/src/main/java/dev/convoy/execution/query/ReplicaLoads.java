@@ -18,6 +18,9 @@ final class ReplicaLoads {
   // A node that gets no queries drifts back to the median speed, so its recovery is noticed.
   static final long SLOWNESS_DECAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  // A node that was no candidate for this many queries may have restarted, and run uncompiled code.
+  static final int ABSENCE_QUERY_COUNT = 100;
+
   private static final double DEFAULT_WORK_NANOS = 20e6;
   // Below this, fixed costs dominate, and a query says nothing about the speed of a node.
   private static final double MIN_WORK_NANOS = 4e6;
@@ -31,6 +34,7 @@ final class ReplicaLoads {
   private final Map<Integer, NodeLoad> nodes = new HashMap<>();
   private final Map<Long, Lease> leases = new LinkedHashMap<>();
   private final Map<Integer, Double> workByShape = new HashMap<>();
+  private long queryCount;
 
   private record Lease(int shapeHash, int[] nodeIds, long workNanos, long startNanos) {}
 
@@ -41,6 +45,8 @@ final class ReplicaLoads {
    */
   int[] assignReplicas(long attemptId, int shapeHash, List<int[]> candidates, long now) {
     expireLeases(now);
+    queryCount++;
+
     completeQuery(attemptId, Map.of(), now);
     long workNanos = workByShape.getOrDefault(shapeHash, DEFAULT_WORK_NANOS).longValue();
     int[] nodeIds = new int[candidates.size()];
@@ -50,6 +56,8 @@ final class ReplicaLoads {
       for (int offset = 0; offset < replicas.length; offset++) {
         int nodeId = replicas[Math.floorMod(attemptId + offset, replicas.length)];
         NodeLoad node = getNode(nodeId);
+        node.recordCandidacy(queryCount, now);
+
         double finish = (node.workNanos + workNanos) * Math.exp(node.getLogSlowness(now));
         if (finish < bestFinish) {
           bestFinish = finish;
@@ -111,6 +119,15 @@ final class ReplicaLoads {
     long workNanos;
     private double logSlowness;
     private long sampleNanos;
+    private long candidacyQueryCount;
+
+    void recordCandidacy(long queryCount, long now) {
+      if (queryCount - candidacyQueryCount > ABSENCE_QUERY_COUNT) {
+        logSlowness = MAX_LOG_SAMPLE;
+        sampleNanos = now;
+      }
+      candidacyQueryCount = queryCount;
+    }
 
     double getLogSlowness(long now) {
       return logSlowness == 0

@@ -37,6 +37,16 @@ class ReplicaLoadsTest {
   }
 
   @Test
+  void assumesThatReturningReplicaIsSlow() {
+    for (int i = 0; i <= ReplicaLoads.ABSENCE_QUERY_COUNT; i++) {
+      loads.assignReplicas(nextAttemptId, 0, List.of(new int[] {2, 3}), 0);
+      loads.completeQuery(nextAttemptId++, Map.of(), 0);
+    }
+
+    assertThat(assignFirstShard(6, 0, 0)).containsOnly(2, 3);
+  }
+
+  @Test
   void keepsShortQueriesAwayFromLongOne() {
     recordCpuMillis(7, Map.of(1, 200L, 2, 200L, 3, 200L));
 
