@@ -32,4 +32,17 @@ class UpdateKeyTest {
       assertThat(client.queryValue("SELECT sum(amount) FROM update_keys")).isEqualTo("30002");
     }
   }
+
+  @Test
+  void checksTheKeysOfTheRowsThatFollowAFullBuffer() throws SQLException {
+    int rowCount = PayloadEncoder.MAX_ROW_COUNT + 1;
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      client.execute("CREATE TABLE full_buffer (id integer, part integer, PRIMARY KEY (id, part))");
+      client.execute("INSERT INTO full_buffer VALUES (1, " + rowCount + ")");
+      client.assertFails(
+          "23505",
+          "INSERT INTO full_buffer SELECT 1, i FROM generate_series(1, " + rowCount + ") i");
+      assertThat(client.queryValue("SELECT count(*) FROM full_buffer")).isEqualTo("1");
+    }
+  }
 }

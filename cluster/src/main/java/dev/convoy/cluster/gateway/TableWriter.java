@@ -155,10 +155,11 @@ final class TableWriter {
 
     synchronized void addRows(
         Batch batch, int[] indexes, int offset, int count, boolean areKeysNew) {
-      hasNewKeys |= areKeysNew;
       if (rows.getRowCount() + count > maxRowCount) {
         send();
       }
+      hasNewKeys |= areKeysNew;
+
       rows.appendSelected(batch, indexes, offset, count);
       reserveIfLarge();
       sendIfFull();
