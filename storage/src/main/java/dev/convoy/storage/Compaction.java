@@ -102,6 +102,10 @@ final class Compaction implements AutoCloseable {
     long[] recentIds =
         ((LongVector) rows.getVector(StoredTable.getRowIdOrdinal(descriptor))).getValues();
     ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
+    if (recentRows.length == 0
+        && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
+      return;
+    }
     for (StoredSegment input : inputs) {
       appendSurvivors(input);
       rowIdRanges = rowIdRanges.union(input.segment().getRowIdRanges());

@@ -72,6 +72,15 @@ final class CompactionPlanner {
         table.getSegments().reversed().stream()
             .filter(stored -> stored.stamp().isCommitted())
             .toList();
+    // Dropping these reads and writes nothing, so one job takes many.
+    List<StoredSegment> dead =
+        committed.stream()
+            .filter(stored -> stored.isDeletedThrough(state.horizon))
+            .limit(MAX_INPUT_COUNT)
+            .toList();
+    if (!dead.isEmpty()) {
+      return Optional.of(createCommand(dead, 0));
+    }
     boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
     List<Candidate> small = new ArrayList<>();
     double newerFill = 0;

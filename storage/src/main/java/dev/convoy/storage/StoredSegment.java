@@ -15,6 +15,12 @@ record StoredSegment(
     WriteStamp stamp,
     DeleteMarks marks,
     long creationNanos) {
+  /** Returns whether the deletes of all rows have committed through {@code version}. */
+  boolean isDeletedThrough(long version) {
+    return marks.positions().length == segment.getRowCount()
+        && marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
+  }
+
   StoredSegment withMarks(DeleteMarks newMarks) {
     return new StoredSegment(id, segment, checksum, stamp, newMarks, creationNanos);
   }

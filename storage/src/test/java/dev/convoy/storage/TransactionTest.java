@@ -292,6 +292,23 @@ class TransactionTest {
   }
 
   @Test
+  void dropsDeletedSegmentsInOneJob() {
+    TableDescriptor table = createTable(List.of(0), List.of(), SqlType.BIGINT);
+    for (int start = 0; start < 280_000; start += 70_000) {
+      shard.write(table, createKeys(start, start + 70_000));
+    }
+    long segmentBytes = shard.store.getStoredBytes() / 4;
+    Map<Object, Long> rowIds = shard.readRowIds(table);
+    shard.write(table, List.of(), LongStream.range(1, 280_000).map(rowIds::get).toArray());
+    assertThat(shard.logCompaction()).as("a job while a snapshot may see the rows").isFalse();
+    shard.setHorizon(shard.version);
+    assertThat(shard.logCompaction()).isTrue();
+    shard.runBackgroundTasks();
+    assertThat(shard.store.getStoredBytes()).isLessThan(2 * segmentBytes);
+    assertThat(shard.readRowIds(table)).containsOnlyKeys(0L);
+  }
+
+  @Test
   void keepsDiskUseBoundedUnderSteadyUpdates() {
     TableDescriptor table = createTable(List.of(0), List.of(), SqlType.BIGINT, SqlType.BIGINT);
     Random random = new Random(1);

@@ -28,7 +28,9 @@ import java.util.stream.IntStream;
  * background and queued for its shard. Thread-safe.
  */
 final class TableWriter {
-  private static final int MAX_DELETED_ROW_COUNT = 1 << 16;
+  // Larger buffers of an UPDATE lengthen the pauses of the collector, and of the shards that apply
+  // them.
+  private static final int MAX_DELETED_ROW_COUNT = 1 << 14;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
 
   private static final long MIN_RESERVED_BYTES = 128 << 10;
@@ -200,8 +202,13 @@ final class TableWriter {
       long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * deletedRowIds.getRowCount();
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
-      if (byteCount >= getMaxBytes() || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
+      if (byteCount >= getMaxBytes()) {
         send();
+      } else if (deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
+        int rowCount = rows.getRowCount();
+        send();
+        // The next buffer of an UPDATE will be about as large.
+        rows.reserveRows(rowCount + rowCount / 8);
       }
     }
 
