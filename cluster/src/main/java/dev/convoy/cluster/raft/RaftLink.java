@@ -19,6 +19,7 @@ final class RaftLink {
   private final OrderedExecutor callbackExecutor;
   private final long heartbeatValidityNanos;
   private int bulkCallCount;
+  private int installCount;
   private long bulkEndNanos;
   private long acknowledgedTerm;
   private long acknowledgedSendNanos;
@@ -52,6 +53,15 @@ final class RaftLink {
 
   synchronized void finishBulkCall() {
     bulkCallCount--;
+  }
+
+  /** Counts the requests to install a snapshot whose result JRaft has not yet handled. */
+  synchronized void addInstalls(int count) {
+    installCount += count;
+  }
+
+  synchronized boolean isInstalling() {
+    return installCount > 0;
   }
 
   /** Records that the peer accepted entries of {@code term} that were sent at {@code sendNanos}. */

@@ -38,7 +38,9 @@ final class RequestDispatcher implements RpcContext {
   private @Nullable Message handle(JRaftNode node, Message message) {
     return switch (message) {
       case RpcRequests.AppendEntriesRequest request ->
-          node.handleAppendEntriesRequest(request, closure);
+          node.handleAppendEntriesRequest(
+              AppendTrimmer.trimApplied(request, node.getFirstIndex(), node.getAppliedIndex()),
+              closure);
       case RpcRequests.RequestVoteRequest request ->
           request.getPreVote()
               ? node.handlePreVoteRequest(request)

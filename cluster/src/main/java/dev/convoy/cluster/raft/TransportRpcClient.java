@@ -87,6 +87,9 @@ final class TransportRpcClient implements RpcClient {
             append.getEntriesCount() > 0,
             message.toByteArray());
     boolean isBulk = link.startCall(call, sendNanos);
+    if (kind == Kind.INSTALL_SNAPSHOT) {
+      link.addInstalls(1);
+    }
     long minTimeoutMillis =
         kind == Kind.APPEND_ENTRIES
             ? HEARTBEAT_TIMEOUT_FACTOR * host.getElectionTimeout().toMillis()
@@ -110,10 +113,7 @@ final class TransportRpcClient implements RpcClient {
                   if (isAccepted && call.hasEntries()) {
                     link.recordAcceptedEntries(call.term(), sendNanos);
                   }
-                  Runnable completion =
-                      kind == Kind.GET_FILE && !(response instanceof GetFileResponse)
-                          ? () -> callback.complete(COPY_CANCELLED, null)
-                          : () -> callback.complete(response, failure);
+                  Runnable completion = () -> completeCall(link, kind, callback, response, failure);
                   // JRaft holds locks until this method returns. Only a failure makes it wait for
                   // the disk.
                   if (hasReturned.get() && !isBulk && isAccepted) {
@@ -123,6 +123,30 @@ final class TransportRpcClient implements RpcClient {
                   }
                 });
     hasReturned.set(true);
+  }
+
+  private static void completeCall(
+      RaftLink link,
+      Kind kind,
+      InvokeCallback callback,
+      @Nullable Message response,
+      @Nullable Throwable failure) {
+    if (kind == Kind.INSTALL_SNAPSHOT) {
+      link.addInstalls(-1);
+    }
+    if (kind == Kind.GET_FILE && !(response instanceof GetFileResponse)) {
+      callback.complete(COPY_CANCELLED, null);
+    } else if (response instanceof AppendEntriesResponse reply
+        && !reply.getSuccess()
+        && reply.hasLastLogIndex()
+        && link.isInstalling()) {
+      // After a rejection, JRaft forgets the install but still waits for it, for good. After a
+      // failure, it starts again.
+      callback.complete(
+          null, Futures.createUnavailable("an append was rejected during a snapshot install"));
+    } else {
+      callback.complete(response, failure);
+    }
   }
 
   @Override
