@@ -148,6 +148,22 @@ class SubplanCacheTest {
   }
 
   @Test
+  void survivesRestartOfNodeWithPieces() throws Exception {
+    IntFunction<String> sql = run -> WINDOW_QUERY.formatted("1." + (200 + run));
+    try (SqlClient client = new SqlClient(cluster.connect(1))) {
+      repeatUntilCached(client, sql);
+      ProcessHandle holder = cluster.getProcess(2);
+      holder.destroyForcibly();
+      holder.onExit().join();
+      for (int run = 0; run < 4; run++) {
+        checkAnswer(client, sql.apply(run), queryUncached(client, sql.apply(run)));
+      }
+      cluster.startNodes();
+      repeatUntilCached(client, sql);
+    }
+  }
+
+  @Test
   void seesOwnUncommittedWrites() throws SQLException {
     String sql = WINDOW_QUERY.formatted("1.1");
     try (SqlClient client = new SqlClient(cluster.connect(3))) {

@@ -31,12 +31,13 @@ final class AdmissionControl {
       new Endpoint<>("query.await", TrafficClass.CONTROL, Ticket.class, Decision.class);
   private static final Endpoint<Ticket, Void> RELEASE =
       Endpoint.createOneWay("query.leave", TrafficClass.CONTROL, Ticket.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(200);
+
   private static final int MAX_SMALL_CLUSTER_NODE_COUNT = 4;
   private static final int MIN_OWN_SLOT_COUNT = 16;
   private static final int MIN_SHARED_SLOT_COUNT = 48;
 
   private final Transport transport;
+  private final Duration gateTimeout;
   private final AdmissionQueue ownQueue;
   private final AdmissionQueue sharedQueue;
   private final LongAdder refusedCount = new LongAdder();
@@ -52,8 +53,9 @@ final class AdmissionControl {
     void close();
   }
 
-  AdmissionControl(Transport transport, int coreCount) {
+  AdmissionControl(Transport transport, int coreCount, Duration gateTimeout) {
     this.transport = transport;
+    this.gateTimeout = gateTimeout;
     ownQueue =
         new AdmissionQueue(
             Math.max(MIN_OWN_SLOT_COUNT, coreCount), Duration.ofSeconds(1), System::nanoTime);
@@ -137,7 +139,7 @@ final class AdmissionControl {
         waiter
             .await(
                 transport
-                    .call(gateId, REQUEST, ticket, REQUEST_TIMEOUT, counters)
+                    .call(gateId, REQUEST, ticket, gateTimeout, counters)
                     .handle((reply, _) -> Optional.ofNullable(reply)))
             .orElse(null);
     if (decision == null) {

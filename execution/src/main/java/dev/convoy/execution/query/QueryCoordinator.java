@@ -4,6 +4,7 @@ import dev.convoy.execution.cache.SubplanCache;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Transport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class QueryCoordinator implements AutoCloseable {
   private static final long PROBE_PERIOD_MILLIS = 100;
   private static final long MAINTENANCE_PERIOD_MILLIS = 2000;
+  private static final Duration GATE_TIMEOUT = Duration.ofMillis(200);
 
   private final Transport transport;
   private final NodeResources resources;
@@ -37,7 +39,7 @@ public final class QueryCoordinator implements AutoCloseable {
     registry = new AttemptRegistry(transport, resources, shardOpener);
     selector = new ReplicaSelector(transport, resources);
     subplanCache = new SubplanCache(transport, resources, shardOpener, registry.getCache());
-    admission = new AdmissionControl(transport, resources.getCoreCount());
+    admission = new AdmissionControl(transport, resources.getCoreCount(), GATE_TIMEOUT);
     var _ =
         timer.scheduleWithFixedDelay(
             () -> {
