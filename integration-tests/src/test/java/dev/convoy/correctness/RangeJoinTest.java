@@ -53,6 +53,7 @@ class RangeJoinTest {
   void aggregatesRangeOfSameTable() throws IOException, SQLException {
     String plans =
         compareQueries(
+            "unnest",
             random ->
                 "SELECT s.id, s.kind, (SELECT %s FROM range_events p WHERE %s) FROM range_events s WHERE %s"
                     .formatted(
@@ -68,13 +69,47 @@ class RangeJoinTest {
                             "bool_or(p.amount > 16)"),
                         createCorrelation(random, pick(random, "position", "stamp")),
                         createOuterFilter(random)));
-    assertThat(plans).contains("RangeSelfJoin", "RangeGroupJoin", "position_bucket");
+    assertThat(plans)
+        .contains("RangeSelfJoin", "RangeGroupJoin", "position_bucket", "RangeCollapse");
+  }
+
+  @Test
+  void comparesWithAverageByItsLimits() throws IOException, SQLException {
+    String plans =
+        compareQueries(
+            "batched_apply",
+            random -> {
+              String position = pick(random, "position", "stamp");
+              String value =
+                  pick(random, "amount", "id", "k", "position", "amount * 1000000 + 0.01");
+              String average =
+                  "(SELECT avg(p.%s) FROM range_events p WHERE %s)"
+                      .formatted(value, createCorrelation(random, position));
+              String condition =
+                  pick(
+                      random,
+                      "s.# > @",
+                      "s.# >= @",
+                      "s.# * 2 < @",
+                      "@ * -1.5 >= s.#",
+                      "s.# - @ > 3",
+                      "@ * s.position <= 40",
+                      "@ > 4.5");
+              String outerFilter =
+                  position.equals("stamp")
+                      ? "s.stamp BETWEEN TIMESTAMP '2026-01-07' AND TIMESTAMP '2026-01-07 20:00'"
+                      : "s.position BETWEEN -10 AND 25";
+              return "SELECT s.id, s.kind FROM range_events s WHERE %s AND %s"
+                  .formatted(outerFilter, condition.replace("#", value).replace("@", average));
+            });
+    assertThat(plans).contains("RangeDeviations", "RangeCollapse");
   }
 
   @Test
   void findsNearestRowOfSameTable() throws IOException, SQLException {
     String plans =
         compareQueries(
+            "unnest",
             random -> {
               String position = pick(random, "position", "stamp");
               return "SELECT s.id, n.* FROM range_events s %s JOIN LATERAL (SELECT p.id, p.kind, p.amount FROM range_events p WHERE %s ORDER BY p.%s %s, p.id %s LIMIT %s) n ON true WHERE %s"
@@ -139,7 +174,7 @@ class RangeJoinTest {
   }
 
   /** Asserts that each plan of each query gives PostgreSQL's rows, and returns the plans. */
-  private static String compareQueries(Function<Random, String> generator)
+  private static String compareQueries(String strategy, Function<Random, String> generator)
       throws IOException, SQLException {
     StringBuilder plans = new StringBuilder();
     Random random = new Random(1);
@@ -151,7 +186,7 @@ class RangeJoinTest {
         for (int planIndex = 0; planIndex < PLAN_COUNT; planIndex++) {
           PlanVariant variant =
               new PlanVariant(
-                  "unnest",
+                  strategy,
                   false,
                   planIndex == 1,
                   false,

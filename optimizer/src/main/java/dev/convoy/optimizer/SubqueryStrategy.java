@@ -15,11 +15,12 @@ public enum SubqueryStrategy {
   }
 
   /**
-   * Returns the strategy of the Choice form {@code formName}. Specialized forms count as UNNEST.
+   * Returns the strategy of the Choice form {@code formName}. Specialized forms count as UNNEST,
+   * unless they send bindings to the inner rows.
    */
   public static SubqueryStrategy classifyForm(String formName) {
     return switch (formName) {
-      case "batched_apply" -> BATCHED_APPLY;
+      case "batched_apply", "bounded_average" -> BATCHED_APPLY;
       case "magic_set" -> MAGIC_SET;
       default -> UNNEST;
     };

@@ -19,6 +19,8 @@ import dev.convoy.execution.operator.ExpandOperator;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.operator.Spool;
 import dev.convoy.execution.operator.ValuesOperator;
+import dev.convoy.execution.range.CollapseOperator;
+import dev.convoy.execution.range.DeviationsOperator;
 import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.execution.range.SelfJoinOperator;
 import dev.convoy.execution.sort.LimitOperator;
@@ -43,6 +45,8 @@ import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Routing;
@@ -201,6 +205,15 @@ final class WorkerState {
                   context);
           case RangeSelfJoin join ->
               SelfJoinOperator.create(join, createOperator(join.input(), context), context);
+          case RangeCollapse collapse ->
+              CollapseOperator.create(
+                  collapse,
+                  createOperator(collapse.rows(), context),
+                  createOperator(collapse.ranges(), context),
+                  context);
+          case RangeDeviations deviations ->
+              DeviationsOperator.create(
+                  deviations, createOperator(deviations.input(), context), context);
           case Window window ->
               WindowOperator.create(window, createOperator(window.input(), context), context);
           case Sort sort ->

@@ -21,7 +21,7 @@ public final class SortedSearch {
    * {@code targets}, or, if {@code stopsAtEqual}, does not sort before it. No value involved is
    * NULL.
    */
-  private static int findBoundary(
+  static int findBoundary(
       FlatVector sorted,
       int from,
       int to,

@@ -21,6 +21,8 @@ import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -47,6 +49,12 @@ public final class CardinalityEstimator {
   private static final double DEFAULT_DISTINCT_COUNT = 200;
 
   private static final double SET_FUNCTION_ROW_COUNT = 10;
+
+  /**
+   * The rows that one range adds to a RangeCollapse on one worker. Most keys have no row on most
+   * workers.
+   */
+  private static final double INTERVAL_OCCUPANCY = 0.5;
 
   private final Catalog catalog;
 
@@ -115,6 +123,22 @@ public final class CardinalityEstimator {
             left.selectColumns(join.columns()::contains),
             join.aggregates().stream().map(AggregateCall::output).toList());
       }
+      case RangeCollapse collapse -> {
+        RelationEstimate rows = inputs.getFirst();
+        double rowCount =
+            Math.min(
+                rows.rowCount(), inputs.getLast().rowCount() * workerCount * INTERVAL_OCCUPANCY);
+        yield appendColumns(
+            rows.withRowCount(rowCount).selectColumns(collapse.getRowColumns()::contains),
+            collapse.aggregates().stream().map(AggregateCall::output).toList());
+      }
+      case RangeDeviations deviations ->
+          appendColumns(
+              estimateAggregate(
+                  new Aggregate(deviations.input(), deviations.keys(), List.of(), true),
+                  inputs.getFirst(),
+                  workerCount),
+              deviations.results().getColumns());
       case AsOfJoin join ->
           JoinEstimator.combine(
               inputs.get(0).rowCount() * Math.min((double) join.count(), inputs.get(1).rowCount()),
@@ -159,9 +183,13 @@ public final class CardinalityEstimator {
   public static RelationEstimate estimateProject(
       RelationEstimate input, List<Assignment> assignments) {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>();
-    assignments.forEach(
-        assignment ->
-            columns.put(assignment.column(), input.estimateExpression(assignment.expression())));
+    for (Assignment assignment : assignments) {
+      // A rule may pass on a column that only a scan's filter reads, and that the plan drops.
+      if (!assignment.column().equals(assignment.expression())
+          || input.containsColumn(assignment.column())) {
+        columns.put(assignment.column(), input.estimateExpression(assignment.expression()));
+      }
+    }
     return new RelationEstimate(input.rowCount(), columns);
   }
 

@@ -32,6 +32,8 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -63,6 +65,7 @@ public final class MemoSearch {
           new ReplaceWindowByJoin(),
           new SplitFrequentRangeKeys(),
           new MergeRangeJoinInputs(),
+          new CollapseRangeRows(),
           new SplitFrequentWindowKeys(),
           new SummarizeMarkNulls(),
           new DeduplicateExistenceInput());
@@ -201,6 +204,16 @@ public final class MemoSearch {
               output);
       case RangeSelfJoin join ->
           KeyedPlanner.planSelfJoin(join, optimizeGroup(join.input(), strategy), estimate, output);
+      case RangeCollapse collapse ->
+          JoinPlanner.planCollapse(
+              collapse,
+              optimizeGroup(collapse.rows(), strategy),
+              optimizeGroup(collapse.ranges(), strategy),
+              estimate,
+              output);
+      case RangeDeviations deviations ->
+          KeyedPlanner.planDeviations(
+              deviations, optimizeGroup(deviations.input(), strategy), estimate, output);
       case Choice choice ->
           ChoicePlanner.planChoice(choice, optimizeForms(choice), estimate, output);
       case With with -> {

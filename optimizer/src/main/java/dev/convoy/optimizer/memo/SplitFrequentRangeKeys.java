@@ -5,6 +5,7 @@ import dev.convoy.optimizer.rewrite.RangeBuckets;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeGroupJoin;
 import java.util.List;
 
@@ -17,7 +18,7 @@ final class SplitFrequentRangeKeys implements ExplorationRule {
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
-    if (!(expression instanceof RangeGroupJoin join)) {
+    if (!(expression instanceof RangeGroupJoin join) || join.right() instanceof RangeCollapse) {
       return List.of();
     }
     RangeBuckets.Origin origin = RangeBuckets.findOrigin(join);

@@ -7,6 +7,8 @@ import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
@@ -44,7 +46,14 @@ public final class Determinism {
    */
   public static boolean isDeterministic(PlanNode node) {
     return switch (node) {
-      case Limit _, TopNPerKey _, AsOfJoin _, RangeSelfJoin _, Window _ -> false;
+      case Limit _,
+          TopNPerKey _,
+          AsOfJoin _,
+          RangeSelfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
+          Window _ ->
+          false;
       case Aggregate aggregate ->
           !aggregate.isPartial()
               && aggregate.keys().stream().allMatch(key -> key.type().isEqualityIdentity())

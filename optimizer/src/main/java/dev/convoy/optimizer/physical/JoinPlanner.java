@@ -17,6 +17,7 @@ import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
@@ -143,6 +144,41 @@ public final class JoinPlanner {
               driver.busiestFraction,
               cost));
     }
+  }
+
+  /** The rows stay where they are, and the ranges go to them. */
+  public static void planCollapse(
+      RangeCollapse node, PlanSet rows, PlanSet ranges, RelationEstimate estimate, PlanSet output) {
+    CostModel model = output.model;
+    Candidate driver = rows.getCheapest();
+    Distribution target = Distribution.createReplicated(driver.distribution.placement());
+    Candidate build = ranges.enforceDistribution(target);
+    // A few relays need fewer streams than a direct broadcast, and less time than a single relay.
+    for (Distribution relays :
+        PlanSet.getColocatingDistributions(node.ranges().getOutputColumns(), model)) {
+      Candidate relayed = ranges.enforceDistribution(relays).addExchange(target, model);
+      build = relayed.getCost() < build.getCost() ? relayed : build;
+    }
+    double rowCount = driver.estimate.rowCount();
+    double rowWork =
+        CostModel.getLookupWork(rowCount, build.estimate.rowCount(), node.keys().size() + 1)
+            + CostModel.getAccumulateWork(rowCount, node.aggregates().size())
+            + CostModel.getInsertWork(estimate);
+    double cost =
+        build.getCostOfWork(
+                CostModel.getRangeSortWork(
+                    build.estimate, node.keys().stream().map(JoinKey::left).toList()),
+                model)
+            + driver.getCostOfWork(rowWork, model)
+            + model.getOperatorCost(driver.distribution.placement());
+    output.addCandidate(
+        new Candidate(
+            node,
+            List.of(driver, build),
+            driver.distribution.renameColumns(node.getRowColumns(), node.getRowColumns()),
+            estimate,
+            driver.busiestFraction,
+            cost));
   }
 
   private static PlanSet appendColumns(PlanSet input, PlanNode node, List<Assignment> added) {

@@ -11,6 +11,7 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
@@ -165,6 +166,29 @@ public final class KeyedPlanner {
             candidate.addOperator(window, candidate.distribution, estimate, work, output.model);
     planColocated(window, window.partitionKeys(), input, operator, output);
     planAfterExchange(window.partitionKeys(), input, operator, output);
+  }
+
+  public static void planDeviations(
+      RangeDeviations node, PlanSet input, RelationEstimate estimate, PlanSet output) {
+    for (Candidate candidate : input.getCandidates()) {
+      if (!candidate.distribution.isReplicated()) {
+        double rowCount = candidate.estimate.rowCount();
+        double work =
+            CostModel.getLookupWork(
+                    rowCount,
+                    countWorkerRows(candidate, estimate, output.model),
+                    node.keys().size())
+                + 2 * CostModel.getCopyWork(candidate.estimate)
+                + CostModel.getInsertWork(estimate);
+        output.addCandidate(
+            candidate.addOperator(
+                node,
+                candidate.distribution.renameColumns(node.keys(), node.keys()),
+                estimate,
+                work,
+                output.model));
+      }
+    }
   }
 
   public static void planSelfJoin(

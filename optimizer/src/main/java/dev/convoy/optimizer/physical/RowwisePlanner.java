@@ -123,18 +123,19 @@ public final class RowwisePlanner {
 
   private static @Nullable Candidate findPartitionedBranch(
       PlanSet input, List<Column> columns, Placement placement) {
-    if (!Distribution.isSingleton(placement)) {
-      for (Candidate candidate : input.getCandidates()) {
-        if (candidate.distribution.satisfies(Distribution.createArbitrary(placement))) {
-          return candidate;
-        }
-      }
-      if (columns.isEmpty()) {
-        return null;
-      }
+    Distribution anywhere = Distribution.createArbitrary(placement);
+    Candidate resident =
+        input.getCandidates().stream()
+            .filter(candidate -> candidate.distribution.satisfies(anywhere))
+            .findFirst()
+            .orElse(null);
+    if (columns.isEmpty() && !Distribution.isSingleton(placement)) {
+      return resident;
     }
-    return input.enforceDistribution(
-        Distribution.createHashed(placement, columns.stream().distinct().toList()));
+    Candidate moved =
+        input.enforceDistribution(
+            Distribution.createHashed(placement, columns.stream().distinct().toList()));
+    return resident != null && resident.getCost() <= moved.getCost() ? resident : moved;
   }
 
   private static void addUnion(

@@ -21,6 +21,8 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -148,7 +150,8 @@ final class ColumnPruning {
               : pruneInputs(node, required);
       case Filter _, Sort _, Limit _, TopNPerKey _, Expand _, AsOfJoin _ ->
           pruneInputs(node, required);
-      case Choice _, RangeSelfJoin _, HashJoin _, Exchange _ ->
+      case RangeDeviations _ -> pruneInputs(node, Set.of());
+      case Choice _, RangeSelfJoin _, RangeCollapse _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

@@ -19,6 +19,8 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -142,6 +144,8 @@ final class CorrelationLifter {
           RangeGroupJoin _,
           AsOfJoin _,
           RangeSelfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
           Choice _,
           HashJoin _,
           Exchange _ ->

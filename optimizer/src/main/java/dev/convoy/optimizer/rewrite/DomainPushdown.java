@@ -20,6 +20,8 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -116,6 +118,8 @@ final class DomainPushdown {
           RangeGroupJoin _,
           AsOfJoin _,
           RangeSelfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
           Choice _,
           HashJoin _,
           Exchange _ ->

@@ -48,6 +48,22 @@ final class FormGenerator {
         .orElseGet(() -> List.of(createDomainForm()));
   }
 
+  /** Returns the forms of a range aggregate whose condition is that of {@code average}. */
+  List<Form> generateForms(BoundedAverage average) {
+    Apply scalar =
+        new Apply(apply.kind(), outerRows, apply.right(), Constant.TRUE, null, apply.guard());
+    List<Form> forms = new ArrayList<>();
+    for (Form form : new FormGenerator(context, scalar, outerRows).generateForms()) {
+      forms.add(new Form(form.strategies(), new Filter(form.plan(), apply.condition())));
+    }
+    new RangeJoins(context)
+        .findForAggregate((Aggregate) apply.right(), apply.guard())
+        .filter(range -> !properties.canFail(range.inner()))
+        .flatMap(range -> average.createPlan(outerRows, range))
+        .ifPresent(plan -> forms.add(new Form(List.of("bounded_average"), plan)));
+    return forms;
+  }
+
   private Optional<List<Form>> createRangeGroupJoinForms() {
     if (!(Plans.findScalarAggregate(apply) instanceof Aggregate aggregate)) {
       return Optional.empty();

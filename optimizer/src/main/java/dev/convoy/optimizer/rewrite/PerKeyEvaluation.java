@@ -106,33 +106,41 @@ final class PerKeyEvaluation {
       return join;
     }
     Projection right = context.createProjection(join.right());
-    List<Expression> conjuncts = new ArrayList<>();
-    for (Expression conjunct : Expressions.getConjuncts(join.condition())) {
-      Comparison comparison =
-          Correlation.findOrientedComparison(
-              conjunct, context.properties.getOutputColumns(join.right()));
-      if (comparison != null
-          && (comparison.operator().isLowerBound() || comparison.operator().isUpperBound())
-          && comparison.left() instanceof Column value
-          && comparison.right() instanceof Cast cast
-          && cast.type().equals(SqlType.NUMERIC)
-          && isNarrow(cast.operand().type())) {
-        conjuncts.add(
-            new Comparison(
-                comparison.operator(),
-                right.addColumn(
-                    "threshold", roundToType(value, comparison.operator(), cast.operand().type())),
-                cast.operand()));
-      } else {
-        conjuncts.add(conjunct);
-      }
-    }
+    List<Expression> conjuncts =
+        Expressions.getConjuncts(join.condition()).stream()
+            .map(
+                conjunct ->
+                    narrowComparison(
+                        conjunct, context.properties.getOutputColumns(join.right()), right))
+            .toList();
     return new Join(
         join.kind(),
         join.left(),
         right.build(),
         Expressions.createConjunction(conjuncts),
         join.mark());
+  }
+
+  /**
+   * Narrows one conjunct whose one operand reads only {@code keyColumns}; {@code perKey} computes
+   * the threshold.
+   */
+  Expression narrowComparison(Expression conjunct, Set<Column> keyColumns, Projection perKey) {
+    Comparison comparison = Correlation.findOrientedComparison(conjunct, keyColumns);
+    if (comparison != null
+        && (comparison.operator().isLowerBound() || comparison.operator().isUpperBound())
+        && Predicates.isPure(comparison.left())
+        && comparison.right() instanceof Cast cast
+        && cast.type().equals(SqlType.NUMERIC)
+        && isNarrow(cast.operand().type())) {
+      return new Comparison(
+          comparison.operator(),
+          perKey.addColumn(
+              "threshold",
+              roundToType(comparison.left(), comparison.operator(), cast.operand().type())),
+          cast.operand());
+    }
+    return conjunct;
   }
 
   private static boolean isNarrow(SqlType type) {
@@ -147,7 +155,7 @@ final class PerKeyEvaluation {
    * Returns a value t with the scale of {@code type}, for which {@code t operator x} equals {@code
    * value operator x}.
    */
-  private Expression roundToType(Column value, ComparisonOperator operator, SqlType type) {
+  private Expression roundToType(Expression value, ComparisonOperator operator, SqlType type) {
     int precision = TypeCoercion.toNumeric(type).precision();
     BigDecimal limit = BigDecimal.TEN.pow(precision - type.scale());
     Constant maximum = new Constant(SqlType.NUMERIC, limit);

@@ -24,6 +24,8 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -107,7 +109,8 @@ final class PredicatePushdown {
         yield new With(with.spoolId(), producer, push(with.body(), conjuncts, scope));
       }
       case Scan _, Values _, SpoolScan _, Filter _ -> createFilter(node, conjuncts);
-      case Choice _, RangeSelfJoin _, HashJoin _, Exchange _ ->
+      case RangeDeviations _ -> stopAt(node, conjuncts, scope);
+      case Choice _, RangeSelfJoin _, RangeCollapse _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.node.JoinKey;
 import dev.convoy.types.SqlType;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -86,6 +87,13 @@ final class Predicates {
                     expression.getOperands().stream()
                         .map(operand -> replaceTopDown(operand, replacer))
                         .toList()));
+  }
+
+  static Expression createEquality(JoinKey key) {
+    return new Comparison(
+        key.isNullSafe() ? ComparisonOperator.NOT_DISTINCT : ComparisonOperator.EQUAL,
+        key.left(),
+        key.right());
   }
 
   static boolean isEquality(ComparisonOperator operator) {

@@ -22,6 +22,8 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -256,7 +258,15 @@ final class RangeAnalysis {
               getRanges(producer).get(scan.producerColumns().get(index)));
         }
       }
-      case Scan _, Values _, UnionAll _, RangeSelfJoin _, Choice _, HashJoin _, Exchange _ -> {}
+      case Scan _,
+          Values _,
+          UnionAll _,
+          RangeSelfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
+          Choice _,
+          HashJoin _,
+          Exchange _ -> {}
       case Join _,
           Apply _,
           Aggregate _,

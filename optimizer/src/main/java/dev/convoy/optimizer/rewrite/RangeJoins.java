@@ -39,8 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeJoins {
   /** Both inputs of a range join, with every key and bound as a column. */
-  private record Inputs(
-      PlanNode left, PlanNode right, List<JoinKey> keys, List<RangeCondition> ranges) {
+  record Inputs(PlanNode left, PlanNode right, List<JoinKey> keys, List<RangeCondition> ranges) {
     List<Column> getRightKeys() {
       return keys.stream().map(JoinKey::right).toList();
     }
@@ -163,7 +162,7 @@ final class RangeJoins {
                 || NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile));
   }
 
-  private Inputs createInputs(PlanNode left, RangeCorrelation correlation) {
+  Inputs createInputs(PlanNode left, RangeCorrelation correlation) {
     Projection outer = context.createProjection(left);
     Projection inner = context.createProjection(correlation.inner());
     List<JoinKey> keys =
@@ -209,7 +208,7 @@ final class RangeJoins {
    * Returns the common range of the first dimension. One that is only known at run time costs a
    * second scan, which pays off for time: outer rows are usually a short period of a long history.
    */
-  private Optional<CommonRange> findCommonRange(Inputs inputs) {
+  Optional<CommonRange> findCommonRange(Inputs inputs) {
     RangeCondition range = inputs.ranges().getFirst();
     return isRepeatable(inputs.right())
         ? CommonRange.find(inputs.left(), range, context)
@@ -268,7 +267,7 @@ final class RangeJoins {
   }
 
   /** Each of {@code branches} produces {@code columns}, and is copied. */
-  private PlanNode createUnion(List<Column> columns, List<PlanNode> branches) {
+  PlanNode createUnion(List<Column> columns, List<PlanNode> branches) {
     List<PlanCopier.Copy> copies =
         branches.stream().map(branch -> PlanCopier.copy(branch, context.ids)).toList();
     return branches.size() == 1
@@ -325,16 +324,7 @@ final class RangeJoins {
               totals,
               Plans.concatenate(
                   common.createOuterConjuncts(),
-                  keys.stream()
-                      .map(
-                          key ->
-                              new Comparison(
-                                  key.isNullSafe()
-                                      ? ComparisonOperator.NOT_DISTINCT
-                                      : ComparisonOperator.EQUAL,
-                                  key.left(),
-                                  key.right()))
-                      .toList()));
+                  keys.stream().map(Predicates::createEquality).toList()));
     } else {
       RangeCondition second = inputs.ranges().getLast();
       Projection outer = context.createProjection(edges);
@@ -349,6 +339,18 @@ final class RangeJoins {
               new Inputs(outer.build(), totals.input(), keys, List.of(guarded)),
               totals.aggregates());
     }
+    return combineResults(joined, calls, edgeCalls, copy::getColumn);
+  }
+
+  /**
+   * Appends the outputs of {@code calls}, from those of {@code edgeCalls} and from the common rows'
+   * results.
+   */
+  PlanNode combineResults(
+      PlanNode joined,
+      List<AggregateCall> calls,
+      List<AggregateCall> edgeCalls,
+      UnaryOperator<Column> getCommonResult) {
     return Plans.appendColumns(
         joined,
         IntStream.range(0, calls.size())
@@ -360,7 +362,7 @@ final class RangeJoins {
                       PartialAggregates.combine(
                           call,
                           edgeCalls.get(index).output(),
-                          copy.getColumn(call.output()),
+                          getCommonResult.apply(call.output()),
                           context));
                 })
             .toList());
@@ -381,7 +383,7 @@ final class RangeJoins {
             bound.isInclusive());
   }
 
-  private List<AggregateCall> copyCalls(List<AggregateCall> calls) {
+  List<AggregateCall> copyCalls(List<AggregateCall> calls) {
     return calls.stream().map(call -> PartialAggregates.copyCall(call, context)).toList();
   }
 }

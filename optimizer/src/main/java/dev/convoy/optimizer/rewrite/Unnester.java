@@ -23,7 +23,9 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -71,9 +73,58 @@ final class Unnester {
             || join.kind() == JoinKind.MARK)) {
       markDuplicateInsensitive(join.right());
     }
-    if (!(node instanceof Apply apply)) {
-      return Plans.mapInputs(node, input -> unnest(input, inputColumns, mode));
+    if (node instanceof Filter(Apply apply, Expression predicate)) {
+      Optional<PlanNode> filtered =
+          unnestWithCondition(apply, Expressions.getConjuncts(predicate), required, mode);
+      if (filtered.isPresent()) {
+        return filtered.get();
+      }
     }
+    return node instanceof Apply apply
+        ? unnestApply(apply, required, mode, FormGenerator::generateForms)
+        : Plans.mapInputs(node, input -> unnest(input, inputColumns, mode));
+  }
+
+  /** Makes a conjunct a part of every form if it is the only reader of a {@link BoundedAverage}. */
+  private Optional<PlanNode> unnestWithCondition(
+      Apply apply, List<Expression> conjuncts, Set<Column> required, Mode mode) {
+    List<Expression> readers =
+        conjuncts.stream()
+            .filter(conjunct -> context.readsOutput(conjunct, apply.right()))
+            .toList();
+    if (readers.size() != 1
+        || !apply.guard().equals(Constant.TRUE)
+        || !Collections.disjoint(required, properties.getOutputColumns(apply.right()))
+        || !(Plans.findScalarAggregate(apply) instanceof Aggregate aggregate)
+        || !context.isComputable(readers.getFirst(), apply)) {
+      return Optional.empty();
+    }
+    List<Expression> others =
+        conjuncts.stream().filter(conjunct -> !readers.contains(conjunct)).toList();
+    Set<Column> columns = Predicates.getColumns(others);
+    columns.addAll(required);
+    Apply filtering =
+        new Apply(
+            JoinKind.INNER, apply.left(), apply.right(), readers.getFirst(), null, Constant.TRUE);
+    return BoundedAverage.find(readers.getFirst(), aggregate, context)
+        .filter(
+            _ ->
+                new RangeJoins(context)
+                    .findForAggregate(aggregate, Constant.TRUE)
+                    .filter(range -> !range.hasCoarsePosition())
+                    .isPresent())
+        .map(
+            average ->
+                Plans.createFilter(
+                    unnestApply(
+                        filtering, columns, mode, generator -> generator.generateForms(average)),
+                    others));
+  }
+
+  private PlanNode unnestApply(
+      Apply apply, Set<Column> required, Mode mode, Function<FormGenerator, List<Form>> listForms) {
+    Set<Column> inputColumns = NodeExpressions.getReadColumns(apply);
+    inputColumns.addAll(required);
     inputColumns.addAll(properties.getFreeColumns(apply.right()));
     Projection guarded = context.createProjection(apply.left());
     Expression guard =
@@ -87,12 +138,12 @@ final class Unnester {
     SpoolScan outerRows = new SpoolScan(context.ids.allocateId(), leftColumns, leftColumns);
     properties.registerSpool(outerRows.spoolId(), left);
     List<Form> forms =
-        new FormGenerator(
+        listForms.apply(
+            new FormGenerator(
                 context,
                 new Apply(
                     apply.kind(), outerRows, apply.right(), apply.condition(), apply.mark(), guard),
-                outerRows)
-            .generateForms();
+                outerRows));
     PlanNode outer = unnest(left, inputColumns, mode);
     // Under EXISTS, outer rows that hold nothing but a binding can be merged before they move.
     if (duplicateInsensitive.contains(apply)

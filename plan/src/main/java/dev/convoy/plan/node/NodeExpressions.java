@@ -1,5 +1,7 @@
 package dev.convoy.plan.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -145,6 +147,8 @@ public final class NodeExpressions {
           SpoolScan _,
           RangeGroupJoin _,
           AsOfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
           Exchange _ ->
           node;
     };
@@ -278,6 +282,31 @@ public final class NodeExpressions {
               join.upper(),
               mapCalls(join.aggregates(), read, define),
               mapAll(join.columns(), read));
+      case RangeCollapse collapse ->
+          new RangeCollapse(
+              collapse.rows(),
+              collapse.ranges(),
+              mapKeys(collapse.keys(), read),
+              requireNonNull(mapRange(collapse.range(), read)),
+              mapCalls(collapse.aggregates(), read, define));
+      case RangeDeviations(
+              var input,
+              var keys,
+              var position,
+              var isSuffix,
+              var value,
+              var results) ->
+          new RangeDeviations(
+              input,
+              mapAll(keys, read),
+              read.apply(position),
+              read.apply(isSuffix),
+              read.apply(value),
+              new RangeDeviations.Results(
+                  define.apply(results.count()),
+                  define.apply(results.mean()),
+                  define.apply(results.low()),
+                  define.apply(results.high())));
       case Exchange exchange ->
           new Exchange(
               exchange.exchangeId(),

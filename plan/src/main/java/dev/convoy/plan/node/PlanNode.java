@@ -27,6 +27,8 @@ public sealed interface PlanNode
         RangeGroupJoin,
         AsOfJoin,
         RangeSelfJoin,
+        RangeCollapse,
+        RangeDeviations,
         Exchange {
   /** Returns the output columns, in the order of the vectors in a batch. */
   List<Column> getOutputColumns();

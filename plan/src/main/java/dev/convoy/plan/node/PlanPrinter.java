@@ -157,6 +157,19 @@ public final class PlanPrinter {
                   : formatLess(join.upper().isInclusive()) + format(join.upper().value()))
               + " "
               + formatCalls(join.aggregates());
+      case RangeCollapse collapse ->
+          formatKeys(collapse.keys())
+              + " "
+              + formatRange(
+                  collapse.range().position(), collapse.range().lower(), collapse.range().upper())
+              + " "
+              + formatCalls(collapse.aggregates());
+      case RangeDeviations deviations ->
+          formatList(deviations.keys())
+              + " "
+              + format(deviations.value())
+              + " by "
+              + format(deviations.position());
       case Exchange exchange -> exchange.routing().getClass().getSimpleName();
     };
   }

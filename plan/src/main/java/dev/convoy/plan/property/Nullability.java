@@ -32,6 +32,8 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -191,6 +193,8 @@ public final class Nullability {
           With _,
           AsOfJoin _,
           RangeSelfJoin _,
+          RangeCollapse _,
+          RangeDeviations _,
           Exchange _ -> {}
     }
     columns.retainAll(properties.getOutputColumns(node));

@@ -21,6 +21,8 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
@@ -89,7 +91,14 @@ final class UniqueKeys {
           case Choice _, Window _, Sort _, RangeGroupJoin _ ->
               properties.getKeys(node.getInputs().getFirst());
           case AsOfJoin join -> join.count() == 1 ? properties.getKeys(join.left()) : List.of();
-          case UnionAll _, Expand _, RangeSelfJoin _, HashJoin _, Exchange _ -> List.of();
+          case UnionAll _,
+              Expand _,
+              RangeSelfJoin _,
+              RangeCollapse _,
+              RangeDeviations _,
+              HashJoin _,
+              Exchange _ ->
+              List.of();
         };
     Set<Column> outputs = properties.getOutputColumns(node);
     return keys.stream()

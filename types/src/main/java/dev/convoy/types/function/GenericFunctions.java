@@ -80,6 +80,20 @@ final class GenericFunctions {
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
     table.defineTemplate("key_hash", GenericFunctions::createKeyHash);
+    // Returns its argument, and tells the optimizer that it is rarely true.
+    table
+        .define("unlikely", SqlType.BOOLEAN, List.of(SqlType.BOOLEAN), call -> call.getValue(0))
+        .withFastPath(
+            _ ->
+                (arguments, result) -> {
+                  System.arraycopy(
+                      ((LongVector) arguments[0].flatten()).getValues(),
+                      0,
+                      ((LongVector) result).getValues(),
+                      0,
+                      result.getRowCount());
+                  return true;
+                });
     table.defineTemplate("position_bucket", GenericFunctions::createPositionBucket);
     table
         .define(

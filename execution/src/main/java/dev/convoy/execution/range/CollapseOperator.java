@@ -1,0 +1,184 @@
+package dev.convoy.execution.range;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.aggregate.CallAccumulator;
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.sort.RowOrder;
+import dev.convoy.execution.sort.RowSorter;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.List;
+
+/**
+ * Evaluates {@link RangeCollapse}. A <em>cut</em> is the first position above a bound. With the
+ * cuts sorted by key and position, the interval of a row is the index of the next cut.
+ */
+public final class CollapseOperator {
+  /** The accumulator group of the rows that no range contains. */
+  private static final int DISCARDED = 0;
+
+  private static final int CURSOR_SIZE = 3;
+
+  private final RangeCollapse node;
+  private final List<Column> rowLayout;
+  private final List<Column> rowKeys;
+  private final GroupIdTable groups;
+  private final int[] cutStarts;
+  private final LongVector cuts;
+  private final List<CallAccumulator> accumulators;
+  private final BatchBuilder representatives;
+
+  /** For each interval, its group in the accumulators; {@link #DISCARDED} while it has none. */
+  private final int[] resultIds;
+
+  /**
+   * For each key, the interval of its last row: the first position, the last position and the
+   * accumulator group. Rows usually arrive in position order.
+   */
+  private final long[] cursors;
+
+  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private final int[] newRows = new int[Batch.MAX_ROW_COUNT];
+  private int newCount;
+
+  public static BatchSource create(
+      RangeCollapse node, BatchSource rows, BatchSource ranges, OperatorContext context) {
+    return new KeyedPartitions(
+            new KeyedPartitions.Side(
+                node.ranges().getOutputColumns(), node.keys().stream().map(JoinKey::left).toList()),
+            new KeyedPartitions.Side(
+                node.rows().getOutputColumns(), node.keys().stream().map(JoinKey::right).toList()),
+            (build, probe) ->
+                new CollapseOperator(node, build, context).collapseRows(probe, context),
+            null,
+            context)
+        .process(ranges, rows);
+  }
+
+  private CollapseOperator(RangeCollapse node, Batch ranges, OperatorContext context) {
+    this.node = node;
+    rowLayout = node.rows().getOutputColumns();
+    rowKeys = node.keys().stream().map(JoinKey::right).toList();
+    List<Column> rangeLayout = node.ranges().getOutputColumns();
+    List<Column> rangeKeys = node.keys().stream().map(JoinKey::left).toList();
+    groups = new GroupIdTable(ColumnLayout.getTypes(rangeKeys));
+    int[] rangeGroupIds = new int[ranges.getRowCount()];
+    groups.insertGroups(
+        ranges.selectColumns(ColumnLayout.getIndexes(rangeLayout, rangeKeys)), rangeGroupIds);
+    Column position = node.range().position();
+    LongVector unsortedCuts = new LongVector(position.type());
+    int[] cutGroupIds = new int[2 * rangeGroupIds.length];
+    for (boolean isLower : new boolean[] {true, false}) {
+      RangeBound bound = isLower ? node.range().lower() : node.range().upper();
+      if (bound == null) {
+        continue;
+      }
+      LongVector values =
+          (LongVector)
+              ranges.getVector(ColumnLayout.getIndex(rangeLayout, bound.column())).flatten();
+      long offset = isLower == bound.isInclusive() ? 0 : 1;
+      for (int row = 0; row < rangeGroupIds.length; row++) {
+        // No position lies above the greatest long.
+        if (!values.isNull(row) && values.getValues()[row] <= Long.MAX_VALUE - offset) {
+          cutGroupIds[unsortedCuts.getRowCount()] = rangeGroupIds[row];
+          unsortedCuts.appendLong(values.getValues()[row] + offset);
+        }
+      }
+    }
+    RowSorter.SortedGroups sorted =
+        RowSorter.sortGroups(
+            new Batch(unsortedCuts.getRowCount(), unsortedCuts),
+            cutGroupIds,
+            groups.getGroupCount(),
+            new RowOrder(List.of(position), List.of(new SortKey(position, false, false))),
+            context);
+    cutStarts = sorted.starts();
+    cuts = requireNonNull(sorted.firstKeys());
+    resultIds = new int[cuts.getRowCount() + groups.getGroupCount()];
+    cursors = new long[groups.getGroupCount() * CURSOR_SIZE];
+    for (int cursor = 0; cursor < cursors.length; cursor += CURSOR_SIZE) {
+      cursors[cursor] = Long.MAX_VALUE;
+    }
+    accumulators =
+        node.aggregates().stream().map(call -> CallAccumulator.create(call, rowLayout)).toList();
+    representatives = new BatchBuilder(ColumnLayout.getTypes(node.getRowColumns()));
+  }
+
+  private BatchSource collapseRows(BatchSource input, OperatorContext context) {
+    int[] keyIndexes = ColumnLayout.getIndexes(rowLayout, rowKeys);
+    int[] outputIndexes = ColumnLayout.getIndexes(rowLayout, node.getRowColumns());
+    int positionIndex = ColumnLayout.getIndex(rowLayout, node.range().position());
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      context.checkpoint();
+      groups.findGroups(batch.selectColumns(keyIndexes), groupIds);
+      assignResultIds((LongVector) batch.getVector(positionIndex).flatten(), batch.getRowCount());
+      representatives.appendSelected(batch.selectColumns(outputIndexes), newRows, 0, newCount);
+      for (CallAccumulator accumulator : accumulators) {
+        accumulator.ensureGroupCount(representatives.getRowCount() + 1);
+        accumulator.addRows(batch, groupIds);
+      }
+    }
+    int resultCount = representatives.getRowCount();
+    FlatVector[] results = new FlatVector[accumulators.size()];
+    for (int index = 0; index < results.length; index++) {
+      results[index] = FlatVector.create(node.aggregates().get(index).output().type());
+      accumulators.get(index).ensureGroupCount(resultCount + 1);
+      accumulators.get(index).appendResults(1, resultCount, results[index]);
+    }
+    return new BatchSlicer(
+        representatives.toBatch().appendColumns(new Batch(resultCount, results)));
+  }
+
+  /**
+   * Replaces the keys in {@code groupIds} by accumulator groups, and lists the rows that start a
+   * group in {@code newRows}.
+   */
+  private void assignResultIds(LongVector positions, int rowCount) {
+    long[] values = positions.getValues();
+    newCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int key = groupIds[row];
+      if (key == GroupIdTable.NOT_FOUND || positions.isNull(row)) {
+        groupIds[row] = DISCARDED;
+        continue;
+      }
+      int cursor = key * CURSOR_SIZE;
+      if (values[row] < cursors[cursor] || values[row] > cursors[cursor + 1]) {
+        moveCursor(key, positions, row);
+      }
+      groupIds[row] = (int) cursors[cursor + 2];
+    }
+  }
+
+  private void moveCursor(int key, LongVector positions, int row) {
+    int start = cutStarts[key];
+    int end = cutStarts[key + 1];
+    int next = SortedSearch.findBoundary(cuts, start, end, false, positions, row, false);
+    // No range starts before the first cut of its key. None ends after the last, unless its cut may
+    // be missing.
+    RangeBound upper = node.range().upper();
+    boolean isOutside =
+        (next == start && node.range().lower() != null)
+            || (next == end && upper != null && !upper.isInclusive());
+    if (!isOutside && resultIds[next + key] == DISCARDED) {
+      newRows[newCount++] = row;
+      resultIds[next + key] = representatives.getRowCount() + newCount;
+    }
+    int cursor = key * CURSOR_SIZE;
+    cursors[cursor] = next == start ? Long.MIN_VALUE : cuts.getValues()[next - 1];
+    cursors[cursor + 1] = next == end ? Long.MAX_VALUE : cuts.getValues()[next] - 1;
+    cursors[cursor + 2] = resultIds[next + key];
+  }
+}

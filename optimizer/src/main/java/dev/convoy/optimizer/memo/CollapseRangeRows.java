@@ -1,0 +1,91 @@
+package dev.convoy.optimizer.memo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.optimizer.physical.AggregateSplit;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeBound;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.types.PhysicalType;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers {@link RangeCollapse} below a range group join that has far fewer left rows than right
+ * ones.
+ */
+final class CollapseRangeRows implements ExplorationRule {
+  private static final double MIN_ROW_COUNT = 100_000;
+
+  @Override
+  public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
+    if (!(expression instanceof RangeGroupJoin join)
+        || join.right() instanceof RangeCollapse
+        || join.secondRange() != null
+        || join.position().type().getPhysicalType() != PhysicalType.LONG
+        || !join.aggregates().stream()
+            .allMatch(
+                call ->
+                    !call.isDistinct()
+                        && call.order().isEmpty()
+                        && AggregateSplit.isSplittable(call))) {
+      return List.of();
+    }
+    double rightRowCount = memo.getEstimate(join.right()).rowCount();
+    if (!memo.isPromising(
+        rightRowCount >= MIN_ROW_COUNT
+            && memo.getEstimate(join.left()).rowCount() * memo.context.model().getWorkerCount()
+                < rightRowCount)) {
+      return List.of();
+    }
+    AggregateSplit split =
+        requireNonNull(AggregateSplit.splitCalls(join.aggregates(), memo.context.ids()));
+    SpooledInput left = new SpooledInput(join.left(), memo);
+    UnaryOperator<@Nullable RangeBound> copyBound =
+        bound ->
+            bound == null
+                ? null
+                : new RangeBound(left.getCopy(bound.column()), bound.isInclusive());
+    List<JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new JoinKey(left.getCopy(key.left()), key.right(), key.isNullSafe()))
+            .toList();
+    RangeCondition range =
+        new RangeCondition(
+            join.position(), copyBound.apply(join.lower()), copyBound.apply(join.upper()));
+    List<Assignment> rangeColumns =
+        Stream.concat(
+                keys.stream().map(JoinKey::left),
+                Stream.of(range.lower(), range.upper())
+                    .filter(Objects::nonNull)
+                    .map(RangeBound::column))
+            .distinct()
+            .map(column -> new Assignment(column, column))
+            .toList();
+    PlanNode collapsed =
+        new RangeCollapse(
+            join.right(),
+            new Project(left.readCopy(), rangeColumns),
+            keys,
+            range,
+            split.partialCalls());
+    return List.of(
+        left.defineFor(
+            new RangeGroupJoin(
+                left.readOriginal(),
+                collapsed,
+                join.keys(),
+                join.position(),
+                join.lower(),
+                join.upper(),
+                split.mergingCalls())));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.convoy.plan.node;
+
+import dev.convoy.plan.expression.Column;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Reduces the right input of a range group join, {@code rows}, where it is stored. The bounds of
+ * the left rows, {@code ranges}, cut the positions of each key into intervals, and every range
+ * contains all rows of an interval or none. Each worker returns, for each interval, the keys and
+ * position of one of its rows and the partial {@code aggregates} of all of them. It drops rows
+ * outside all ranges where that is evident. {@code keys} and {@code range} are those of the join;
+ * the position is stored as a long.
+ */
+public record RangeCollapse(
+    PlanNode rows,
+    PlanNode ranges,
+    List<JoinKey> keys,
+    RangeCondition range,
+    List<AggregateCall> aggregates)
+    implements PlanNode {
+  /** Returns the columns of {@code rows} that are returned. */
+  public List<Column> getRowColumns() {
+    return Stream.concat(keys.stream().map(JoinKey::right), Stream.of(range.position()))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public List<Column> getOutputColumns() {
+    return PlanNode.concatenate(
+        getRowColumns(), aggregates.stream().map(AggregateCall::output).toList());
+  }
+
+  @Override
+  public List<PlanNode> getInputs() {
+    return List.of(rows, ranges);
+  }
+
+  @Override
+  public PlanNode withInputs(List<PlanNode> newInputs) {
+    return new RangeCollapse(newInputs.get(0), newInputs.get(1), keys, range, aggregates);
+  }
+}
