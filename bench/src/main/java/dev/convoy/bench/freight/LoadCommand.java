@@ -13,8 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,12 +131,21 @@ public final class LoadCommand implements Callable<Integer> {
             .filter(index -> index % part.count() == part.index())
             .boxed()
             .toList();
+    // A slow host must not collect the statements of all jobs.
+    BlockingQueue<Integer> idleHostIndexes = new LinkedBlockingQueue<>();
+    IntStream.range(0, Math.max(jobCount, Math.ceilDiv(cluster.getHostCount(), part.count())))
+        .forEach(slot -> idleHostIndexes.add(slot * part.count() + part.index()));
     ParallelTasks.runAll(
         jobCount,
         indexes.stream()
             .<Callable<?>>map(
                 index ->
-                    () -> reportProgress(loadChunk(data, chunks.get(index), index), indexes.size()))
+                    () -> {
+                      int hostIndex = idleHostIndexes.take();
+                      long byteCount = loadChunk(data, chunks.get(index), hostIndex);
+                      idleHostIndexes.add(hostIndex);
+                      return reportProgress(byteCount, indexes.size());
+                    })
             .toList());
   }
 
