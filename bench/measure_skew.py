@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs joins, aggregates and a window on uniform and skewed keys, with true and false statistics, and prints a Markdown table.
 
-It needs psycopg 3 and an idle cluster, such as `bin/convoy cluster start --nodes 12 --shards 12 --replicas 1 --cores 1`.
+It needs psycopg 3 and an idle cluster, such as `bin/convoy cluster start --nodes 12 --shards 12 --cores 1`.
 A cell is the median time in milliseconds, and the median CPU time of the busiest node divided by the mean of all nodes.
 """
 
@@ -31,7 +31,7 @@ QUERIES = {
 }
 
 
-def load_tables(connection_string, row_count):
+def load_tables(connection_string, row_count, shard_key):
     key_count = row_count // 4
     key = f"n * 7919 % {key_count}"
     chunk_row_count = 500_000
@@ -47,7 +47,7 @@ def load_tables(connection_string, row_count):
     with psycopg.connect(connection_string, autocommit=True) as connection:
         connection.execute("DROP TABLE IF EXISTS skew_events, skew_labels")
         columns = ", ".join(f"{column} integer" for column in KEY_COLUMNS)
-        connection.execute(f"CREATE TABLE skew_events (id bigint PRIMARY KEY, {columns}, v integer)")
+        connection.execute(f"CREATE TABLE skew_events (id bigint, {columns}, v integer) WITH (shard_key = '{shard_key}')")
         connection.execute("CREATE TABLE skew_labels (id bigint PRIMARY KEY, k integer, v integer)")
         connection.execute(f"INSERT INTO skew_labels SELECT n + 1, n, n % 991 FROM generate_series(0, {key_count - 1}) n")
         with ThreadPoolExecutor(2) as executor:
@@ -88,12 +88,13 @@ def main():
     parser.add_argument("--connection", default="host=127.0.0.1 port=5544 user=convoy dbname=convoy")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--rows", type=int, default=12_000_000)
+    parser.add_argument("--shard-key", default="id", choices=["id"] + KEY_COLUMNS)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--no-load", action="store_true", help="Use the tables of an earlier run.")
     parser.add_argument("queries", nargs="*", default=list(QUERIES))
     options = parser.parse_args()
     if not options.no_load:
-        load_tables(options.connection, options.rows)
+        load_tables(options.connection, options.rows, options.shard_key)
     headers = ["Query"] + KEY_COLUMNS + [f"{key}, false statistics" for key in KEY_COLUMNS[1:]]
     print(f"| {' | '.join(headers)} |\n{'|---' * len(headers)}|")
     with psycopg.connect(options.connection, autocommit=True, prepare_threshold=None) as connection:

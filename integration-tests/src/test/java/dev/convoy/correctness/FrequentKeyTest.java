@@ -26,7 +26,7 @@ class FrequentKeyTest {
    */
   private static final String SCHEMA =
       """
-      DROP TABLE IF EXISTS skewed_events, skewed_labels;
+      DROP TABLE IF EXISTS skewed_events, skewed_labels, skewed_shards, skewed_copies;
       CREATE TABLE skewed_events (id integer PRIMARY KEY, k integer, position integer, amount numeric(8, 2));
       CREATE TABLE skewed_labels (id integer PRIMARY KEY, k integer, amount numeric(8, 2));
       INSERT INTO skewed_events
@@ -38,6 +38,14 @@ class FrequentKeyTest {
       ANALYZE skewed_labels
       """;
 
+  private static final String PLACED_TABLES =
+      """
+      CREATE TABLE skewed_shards (id integer, k integer NOT NULL, position integer, amount numeric(8, 2)) %s;
+      CREATE TABLE skewed_copies (id integer, k integer) %s;
+      INSERT INTO skewed_shards SELECT id, coalesce(k, 2), position, amount FROM skewed_events;
+      INSERT INTO skewed_copies SELECT id, k FROM skewed_labels
+      """;
+
   @BeforeAll
   static void createTables() throws IOException, SQLException {
     try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));
@@ -46,6 +54,10 @@ class FrequentKeyTest {
         convoy.execute(statement);
         reference.execute(statement);
       }
+      convoy.execute(
+          PLACED_TABLES.formatted("WITH (shard_key = 'k')", "WITH (distribution = 'replicated')"));
+      reference.execute(PLACED_TABLES.formatted("", ""));
+      convoy.execute("ANALYZE skewed_shards");
     }
   }
 
@@ -109,6 +121,18 @@ class FrequentKeyTest {
       })
   void aggregatesAcceptedRowsWithoutJoiningThem(String sql) throws IOException, SQLException {
     assertThat(compareUnderRandomCosts(sql, "unnest")).contains("NOT coalesce(");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*), sum(amount) FROM skewed_shards WHERE position > -100",
+        "SELECT k, count(*), max(id) FROM skewed_shards GROUP BY k",
+        "SELECT e.id, c.id FROM skewed_shards e JOIN skewed_copies c ON e.k = c.k WHERE e.id < 400",
+        "SELECT e.id FROM skewed_shards e WHERE NOT EXISTS (SELECT FROM skewed_shards p WHERE p.k = e.k AND p.position = e.position + 1)"
+      })
+  void splitsTheShardOfAFrequentKeyOverItsReplicas(String sql) throws IOException, SQLException {
+    assertThat(compareUnderRandomCosts(sql)).contains("split_over_replicas");
   }
 
   @Test

@@ -15,12 +15,18 @@ public record OptimizerSettings(
     int shardCount,
     int workerCount,
     int nodeCount,
+    int replicaCount,
     int taskBudget,
     long costNoiseSeed) {
   public OptimizerSettings(
       SubqueryStrategy strategy, int shardCount, int workerCount, int nodeCount, int taskBudget) {
-    this(strategy, shardCount, workerCount, nodeCount, taskBudget, 0);
+    this(strategy, shardCount, workerCount, nodeCount, 1, taskBudget, 0);
   }
 
   public static final int DEFAULT_TASK_BUDGET = 20_000;
+
+  /** Returns how many workers can read one shard: all those on the nodes of its replicas. */
+  public int getShardReaderCount() {
+    return Math.min(workerCount, replicaCount * Math.ceilDiv(workerCount, Math.max(1, nodeCount)));
+  }
 }

@@ -27,6 +27,7 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
             settings.shardCount(),
             settings.workerCount(),
             settings.nodeCount(),
+            settings.replicaCount(),
             taskBudget,
             costNoiseSeed));
   }

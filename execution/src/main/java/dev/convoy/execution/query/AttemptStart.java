@@ -24,6 +24,7 @@ record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> 
       List<PieceDirective> directives,
       List<ExchangeLimit> limits,
       WorkerLayout layout,
+      SplitShards splitShards,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,
       boolean isCacheEnabled,

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,11 +69,24 @@ final class CoordinatedAttempt implements BatchSource {
     List<Fragment> plannedFragments = Fragment.collectFragments(request.plan().root());
     List<Integer> shardIds = getShardIds(request, plannedFragments);
     assignment = selector.assignWorkers(attemptId, request, shardIds, suspicions);
-    WorkerLayout assignedLayout = assignment.layout();
+    Map<Integer, List<Integer>> splitReplicas = new TreeMap<>();
+    for (int shardId : SplitShards.findShardIds(request.plan().root(), request.shardCount())) {
+      if (shardIds.contains(shardId)) {
+        splitReplicas.put(
+            shardId,
+            request.replicaNodeIds().apply(shardId).stream()
+                .filter(nodeId -> transport.isReachable(nodeId) && !suspicions.containsKey(nodeId))
+                .toList());
+      }
+    }
+    WorkerLayout assignedLayout =
+        SplitShards.addWorkers(
+            assignment.layout(), splitReplicas.values().stream().flatMap(List::stream));
+    SplitShards splitShards = SplitShards.assignReaders(assignedLayout, splitReplicas);
     TrafficCounters cacheCounters = new TrafficCounters();
     try {
       plan =
-          subplanCache == null
+          subplanCache == null || !splitReplicas.isEmpty()
               ? CachePlan.createUncached(request.plan().root(), assignedLayout)
               : subplanCache.preparePlan(
                   request,
@@ -108,6 +122,7 @@ final class CoordinatedAttempt implements BatchSource {
             plan.directives(),
             request.plan().limits(),
             layout,
+            splitShards,
             request.evaluationContext(),
             request.memoryLimitBytes(),
             request.isCacheEnabled(),
@@ -121,7 +136,7 @@ final class CoordinatedAttempt implements BatchSource {
             program,
             fragments.isEmpty()
                 ? Map.of()
-                : request.getReadTokens(layout, transport.getLocalNodeId()),
+                : getReadTokens(request, program, transport.getLocalNodeId()),
             request.virtualTables(),
             supervisor::acceptReport);
     var _ = supervisor.getStopSignal().thenRun(local::stop);
@@ -133,7 +148,7 @@ final class CoordinatedAttempt implements BatchSource {
           transport.call(
               nodeId,
               AttemptStart.ENDPOINT,
-              new AttemptStart(attemptId, encodedProgram, request.getReadTokens(layout, nodeId)),
+              new AttemptStart(attemptId, encodedProgram, getReadTokens(request, program, nodeId)),
               null,
               local.getCounters());
       remoteReports.put(nodeId, report);
@@ -276,6 +291,21 @@ final class CoordinatedAttempt implements BatchSource {
       suspectNodeIds.add(nodeId);
       local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
     }
+  }
+
+  private static Map<Integer, byte[]> getReadTokens(
+      QueryRequest request, AttemptStart.Program program, int nodeId) {
+    Map<Integer, byte[]> tokens = request.getReadTokens(program.layout(), nodeId);
+    program
+        .splitShards()
+        .readers()
+        .forEach(
+            (shardId, workers) -> {
+              if (workers.stream().anyMatch(index -> program.layout().getNodeId(index) == nodeId)) {
+                tokens.computeIfAbsent(shardId, request.readTokens()::apply);
+              }
+            });
+    return tokens;
   }
 
   private static List<Integer> getShardIds(QueryRequest request, List<Fragment> fragments) {

@@ -52,6 +52,7 @@ import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
@@ -82,6 +83,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one worker share, and the translation of plan nodes into operators. */
@@ -365,13 +367,19 @@ final class WorkerState {
   }
 
   private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
-    List<Integer> shardIds = node.program().layout().workers().get(workerIndex).shardIds();
-    return (scan.table().distribution() == TableDistribution.REPLICATED
-            ? shardIds.subList(0, 1)
-            : shardIds)
-        .stream()
-            .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
-            .toList();
+    Stream<Integer> ownShardIds =
+        node.program().layout().workers().get(workerIndex).shardIds().stream();
+    Stream<Integer> sharedShardIds = node.program().splitShards().getShardIds(workerIndex);
+    // Every shard has a whole copy of a replicated table.
+    Stream<Integer> shardIds =
+        scan.table().distribution() == TableDistribution.REPLICATED
+            ? Stream.concat(ownShardIds, sharedShardIds).limit(1)
+            : ScanSplit.find(scan) == null
+                ? ownShardIds
+                : Stream.concat(ownShardIds, sharedShardIds).distinct();
+    return shardIds
+        .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
+        .toList();
   }
 
   private BatchSource scanShard(Scan scan, int shardId, OperatorContext context) {
@@ -383,16 +391,23 @@ final class WorkerState {
       }
     }
     TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
+    ScanRequest request =
+        new ScanRequest(
+            scan.table(),
+            scan.columns(),
+            scan.ordinals(),
+            scan.outputCount(),
+            scan.filter(),
+            keyFilters,
+            context.getEvaluationContext());
+    ScanSplit split = ScanSplit.find(scan);
     BatchSource rows =
         reader.scan(
-            new ScanRequest(
-                scan.table(),
-                scan.columns(),
-                scan.ordinals(),
-                scan.outputCount(),
-                scan.filter(),
-                keyFilters,
-                context.getEvaluationContext()),
+            split == null
+                ? request
+                : node.program()
+                    .splitShards()
+                    .restrictRequest(request, scan, split, shardId, workerIndex),
             new OperatorScanTask(context.getTask()));
     if (reversedScans.contains(scan) && rows instanceof SplittableScan splittable) {
       splittable.reverseSegments();

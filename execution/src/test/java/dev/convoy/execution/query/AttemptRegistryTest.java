@@ -130,6 +130,7 @@ class AttemptRegistryTest {
         List.of(),
         List.of(),
         new WorkerLayout(workers, 0, 1, 0),
+        SplitShards.NONE,
         EvaluationContext.DEFAULT,
         16 << 20,
         false,

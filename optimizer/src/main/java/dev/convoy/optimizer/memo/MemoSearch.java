@@ -74,6 +74,7 @@ public final class MemoSearch {
   private final Memo memo;
   private final PlanningContext context;
   private final SubqueryStrategy forcedStrategy;
+  private final LeafPlanner.Storage storage;
   private final Map<Integer, SpoolPlanner> spoolPlanners = new HashMap<>();
 
   public MemoSearch(
@@ -85,6 +86,7 @@ public final class MemoSearch {
     this.context = context;
     memo = new Memo(root, context, estimator, settings);
     forcedStrategy = settings.strategy();
+    storage = new LeafPlanner.Storage(settings.getShardReaderCount(), context.ids(), estimator);
   }
 
   /** Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. */
@@ -145,9 +147,9 @@ public final class MemoSearch {
     switch (expression) {
       case Scan scan ->
           LeafPlanner.planScan(
-              scan, Constant.TRUE, memo.estimator.estimateTable(scan), estimate, output);
+              scan, Constant.TRUE, memo.estimator.estimateTable(scan), estimate, storage, output);
       case Filter(Scan scan, Expression predicate) ->
-          LeafPlanner.planScan(scan, predicate, memo.getEstimate(scan), estimate, output);
+          LeafPlanner.planScan(scan, predicate, memo.getEstimate(scan), estimate, storage, output);
       case Values values -> LeafPlanner.planValues(values, estimate, output);
       case Filter _, Project _, Expand _ ->
           RowwisePlanner.planOperator(

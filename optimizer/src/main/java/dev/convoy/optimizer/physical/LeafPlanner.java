@@ -1,23 +1,47 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** Plans scans of tables and literal rows. */
 public final class LeafPlanner {
+  /**
+   * The load of one value of a shard key, relative to a worker's mean load, from which a split of
+   * its shard is costed.
+   */
+  private static final double MIN_SPLIT_KEY_LOAD = 0.5;
+
+  /** A prime, so that no stride of row ids favors one reader. */
+  private static final long SPLIT_RANGE_WIDTH = 16_381;
+
+  private static final long RANDOMIZED_SPLIT_RANGE_WIDTH = 3;
+  private static final double SPLIT_WORK_PER_ROW = 1;
+
+  /**
+   * How many workers can read one shard, and the sources of the columns and estimates with which
+   * that is planned.
+   */
+  public record Storage(int shardReaderCount, IdAllocator ids, CardinalityEstimator estimator) {}
+
   private LeafPlanner() {}
 
   /**
@@ -28,6 +52,7 @@ public final class LeafPlanner {
       Expression predicate,
       RelationEstimate table,
       RelationEstimate estimate,
+      Storage storage,
       PlanSet output) {
     List<Expression> pushed = new ArrayList<>(Expressions.getConjuncts(scan.filter()));
     List<Expression> kept = new ArrayList<>();
@@ -50,19 +75,7 @@ public final class LeafPlanner {
     double work = getScanWork(filtered, table, scanned);
     PlanSet scans = kept.isEmpty() ? output : new PlanSet(output.model);
     switch (scan.table().distribution()) {
-      case SHARDED -> {
-        int keyIndex = scan.ordinals().indexOf(scan.table().shardKey());
-        List<Column> keys = keyIndex < 0 ? List.of() : List.of(scan.columns().get(keyIndex));
-        double frequency = keys.isEmpty() ? 0 : scanned.getMaxFrequency(keys);
-        double busiestFraction = frequency + (1 - frequency) / output.model.getWorkerCount();
-        addLeaf(
-            filtered,
-            Distribution.createHashed(Distribution.ALL_WORKERS, keys),
-            scanned,
-            busiestFraction,
-            work,
-            scans);
-      }
+      case SHARDED -> addShardedScans(filtered, scanned, work, storage, scans);
       case REPLICATED -> addWorkerCopies(filtered, scanned, work, scans);
       case VIRTUAL -> addLeaf(filtered, Distribution.COORDINATOR, scanned, 1, work, scans);
     }
@@ -70,6 +83,56 @@ public final class LeafPlanner {
       RowwisePlanner.planOperator(
           new Filter(filtered, Expressions.createConjunction(kept)), scans, estimate, output);
     }
+  }
+
+  /**
+   * Adds the scan of each shard by its own worker, and one that spreads the shards of frequent keys
+   * over their replicas.
+   */
+  private static void addShardedScans(
+      Scan scan, RelationEstimate scanned, double work, Storage storage, PlanSet output) {
+    int workerCount = output.model.getWorkerCount();
+    int shardKey = scan.table().shardKey();
+    int keyIndex = scan.ordinals().indexOf(shardKey);
+    Column key =
+        keyIndex >= 0
+            ? scan.columns().get(keyIndex)
+            : storage.ids().createColumn("shard_key", scan.table().columns().get(shardKey).type());
+    RelationEstimate keys =
+        scanned.containsColumn(key)
+            ? scanned
+            : storage
+                .estimator()
+                .estimateTable(new Scan(scan.table(), List.of(key), List.of(shardKey)));
+    double frequency = keys.getMaxFrequency(List.of(key));
+    double otherFraction = (1 - frequency) / workerCount;
+    int readerCount = Math.min(workerCount, storage.shardReaderCount());
+    List<Constant> frequentKeys =
+        readerCount == 1 || scan.ordinals().contains(TableDescriptor.ROW_ID_ORDINAL)
+            ? List.of()
+            : keys.getFrequentKeys(key, MIN_SPLIT_KEY_LOAD / workerCount);
+    if (!frequentKeys.isEmpty()) {
+      ScanSplit split =
+          new ScanSplit(
+              storage.ids().createColumn("row_id", SqlType.BIGINT),
+              output.model.isRandomized() ? RANDOMIZED_SPLIT_RANGE_WIDTH : SPLIT_RANGE_WIDTH,
+              frequentKeys);
+      addLeaf(
+          split.addToScan(scan),
+          Distribution.createArbitrary(Distribution.ALL_WORKERS),
+          scanned,
+          frequency / readerCount + otherFraction,
+          work + SPLIT_WORK_PER_ROW * frequency * scanned.rowCount(),
+          output);
+    }
+    addLeaf(
+        scan,
+        Distribution.createHashed(
+            Distribution.ALL_WORKERS, keyIndex < 0 ? List.of() : List.of(key)),
+        scanned,
+        frequency + otherFraction,
+        work,
+        output);
   }
 
   public static void planValues(Values values, RelationEstimate estimate, PlanSet output) {

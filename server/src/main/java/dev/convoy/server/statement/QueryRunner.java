@@ -169,6 +169,7 @@ public record QueryRunner(StatementContext context) {
         shardCount,
         Math.min(shardCount, nodeCount * context.node().resources().getCoreCount()),
         nodeCount,
+        snapshot.getReplicaNodeIds(0).size(),
         Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),
         settings.getCount(Setting.COST_NOISE_SEED));
   }
