@@ -2,6 +2,7 @@ package dev.convoy.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.ShardFunction;
 import org.junit.jupiter.api.Test;
@@ -173,6 +174,36 @@ class PhysicalPlanningTest {
                 .getFirst()
                 .rowCount())
         .isBetween(40.0, 50.0);
+  }
+
+  @Test
+  void movesRowsOfTrailingAverageOnce() {
+    assertThat(
+            TestPlanner.listNodes(
+                planner
+                    .withSearch(SubqueryStrategy.UNNEST, OptimizerSettings.DEFAULT_TASK_BUDGET, 0)
+                    .planQuery(createTrailingAverageQuery("30 days"))))
+        .hasAtLeastOneElementOfType(RangeSelfJoin.class);
+  }
+
+  @Test
+  void boundsTrailingAverageOnlyForLongRange() {
+    TestPlanner batched =
+        planner.withSearch(
+            SubqueryStrategy.BATCHED_APPLY, OptimizerSettings.DEFAULT_TASK_BUDGET, 0);
+    assertThat(batched.explainQuery(createTrailingAverageQuery("30 days")))
+        .contains("RangeDeviations", "RangeCollapse");
+    assertThat(batched.explainQuery(createTrailingAverageQuery("25 hours")))
+        .doesNotContain("RangeCollapse");
+  }
+
+  private static String createTrailingAverageQuery(String length) {
+    return """
+    SELECT count(*) FROM shipments s
+    WHERE s.shipped_at >= TIMESTAMP '2026-12-28' AND s.shipped_at < TIMESTAMP '2026-12-29'
+      AND s.cost > (SELECT avg(p.cost) FROM shipments p WHERE p.lane_id = s.lane_id
+                    AND p.shipped_at >= s.shipped_at - INTERVAL '%s' AND p.shipped_at < s.shipped_at)"""
+        .formatted(length);
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.expression.Column;
@@ -14,12 +16,14 @@ import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Evaluates {@link RangeCollapse}. A <em>cut</em> is the first position above a bound. With the
@@ -30,6 +34,9 @@ public final class CollapseOperator {
   private static final int DISCARDED = 0;
 
   private static final int CURSOR_SIZE = 3;
+
+  /** Two cuts, their sort, a cursor and the results of two intervals. */
+  private static final int BYTES_PER_RANGE = 160;
 
   private final RangeCollapse node;
   private final List<Column> rowLayout;
@@ -55,16 +62,62 @@ public final class CollapseOperator {
 
   public static BatchSource create(
       RangeCollapse node, BatchSource rows, BatchSource ranges, OperatorContext context) {
-    return new KeyedPartitions(
-            new KeyedPartitions.Side(
-                node.ranges().getOutputColumns(), node.keys().stream().map(JoinKey::left).toList()),
-            new KeyedPartitions.Side(
-                node.rows().getOutputColumns(), node.keys().stream().map(JoinKey::right).toList()),
-            (build, probe) ->
-                new CollapseOperator(node, build, context).collapseRows(probe, context),
-            null,
-            context)
-        .process(ranges, rows);
+    MemoryReservation reservation = context.createReservation();
+    return Concatenation.defer(
+        () -> {
+          RowBuffer buffer = new RowBuffer(ColumnLayout.getTypes(node.ranges().getOutputColumns()));
+          for (Batch batch = ranges.readBatch(); batch != null; batch = ranges.readBatch()) {
+            buffer.addBatch(batch);
+          }
+          boolean collapses =
+              buffer.getRowCount() < node.rangeLimit()
+                  && reservation.tryResize(
+                      buffer.getRetainedBytes() + (long) BYTES_PER_RANGE * buffer.getRowCount());
+          return collapses
+              ? new CollapseOperator(node, buffer.removeRows(), context).collapseRows(rows, context)
+              : passRows(node, rows);
+        },
+        () -> {
+          rows.close();
+          ranges.close();
+          reservation.close();
+        });
+  }
+
+  /** Returns each row with the partial results of itself alone. */
+  private static BatchSource passRows(RangeCollapse node, BatchSource rows) {
+    List<Column> layout = node.rows().getOutputColumns();
+    int[] outputIndexes = ColumnLayout.getIndexes(layout, node.getRowColumns());
+    int[] groupIds = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+    return new MapOperator(
+        rows,
+        batch -> {
+          List<CallAccumulator> accumulators = createAccumulators(node);
+          for (CallAccumulator accumulator : accumulators) {
+            accumulator.ensureGroupCount(batch.getRowCount());
+            accumulator.addRows(batch, groupIds);
+          }
+          return batch
+              .selectColumns(outputIndexes)
+              .appendColumns(getResults(node, accumulators, 0, batch.getRowCount()));
+        });
+  }
+
+  private static List<CallAccumulator> createAccumulators(RangeCollapse node) {
+    return node.aggregates().stream()
+        .map(call -> CallAccumulator.create(call, node.rows().getOutputColumns()))
+        .toList();
+  }
+
+  private static Batch getResults(
+      RangeCollapse node, List<CallAccumulator> accumulators, int firstGroupId, int count) {
+    FlatVector[] results = new FlatVector[accumulators.size()];
+    for (int index = 0; index < results.length; index++) {
+      results[index] = FlatVector.create(node.aggregates().get(index).output().type());
+      accumulators.get(index).ensureGroupCount(firstGroupId + count);
+      accumulators.get(index).appendResults(firstGroupId, count, results[index]);
+    }
+    return new Batch(count, results);
   }
 
   private CollapseOperator(RangeCollapse node, Batch ranges, OperatorContext context) {
@@ -111,8 +164,7 @@ public final class CollapseOperator {
     for (int cursor = 0; cursor < cursors.length; cursor += CURSOR_SIZE) {
       cursors[cursor] = Long.MAX_VALUE;
     }
-    accumulators =
-        node.aggregates().stream().map(call -> CallAccumulator.create(call, rowLayout)).toList();
+    accumulators = createAccumulators(node);
     representatives = new BatchBuilder(ColumnLayout.getTypes(node.getRowColumns()));
   }
 
@@ -130,15 +182,10 @@ public final class CollapseOperator {
         accumulator.addRows(batch, groupIds);
       }
     }
-    int resultCount = representatives.getRowCount();
-    FlatVector[] results = new FlatVector[accumulators.size()];
-    for (int index = 0; index < results.length; index++) {
-      results[index] = FlatVector.create(node.aggregates().get(index).output().type());
-      accumulators.get(index).ensureGroupCount(resultCount + 1);
-      accumulators.get(index).appendResults(1, resultCount, results[index]);
-    }
     return new BatchSlicer(
-        representatives.toBatch().appendColumns(new Batch(resultCount, results)));
+        representatives
+            .toBatch()
+            .appendColumns(getResults(node, accumulators, 1, representatives.getRowCount())));
   }
 
   /**

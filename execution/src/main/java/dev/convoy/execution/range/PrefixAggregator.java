@@ -10,7 +10,6 @@ import dev.convoy.types.vector.NumericVector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and exact sums as differences of prefix sums. */
@@ -60,15 +59,17 @@ final class PrefixAggregator implements RangeAggregator {
       return createSums(counts, longs.getValues(), longs.getType().scale(), isEmptyNull);
     }
     if (argument instanceof NumericVector numerics && numerics.isCompact()) {
-      int[] scales =
-          IntStream.range(0, rows.getRowCount())
-              .filter(row -> counts[row + 1] > counts[row])
-              .map(row -> numerics.getScales()[row])
-              .toArray();
-      int scale = scales.length == 0 ? 0 : scales[0];
-      return Arrays.stream(scales).allMatch(other -> other == scale)
-          ? createSums(counts, numerics.getUnscaled(), scale, isEmptyNull)
-          : null;
+      byte[] scales = numerics.getScales();
+      int scale = -1;
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        if (counts[row + 1] > counts[row] && scales[row] != scale) {
+          if (scale >= 0) {
+            return null;
+          }
+          scale = scales[row];
+        }
+      }
+      return createSums(counts, numerics.getUnscaled(), Math.max(0, scale), isEmptyNull);
     }
     return null;
   }

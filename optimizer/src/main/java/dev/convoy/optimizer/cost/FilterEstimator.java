@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class FilterEstimator {
   static final double INEQUALITY_SELECTIVITY = 1.0 / 3;
   private static final double FUNCTION_SELECTIVITY = 0.2;
-  private static final double UNLIKELY_SELECTIVITY = 0.015;
+
   private static final double UNKNOWN_SELECTIVITY = 0.5;
 
   private final RelationEstimate input;
@@ -106,7 +106,11 @@ public final class FilterEstimator {
         }
         yield 1 - rejected;
       }
-      case Call call when call.function().name().equals("unlikely") -> UNLIKELY_SELECTIVITY;
+      case Call call
+          when call.function().name().equals("with_selectivity")
+              && call.arguments().getLast() instanceof Constant(_, Double fraction)
+              && !fraction.isNaN() ->
+          fraction;
       case Call _ -> FUNCTION_SELECTIVITY;
       case Column column when input.getColumn(column).statistics() != null ->
           estimateValue(input.getColumn(column), true);

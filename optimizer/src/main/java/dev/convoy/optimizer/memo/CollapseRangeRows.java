@@ -3,8 +3,10 @@ package dev.convoy.optimizer.memo;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.physical.AggregateSplit;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeBound;
@@ -12,6 +14,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -24,6 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CollapseRangeRows implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
+
+  /** The broadcast of the bounds ends at this many times their estimate, within these limits. */
+  private static final double LIMIT_FACTOR = 4;
+
+  private static final double MIN_RANGE_LIMIT = 50_000;
+  private static final double MAX_RANGE_LIMIT = 300_000;
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
@@ -39,11 +48,12 @@ final class CollapseRangeRows implements ExplorationRule {
                         && AggregateSplit.isSplittable(call))) {
       return List.of();
     }
+    double leftRowCount = memo.getEstimate(join.left()).rowCount();
     double rightRowCount = memo.getEstimate(join.right()).rowCount();
     if (!memo.isPromising(
         rightRowCount >= MIN_ROW_COUNT
-            && memo.getEstimate(join.left()).rowCount() * memo.context.model().getWorkerCount()
-                < rightRowCount)) {
+            && leftRowCount < MAX_RANGE_LIMIT / 2
+            && leftRowCount * memo.context.model().getWorkerCount() < rightRowCount)) {
       return List.of();
     }
     AggregateSplit split =
@@ -70,13 +80,22 @@ final class CollapseRangeRows implements ExplorationRule {
             .distinct()
             .map(column -> new Assignment(column, column))
             .toList();
-    PlanNode collapsed =
-        new RangeCollapse(
-            join.right(),
+    // Under random costs, small tables must reach the limit too.
+    long rangeLimit =
+        (long)
+            Math.clamp(
+                LIMIT_FACTOR * leftRowCount,
+                memo.context.model().isRandomized() ? 1 : MIN_RANGE_LIMIT,
+                MAX_RANGE_LIMIT);
+    PlanNode ranges =
+        new Limit(
             new Project(left.readCopy(), rangeColumns),
-            keys,
-            range,
-            split.partialCalls());
+            List.of(),
+            new Constant(SqlType.BIGINT, rangeLimit),
+            new Constant(SqlType.BIGINT, 0L),
+            false);
+    PlanNode collapsed =
+        new RangeCollapse(join.right(), ranges, keys, range, split.partialCalls(), rangeLimit);
     return List.of(
         left.defineFor(
             new RangeGroupJoin(

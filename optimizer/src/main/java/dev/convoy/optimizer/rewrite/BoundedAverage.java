@@ -40,6 +40,12 @@ import java.util.stream.IntStream;
  * bounds ({@link RangeCollapse}).
  */
 final class BoundedAverage {
+  /**
+   * The undecided fraction of the candidate rows, divided by the edge rows per common row
+   * (journal/range_joins_at_scale.md).
+   */
+  private static final double UNDECIDED_FRACTION = 0.2;
+
   private final Expression condition;
   private final Expression average;
   private final List<AggregateCall> calls;
@@ -167,7 +173,13 @@ final class BoundedAverage {
     SpoolScan candidateScan = createSpool(candidateRows);
 
     PlanNode undecided =
-        new Filter(candidateScan, context.createCall("unlikely", new Not(isDecided)));
+        new Filter(
+            candidateScan,
+            context.createCall(
+                "with_selectivity",
+                new Not(isDecided),
+                new Constant(
+                    SqlType.DOUBLE, Math.min(1, UNDECIDED_FRACTION * common.estimateEdgeRatio()))));
     List<AggregateCall> edgeCalls = joins.copyCalls(calls);
     PlanNode edges =
         new RangeJoins.Inputs(undecided, inputs.right(), inputs.keys(), inputs.ranges())

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * their shards. For a window of 30 days and one day of outer rows, they are 29 of 31 days.
  */
 final class CommonRange {
+  /** A range that is open at one end is assumed to hold a long history. */
+  private static final double OPEN_RANGE_EDGE_RATIO = 0.05;
+
   private final RewriteContext context;
   private final PlanNode left;
   private final RangeCondition range;
@@ -78,6 +81,32 @@ final class CommonRange {
 
   boolean isConstant() {
     return constantRange != null;
+  }
+
+  /**
+   * Estimates the edge rows per common row from the lengths of their constant ranges. Infinite if
+   * the edges are open.
+   */
+  double estimateEdgeRatio() {
+    double edgeLength =
+        Stream.of(range.lower(), range.upper())
+            .filter(Objects::nonNull)
+            .mapToDouble(bound -> getLength(context.ranges.getRanges(left).get(bound.column())))
+            .sum();
+    double commonLength = getLength(constantRange);
+    return Double.isInfinite(edgeLength) || commonLength == 0
+        ? Double.POSITIVE_INFINITY
+        : Double.isInfinite(commonLength) ? OPEN_RANGE_EDGE_RATIO : edgeLength / commonLength;
+  }
+
+  private static double getLength(@Nullable ValueRange range) {
+    return range != null
+            && range.lower() != null
+            && range.upper() != null
+            && range.lower().value() instanceof Number lower
+            && range.upper().value() instanceof Number upper
+        ? upper.doubleValue() - lower.doubleValue()
+        : Double.POSITIVE_INFINITY;
   }
 
   /** Returns the conjuncts that an outer row must satisfy to match the common rows. */

@@ -288,7 +288,8 @@ public final class NodeExpressions {
               collapse.ranges(),
               mapKeys(collapse.keys(), read),
               requireNonNull(mapRange(collapse.range(), read)),
-              mapCalls(collapse.aggregates(), read, define));
+              mapCalls(collapse.aggregates(), read, define),
+              collapse.rangeLimit());
       case RangeDeviations(
               var input,
               var keys,

@@ -11,13 +11,17 @@ import java.util.stream.Stream;
  * position of one of its rows and the partial {@code aggregates} of all of them. It drops rows
  * outside all ranges where that is evident. {@code keys} and {@code range} are those of the join;
  * the position is stored as a long.
+ *
+ * <p>{@code ranges} is cut off at {@code rangeLimit} rows, which bounds the broadcast if there are
+ * far more than estimated. If it has that many, every row is an interval of its own.
  */
 public record RangeCollapse(
     PlanNode rows,
     PlanNode ranges,
     List<JoinKey> keys,
     RangeCondition range,
-    List<AggregateCall> aggregates)
+    List<AggregateCall> aggregates,
+    long rangeLimit)
     implements PlanNode {
   /** Returns the columns of {@code rows} that are returned. */
   public List<Column> getRowColumns() {
@@ -39,6 +43,7 @@ public record RangeCollapse(
 
   @Override
   public PlanNode withInputs(List<PlanNode> newInputs) {
-    return new RangeCollapse(newInputs.get(0), newInputs.get(1), keys, range, aggregates);
+    return new RangeCollapse(
+        newInputs.get(0), newInputs.get(1), keys, range, aggregates, rangeLimit);
   }
 }

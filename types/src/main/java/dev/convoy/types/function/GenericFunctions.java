@@ -80,9 +80,14 @@ final class GenericFunctions {
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
     table.defineTemplate("key_hash", GenericFunctions::createKeyHash);
-    // Returns its argument, and tells the optimizer that it is rarely true.
+    // Returns its first argument. The second tells the optimizer for which fraction of rows that is
+    // true.
     table
-        .define("unlikely", SqlType.BOOLEAN, List.of(SqlType.BOOLEAN), call -> call.getValue(0))
+        .define(
+            "with_selectivity",
+            SqlType.BOOLEAN,
+            List.of(SqlType.BOOLEAN, SqlType.DOUBLE),
+            call -> call.getValue(0))
         .withFastPath(
             _ ->
                 (arguments, result) -> {
