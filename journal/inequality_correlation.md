@@ -46,6 +46,8 @@ of 3.2 million.
 
 ## Open
 
+The state before [the work on many workers](range_joins_at_scale.md), which has later growth figures.
+
 From 100,000 to 1,000,000 shipments a day, every template grows at most 10.6-fold. Four variations exceed 13-fold: the `OR`
 (19.6), the median (14.8), and q13 unbounded (14.8) or with `<>` (14.7). The `OR` groups the common rows by lane and customer,
 7.7 million groups, most of which no outer row reads. The other three were not profiled. The unbounded lookup reads the whole
