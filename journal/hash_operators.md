@@ -62,6 +62,39 @@ all 14 templates still give the right answers.
   bypass was suspected. It is not active. Alone, the fused loop takes 0.55 ns a row, two passes 0.8 and a bit mask 0.75 to 1.2. The likely cause is other
   processes on the same cores and caches.
 
+## Sixty-four workers
+
+On 64 one-core nodes a worker has 78,000 rows a day, so partial aggregates reduce little, and a stream or a byte costs far more than
+a row. The shape was reproduced in one process: 64 shards, 35 days of 5 million shipments, and a patched build that plans for 64
+nodes, encodes local exchanges and builds each broadcast table per worker. Network CPU is not included. Times are the CPU
+milliseconds of the worker and collector threads, the least of 16 runs (2 for q11), for three alternating pairs of `5d85c2e` and its
+parent. The load average was 75 to 150.
+
+| Template | Change | Before | After | Exchanged MB | Streams between 64 nodes |
+|---|---|---|---|---|---|
+| q01 | Dense keys index their states directly | 983, 969, 929 | 891, 889, 878 | 28 to 25 | Same |
+| q03 | No second partial aggregate on the same keys | 827, 797, 769 | 889, 774, 736 | 4 to 6 | Same |
+| q04 | Bitmaps instead of a hash table for existence tests | 547, 635, 480 | 125, 109, 113 | Same | Same |
+| q05 | No aggregate below a semi join that filters the scan | 147, 147, 140 | 169, 154, 153 | Same | Same |
+| q06 | `ExcludeKeysWithNulls`, with a bitmap over two keys | 1,155, 1,264, 1,048 | 472, 576, 494 | 49 to 16 | 3,850 to 1,800 |
+| q07 | `ExcludeKeysWithNulls`, whose anti join skips blocks | 1,525, 1,549, 1,169 | 228, 216, 218 | 30 to about 7 | 3,225 to 640 |
+| q10 | Bitmap for the mark join | 520, 468, 415 | 404, 392, 373 | Same | Same |
+| q11 | `FindRepeatedKeysFirst` and `SingletonFilter` | 13,487, 13,388, 15,170 | 6,275, 5,911, 7,150 | 1,768 to 271 | 8,256 to 4,352 |
+
+`BypassJoin` came later. It takes q10 from 3,314 streams to 1,866, from 32 to 28 MB, and the rows of its busiest join worker from
+2.2 to 1.0 times the mean. Its CPU time was not compared.
+
+- First estimates of these gains were up to twice as high, because the baseline had run only 5 to 13 times and was not fully compiled.
+- q03 and q05 did not gain. q03 spends 72% of its time in the scan. Direct addressing was expected to halve q01, but its profile is
+  flat: 14% in updating states, 12% in allocating arrays, 17% in decoding.
+- `ExcludeKeysWithNulls` gains only where the compared column has NULLs in most keys. At first it made q06 slower (1,800 ms against
+  1,300): the anti join on two keys used the general hash table, and small output batches lost their dictionary in the broadcast
+  (38 MB instead of 6).
+- Treating runs of 1.3 rows as runs, instead of 4, did not reduce the share of the row-wise sums. Touching the states in a separate
+  pass first cut it from 14% to 10%, which was within the noise of the query, and was dropped.
+- Filtering q06's and q07's outer rows against each worker's own inner rows was considered and not built: by estimate it leaves the
+  4 to 8 million partial groups of the inner side to be moved.
+
 ## Roofline
 
 The floor counts the rows that the chosen plan must touch, and is a rough estimate. Measured in isolated loops: 0.55 ns to test a

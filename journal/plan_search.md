@@ -115,7 +115,7 @@ ratio misses 1.5 for a single query in about half the cases, and does so with un
 coordinator and the narrow stages of these short queries, not the frequent key. Before windows were split by their sort
 key, the rank had a ratio of 8.1 at 90% and the running sum 9.4, by the engine's own CPU counters; after it, 1.4 and 2.1.
 
-Not built: finding frequent keys at run time, and turning a broadcast or gather into a repartition at run time.
+Frequent keys and overruns that the statistics miss are the subject of [replanning](replanning.md).
 
 ## Testing plans that small tables never get
 
