@@ -61,6 +61,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (!node.start(options)) {
       throw new IOException("cannot load the snapshot");
     }
+    applier.markStarted();
     // The preferred leader campaigns at once. Members that have a leader refuse the pre-vote.
     if (memberIds.indexOf(host.getLocalNodeId()) == 0) {
       node.expireLeader();

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ final class StateApplier extends StateMachineAdapter {
   private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
   private volatile long appliedIndex;
   private volatile long leaderTerm;
+  private volatile boolean isStarted;
 
   private record Waiter(LogPosition position, CompletableFuture<Void> applied) {}
 
@@ -52,6 +54,11 @@ final class StateApplier extends StateMachineAdapter {
   /** Returns the term in which this replica leads and has applied all earlier entries, else 0. */
   long getLeaderTerm() {
     return leaderTerm;
+  }
+
+  /** Call once the node has loaded its local snapshot. */
+  void markStarted() {
+    isStarted = true;
   }
 
   boolean hasApplied(LogPosition position) {
@@ -146,6 +153,10 @@ final class StateApplier extends StateMachineAdapter {
       return false;
     }
     appliedIndex = reader.load().getLastIncludedIndex();
+    if (isStarted) {
+      // JRaft leaves the reader of an installed snapshot open, which would keep its files for good.
+      Utils.closeQuietly(reader);
+    }
     wakeWaiters();
     return true;
   }

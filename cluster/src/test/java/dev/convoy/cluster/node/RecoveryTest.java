@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -272,6 +273,17 @@ final class RecoveryTest {
               CompletableFuture.supplyAsync(() -> accounts.read(3).size() == rowCount)
                   .exceptionally(_ -> false)
                   .join());
+      List<Path> installed =
+          cluster.listFiles(3, "replicas/shard-.*/snapshot/snapshot_.*/identity");
+      assertThat(installed).isNotEmpty();
+      AtomicLong nextId = new AtomicLong(rowCount);
+      waitUntil(
+          "later snapshots replace the installed ones",
+          () -> {
+            long id = nextId.getAndAdd(100);
+            accounts.commitInsert(1, id, id + 100);
+            return installed.stream().noneMatch(Files::exists);
+          });
       cluster.stop(1);
       accounts.commitInsert(3, -1, 0);
     }
