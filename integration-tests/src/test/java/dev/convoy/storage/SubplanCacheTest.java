@@ -33,6 +33,7 @@ class SubplanCacheTest {
           "SELECT count(*), sum(o.id) FROM orders o WHERE o.day = %1$d AND o.customer NOT IN (SELECT p.customer FROM orders p WHERE p.route = o.route AND p.day = %1$d - 1 AND p.label <> 'label %2$d')",
           "SELECT r.route, top.id FROM routes r LEFT JOIN LATERAL (SELECT o.id FROM orders o WHERE o.route = r.route AND o.day = %1$d ORDER BY o.amount DESC, o.id LIMIT 2) top ON true WHERE r.region = %2$d ORDER BY 1, 2",
           "SELECT k.name, sum(o.amount), sum(o.ratio) FROM orders o JOIN kinds k ON k.kind = o.route %% 4 WHERE o.day >= %1$d AND o.route > %2$d GROUP BY 1 ORDER BY 1",
+          "SELECT o.customer, o.label, count(*), sum(o.amount) FROM orders o WHERE o.day <= %1$d AND o.customer IN (SELECT customer FROM members WHERE tier = %2$d) GROUP BY 1, 2 ORDER BY 1, 2",
           "WITH totals AS MATERIALIZED (SELECT customer, sum(amount) AS total FROM orders WHERE day = %1$d GROUP BY 1) SELECT count(*) FROM totals WHERE total > (SELECT avg(total) * 1.%2$d FROM totals)",
           "SELECT count(DISTINCT customer * 100 + route), count(*) FROM orders WHERE day = %1$d AND 100 / (route - 99) < %2$d");
 
@@ -51,7 +52,7 @@ class SubplanCacheTest {
   @BeforeEach
   void loadTables() throws SQLException {
     try (SqlClient client = new SqlClient(cluster.connect(1))) {
-      client.execute("DROP TABLE IF EXISTS orders, routes, kinds");
+      client.execute("DROP TABLE IF EXISTS orders, routes, kinds, members");
       client.execute(
           "CREATE TABLE orders (id bigint PRIMARY KEY, day integer, route integer, customer integer, amount numeric(9, 2), ratio numeric, label text, note text) WITH (sort_key = 'day')");
       client.execute("CREATE TABLE routes (route integer PRIMARY KEY, region integer)");
@@ -60,6 +61,9 @@ class SubplanCacheTest {
       insertOrders(client, 0, ROW_COUNT, "i / " + ROWS_PER_DAY);
       client.execute("INSERT INTO routes SELECT i, i % 3 FROM generate_series(0, 59) i");
       client.execute("INSERT INTO kinds SELECT i, 'kind ' || i FROM generate_series(0, 3) i");
+      client.execute(
+          "CREATE TABLE members (customer integer PRIMARY KEY, tier integer) WITH (distribution = 'replicated')");
+      client.execute("INSERT INTO members SELECT i, i % 5 FROM generate_series(0, 996) i");
       client.execute("ANALYZE");
     }
   }

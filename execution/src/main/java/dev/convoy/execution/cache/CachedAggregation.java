@@ -44,6 +44,8 @@ public final class CachedAggregation {
   private static final int MIN_ROWS_PER_MERGED_GROUP = 8;
   // An entry for a whole list is often returned without merging.
   private static final int MIN_ROWS_PER_LIST_GROUP = 2;
+  // An entry also holds the groups that a runtime filter would remove.
+  private static final int MIN_ROWS_PER_UNFILTERED_GROUP = 4;
 
   private final Aggregate aggregate;
   private final Scan scan;
@@ -143,22 +145,12 @@ public final class CachedAggregation {
       Function<Scan, List<Supplier<BatchSource>>> shardScans,
       NodeCache cache,
       OperatorContext context) {
-    List<PlanNode> operators = new ArrayList<>();
-    PlanNode node = aggregate.input();
-    for (; node instanceof Project || node instanceof Filter; node = node.getInputs().getFirst()) {
-      operators.addFirst(node);
-    }
-    if (!(node instanceof Scan scan)
-        || scan.table().distribution() == TableDistribution.VIRTUAL
-        || aggregate.aggregates().stream().anyMatch(call -> call.findMergingName() == null)
-        || !AggregateFingerprint.isRepeatable(scan.filter())
-        || !operators.stream()
-            .flatMap(operator -> NodeExpressions.getExpressions(operator).stream())
-            .allMatch(AggregateFingerprint::isRepeatable)) {
+    Scan scan = findScan(aggregate);
+    if (scan == null) {
       return null;
     }
     CachedAggregation aggregation =
-        new CachedAggregation(aggregate, scan, operators, cache, context);
+        new CachedAggregation(aggregate, scan, listOperators(aggregate), cache, context);
     List<BatchSource> openScans = new ArrayList<>();
     return Concatenation.defer(
         () -> {
@@ -166,6 +158,32 @@ public final class CachedAggregation {
           return aggregation.aggregateScans(openScans);
         },
         () -> openScans.forEach(BatchSource::close));
+  }
+
+  /** Returns the scan that {@code aggregate} reads, or null if caching does not apply. */
+  static @Nullable Scan findScan(Aggregate aggregate) {
+    List<PlanNode> operators = listOperators(aggregate);
+    PlanNode lowest = operators.isEmpty() ? aggregate : operators.getFirst();
+    return lowest.getInputs().getFirst() instanceof Scan scan
+            && scan.table().distribution() != TableDistribution.VIRTUAL
+            && aggregate.aggregates().stream().allMatch(call -> call.findMergingName() != null)
+            && AggregateFingerprint.isRepeatable(scan.filter())
+            && operators.stream()
+                .flatMap(operator -> NodeExpressions.getExpressions(operator).stream())
+                .allMatch(AggregateFingerprint::isRepeatable)
+        ? scan
+        : null;
+  }
+
+  /** Returns the projections and filters directly below {@code aggregate}, lowest first. */
+  private static List<PlanNode> listOperators(Aggregate aggregate) {
+    List<PlanNode> operators = new ArrayList<>();
+    for (PlanNode node = aggregate.input();
+        node instanceof Project || node instanceof Filter;
+        node = node.getInputs().getFirst()) {
+      operators.addFirst(node);
+    }
+    return operators;
   }
 
   private BatchSource aggregateScans(List<BatchSource> scans) {
@@ -179,12 +197,14 @@ public final class CachedAggregation {
             .forEach(parts -> coverList(new Span(splittable, parts), cover));
       }
     }
-    // Returning the few groups of the recent rows twice is cheaper than merging all groups.
+    // Returning some groups twice is cheaper than merging all groups if they are only those of the
+    // recent rows, or if a join drops most groups.
     boolean mayRepeatGroups =
         aggregate.isPartial()
             && !aggregate.keys().isEmpty()
-            && cover.partials().size() == 1
-            && cover.rows().isEmpty();
+            && (scan.runtimeFilters().isEmpty()
+                ? cover.partials().size() == 1 && cover.rows().isEmpty()
+                : cover.partials().size() <= 2 * scans.size());
     // The scans come last, because closing one invalidates its parts.
     cover.rows().add(() -> Concatenation.of(scans));
     return mayRepeatGroups ? concatenate(listPartials(cover)) : mergeCover(cover);
@@ -197,7 +217,9 @@ public final class CachedAggregation {
     } else if (list.parts.size() > MAX_SHORT_LIST_LENGTH) {
       coverLongList(list, cover);
     } else if (list.hasFewGroups(
-            scan.runtimeFilters().isEmpty() ? MIN_ROWS_PER_LIST_GROUP : MIN_ROWS_PER_MERGED_GROUP)
+            scan.runtimeFilters().isEmpty()
+                ? MIN_ROWS_PER_LIST_GROUP
+                : MIN_ROWS_PER_UNFILTERED_GROUP)
         && list.recordRequest()) {
       Cover segments = new Cover();
       coverSegments(list, false, segments);

@@ -14,9 +14,9 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
-import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
 import java.util.Collections;
@@ -157,16 +157,14 @@ final class SubplanAnalyzer {
     }
   }
 
+  /**
+   * How a partial aggregate splits its groups does not matter, because its consumer merges them.
+   */
   private static boolean isDeterministic(PlanNode node) {
-    return node instanceof Scan
-        || node instanceof Filter
-        || node instanceof Project
-        || node instanceof Exchange
-        || node instanceof HashJoin
-        || node instanceof UnionAll
-        || node instanceof With
-        || node instanceof SpoolScan
-        || (node instanceof Aggregate aggregate && aggregate.aggregates().isEmpty());
+    return Determinism.isDeterministic(
+        node instanceof Aggregate aggregate
+            ? new Aggregate(aggregate.input(), aggregate.keys(), aggregate.aggregates(), false)
+            : node);
   }
 
   /**

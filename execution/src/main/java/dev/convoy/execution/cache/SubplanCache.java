@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.execution.exchange.WorkerLayout;
 import dev.convoy.execution.query.QueryRequest;
 import dev.convoy.execution.query.ShardOpener;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.TaskContext;
@@ -65,15 +66,15 @@ public final class SubplanCache {
       Predicate<WorkerLayout> isUsable,
       TrafficCounters counters,
       TaskContext waiter) {
-    CachePlan uncached = CachePlan.createUncached(request.plan().root(), proposedLayout);
     if (!request.isCacheEnabled()
         || request.isProfiled()
         || request.plan().shardIds() != null
         || request.isShort()) {
-      return uncached;
+      return CachePlan.createUncached(request.plan().root(), proposedLayout);
     }
-    Subplan plan =
-        SubplanAnalyzer.analyzePlan(request.plan().root(), request.evaluationContext().timeZone());
+    PlanNode root = AggregateBeforeSemiJoin.rewritePlan(request.plan().root());
+    CachePlan uncached = CachePlan.createUncached(root, proposedLayout);
+    Subplan plan = SubplanAnalyzer.analyzePlan(root, request.evaluationContext().timeZone());
     List<Subplan> cacheable = plan.listCacheable();
     if (cacheable.isEmpty()) {
       return uncached;

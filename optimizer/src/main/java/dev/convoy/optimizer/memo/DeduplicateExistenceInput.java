@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.RelationEstimate;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Join;
@@ -9,6 +8,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Set;

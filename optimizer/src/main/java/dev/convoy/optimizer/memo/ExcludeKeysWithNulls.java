@@ -2,7 +2,6 @@ package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
@@ -24,6 +23,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.Nullability;
 import java.util.ArrayList;
 import java.util.HashMap;

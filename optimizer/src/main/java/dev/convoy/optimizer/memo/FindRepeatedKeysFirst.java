@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.RelationEstimate;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -19,6 +18,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;

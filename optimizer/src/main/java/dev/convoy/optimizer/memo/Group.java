@@ -2,7 +2,6 @@ package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.RelationEstimate;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.optimizer.physical.PlanSet;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Choice;
@@ -10,6 +9,7 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.property.Determinism;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

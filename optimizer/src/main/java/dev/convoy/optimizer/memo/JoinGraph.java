@@ -2,7 +2,6 @@ package dev.convoy.optimizer.memo;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -14,6 +13,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.AggregateSplit;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -20,6 +19,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.Determinism;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

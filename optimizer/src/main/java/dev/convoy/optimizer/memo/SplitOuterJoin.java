@@ -2,7 +2,6 @@ package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
-import dev.convoy.optimizer.physical.Determinism;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -18,6 +17,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.HashMap;

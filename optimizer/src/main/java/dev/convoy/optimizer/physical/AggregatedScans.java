@@ -6,6 +6,9 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
@@ -29,7 +32,11 @@ public final class AggregatedScans {
       return rowCount;
     }
     PlanNode source = aggregate.input();
-    while (source instanceof Project || source instanceof Filter) {
+    while (source instanceof Project
+        || source instanceof Filter
+        || (source instanceof HashJoin join
+            && join.kind() == JoinKind.SEMI
+            && join.keys().stream().map(JoinKey::left).allMatch(aggregate.keys()::contains))) {
       source = source.getInputs().getFirst();
     }
     if (!(source instanceof Scan scan)

@@ -19,6 +19,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
 import java.util.List;

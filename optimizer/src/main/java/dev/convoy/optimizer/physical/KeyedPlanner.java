@@ -15,6 +15,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.PhysicalType;
 import java.util.Collections;
 import java.util.Comparator;

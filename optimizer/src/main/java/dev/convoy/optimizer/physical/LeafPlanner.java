@@ -17,6 +17,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.Values;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,6 +10,7 @@ import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.property.Determinism;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

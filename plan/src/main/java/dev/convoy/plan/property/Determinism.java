@@ -1,4 +1,4 @@
-package dev.convoy.optimizer.physical;
+package dev.convoy.plan.property;
 
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
