@@ -29,6 +29,9 @@ The first 155 faults, all shorter than 5 s, found nothing. These appeared later,
 | Violation | Cause | Fix |
 |---|---|---|
 | **Committed writes of one shard were lost** (twice); reads and writes then got XX001 | With member B down, the leader A moved the shard from C to D, C deleted its replica, and writes committed on A and D. Then A lost its disk. B's recovery gate needed answers only from its old configuration (A and C), so B led with a stale log. | The gate also waits for the nodes that a member without a log names, and the topology is saved before a replica is deleted. |
+| The same loss in three more ways (by review; reproduced by `MovedGroupRecoveryTest`) | Only C's topology named D. That failed if C had been removed from the cluster, had an old disk, or had a corrupt topology file. | The gate also waits for the members in its own topology, and C stores the configuration that replaced it. |
+| A replica never caught up (once), and others took up to 44 s | The gate copied a snapshot beyond the leader's next index for that follower. JRaft rejected the appends, and the leader stepped back one entry per round trip. By its source, it stops for good if a rejection arrives during a snapshot install; the logs fit that, but do not prove it. | `AppendTrimmer` accepts such appends, and a rejection during an install counts as a failure. The slowest catch-up of the next 100 faults took 4.5 s. |
+| An installed snapshot stayed on disk until a restart (seen in that run's files) | JRaft does not close its reader. | `StateApplier` closes it. |
 | A transaction read only part of its own writes (4 times) | Its gateway was silent for 2 to 4 s and lost its lease. The shards dropped its writes, and a later prepare made it pending again. | A read checks a fingerprint of the transaction's writes, and gets 40001. |
 | A node never recovered (at least 4 times) | JRaft's snapshot copier throws `ConcurrentModificationException` when staged files are reused, on every retry. | Fixed in our use of the copier. |
 | A node with an empty disk hung in a snapshot copy (once) | The source deleted its replica during the copy; not analysed further. | Not seen again since interrupted copies resume. |
@@ -37,6 +40,20 @@ The first 155 faults, all shorter than 5 s, found nothing. These appeared later,
 
 Two wrong guesses were the checker's own. A write stall of 18 s was a gap that ran into the next fault, a restart of all nodes.
 A paused node that vanished had been sent SIGHUP with its orphaned process group: run long checks under `setsid`.
+
+## The review of the recovery gate
+
+All 9 cases of `MovedGroupRecoveryTest` fail with the gate before 69f6e1e, and 3 failed with that commit. Two moves in a row, five members and
+the metadata group were otherwise covered by it. One case remains open, and is stated in the manual: the metadata group has no fresh topology
+before it has a leader, so if both the source of its move and a member lose their disks, no running node knows the receiver.
+
+## Rows applied twice?
+
+Five answers at 2 TB had been too high. A review of retries, late duplicates of prepares, snapshot transfer and compaction found no way to apply or
+read a row twice, and the history check has never seen one. `load --resume` can send a chunk again while its first `COPY` is still committing;
+the primary key rejected that (once, in a test), and the loader now checks again instead of stopping.
+A driver killed at 400 writes a second left 31 commits without a logged outcome, which is the size of those differences. With intents logged, 9 nodes
+went through a killed driver, two killed nodes, an empty disk and a pause: 5,826 inserts and 172 answers were right.
 
 ## Counts
 

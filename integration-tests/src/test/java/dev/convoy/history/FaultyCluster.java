@@ -6,17 +6,20 @@ import dev.convoy.server.security.CredentialsGenerator;
 import dev.convoy.testing.CommandResult;
 import dev.convoy.testing.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -308,6 +311,27 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   private boolean isUp(int nodeId) {
+    return fetchPage(nodeId, "/health").isPresent();
+  }
+
+  /**
+   * Returns those of the metrics {@code names} that a node has not reported as 0 within {@code
+   * timeout}.
+   */
+  List<String> waitUntilZero(int nodeId, List<String> names, Duration timeout)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    List<String> remaining = new ArrayList<>(names);
+    while (!remaining.isEmpty() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(POLL_INTERVAL);
+      List<String> lines = fetchPage(nodeId, "/metrics").orElse("").lines().toList();
+      remaining.removeIf(name -> lines.contains(name + " 0.0"));
+    }
+    return remaining;
+  }
+
+  /** Returns nothing unless the node answers with status 200. */
+  private Optional<String> fetchPage(int nodeId, String path) {
     try {
       HttpURLConnection request =
           (HttpURLConnection)
@@ -315,27 +339,37 @@ final class FaultyCluster implements AutoCloseable {
                       (credentials == null ? "http" : "https")
                           + "://127.0.0.1:"
                           + getPorts(nodeId).getHttpPort()
-                          + "/health")
+                          + path)
                   .toURL()
                   .openConnection(java.net.Proxy.NO_PROXY);
       if (credentials != null) {
+        SslContext context =
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(credentials.getAuthorityCertificate().toFile())
+                .build();
         ((HttpsURLConnection) request)
-            .setSSLSocketFactory(
-                ((JdkSslContext)
-                        SslContextBuilder.forClient()
-                            .sslProvider(SslProvider.JDK)
-                            .trustManager(credentials.getAuthorityCertificate().toFile())
-                            .build())
-                    .context()
-                    .getSocketFactory());
+            .setSSLSocketFactory(((JdkSslContext) context).context().getSocketFactory());
+        if (!path.equals("/health")) {
+          String login = "convoy:" + Files.readString(credentials.getPasswordFile()).strip();
+          request.setRequestProperty(
+              "Authorization",
+              "Basic "
+                  + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)));
+        }
       }
       request.setConnectTimeout(HEALTH_TIMEOUT_MILLISECONDS);
       request.setReadTimeout(HEALTH_TIMEOUT_MILLISECONDS);
-      int status = request.getResponseCode();
-      request.disconnect();
-      return status == HttpURLConnection.HTTP_OK;
+      try {
+        return request.getResponseCode() == HttpURLConnection.HTTP_OK
+            ? Optional.of(
+                new String(request.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            : Optional.empty();
+      } finally {
+        request.disconnect();
+      }
     } catch (IOException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

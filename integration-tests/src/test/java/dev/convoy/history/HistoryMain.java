@@ -24,6 +24,16 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "check-history", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class HistoryMain implements Callable<Integer> {
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final List<String> RESOURCE_METRICS =
+      List.of(
+          "convoy_open_snapshots",
+          "convoy_open_write_transactions",
+          "convoy_pending_transactions",
+          "convoy_reserved_memory_bytes",
+          "convoy_running_query_attempts",
+          "convoy_spill_file_bytes");
+
   @Mixin private ConnectionOptions externalCluster = new ConnectionOptions();
 
   @Option(
@@ -140,6 +150,18 @@ public final class HistoryMain implements Callable<Integer> {
     return violations.size();
   }
 
+  /** Call after the clients have stopped. */
+  private static void checkRelease(FaultyCluster cluster, History history)
+      throws InterruptedException {
+    for (int nodeId : cluster.getNodeIds()) {
+      List<String> names = cluster.waitUntilZero(nodeId, RESOURCE_METRICS, RELEASE_TIMEOUT);
+      if (!names.isEmpty()) {
+        history.violations.add(
+            new Violation(Promise.RELEASE, names + " stayed above 0 on node " + nodeId));
+      }
+    }
+  }
+
   /** Starts a local cluster and runs the workload on it while faults are injected. */
   static History recordHistory(
       Path clusterDirectory,
@@ -159,6 +181,7 @@ public final class HistoryMain implements Callable<Integer> {
       try (Workload workload = new Workload(cluster.createConnectionOptions(), history, seed)) {
         if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
           workload.finishRun(Duration.ZERO);
+          checkRelease(cluster, history);
         }
       }
     }

@@ -23,7 +23,9 @@ enum Promise {
   AVAILABILITY(
       "While every group has a majority, the clients of the other nodes get no error except 40001."),
   RECOVERY(
-      "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked.");
+      "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked."),
+  RELEASE(
+      "Finished, failed and orphaned statements release their memory, files, snapshots and prepares.");
 
   private final String description;
 
