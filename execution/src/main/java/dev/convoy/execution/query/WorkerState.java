@@ -25,6 +25,7 @@ import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.execution.range.SelfJoinOperator;
 import dev.convoy.execution.sort.LimitOperator;
 import dev.convoy.execution.sort.SortOperator;
+import dev.convoy.execution.sort.TopKeyBound;
 import dev.convoy.execution.sort.TopRowsOperator;
 import dev.convoy.execution.window.WindowOperator;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -107,6 +108,8 @@ final class WorkerState {
   private final Set<Scan> reversedScans =
       Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
   private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
+  private final Map<PlanNode, TopKeyBound> scanBounds =
+      Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
 
   WorkerState(NodeState node, int workerIndex) {
@@ -227,7 +230,7 @@ final class WorkerState {
           case Limit limit ->
               LimitOperator.create(
                   limit,
-                  createTopInput(limit.input(), limit.order(), context),
+                  createLimitInput(limit, context),
                   limit.input() instanceof Exchange exchange
                       && exchange.routing().equals(new Routing.Merge(limit.order())),
                   context);
@@ -275,7 +278,30 @@ final class WorkerState {
                 aggregate, scan -> getShardScans(scan, context), cache, context);
     return cached != null
         ? cached
-        : AggregateOperator.create(aggregate, createOperator(aggregate.input(), context), context);
+        : AggregateOperator.create(
+            aggregate,
+            createBoundedInput(
+                aggregate.input(), TopKeyBound.tryCreate(aggregate), List.of(), context),
+            context);
+  }
+
+  private BatchSource createLimitInput(Limit limit, OperatorContext context) {
+    return createBoundedInput(limit.input(), TopKeyBound.tryCreate(limit), limit.order(), context);
+  }
+
+  /**
+   * Lets a scan skip the rows beyond {@code bound}, unless its rows are cached for other queries.
+   */
+  private BatchSource createBoundedInput(
+      PlanNode input, @Nullable TopKeyBound bound, List<SortKey> order, OperatorContext context) {
+    if (bound == null
+        || node.program().directives().stream()
+            .anyMatch(directive -> directive.node().equals(input))) {
+      return createTopInput(input, order, context);
+    }
+    scanBounds.put(input, bound);
+    return bound.observeRows(
+        createTopInput(input, List.of(bound.getSortKey()), context), input.getOutputColumns());
   }
 
   private BatchSource createFilter(Filter filter, List<Column> columns, OperatorContext context) {
@@ -389,6 +415,10 @@ final class WorkerState {
       if (filter != null) {
         keyFilters.add(new ScanRequest.ColumnKeyFilter(runtimeFilter.column(), filter));
       }
+    }
+    TopKeyBound bound = scanBounds.get(scan);
+    if (bound != null) {
+      keyFilters.add(new ScanRequest.ColumnKeyFilter(bound.getSortKey().column(), bound));
     }
     TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
     ScanRequest request =

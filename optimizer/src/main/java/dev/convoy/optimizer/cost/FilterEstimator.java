@@ -65,6 +65,11 @@ public final class FilterEstimator {
                 (_, sampled) ->
                     estimate.withDistinctCount(
                         Math.min(estimate.distinctCount(), sampled.distinctCount()))));
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Not(IsNull(Column column))) {
+        columns.computeIfPresent(column, (_, estimate) -> estimate.withNullFraction(0));
+      }
+    }
     return new RelationEstimate(sample.rowCount(), columns);
   }
 

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -16,17 +17,22 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Folds constants and applies the identities of three-valued logic. It keeps the order of operands.
  */
 final class ExpressionSimplifier {
+  private static final long MAX_SHIFT_DAY_COUNT = 100_000;
+
   private final EvaluationContext evaluation;
 
   ExpressionSimplifier(EvaluationContext evaluation) {
@@ -105,7 +111,63 @@ final class ExpressionSimplifier {
         && constant.value() instanceof Boolean value) {
       return value ? comparison.left() : negate(comparison.left());
     }
-    return comparison;
+    return separateTimes(comparison, constant);
+  }
+
+  /**
+   * {@code a - b op d} becomes {@code a op b + d} for dates and timestamps, which is a range of
+   * either. Where the difference of infinite values raises an error, this compares them.
+   */
+  private Expression separateTimes(Comparison comparison, Constant distance) {
+    if (!(comparison.left() instanceof Call difference)
+        || !difference.function().name().equals("-")
+        || difference.arguments().size() != 2
+        || comparison.operator().isNullSafe()) {
+      return comparison;
+    }
+    Expression end = difference.arguments().getFirst();
+    Expression start = difference.arguments().getLast();
+    Constant shift =
+        end.type().kind() == start.type().kind() ? findShift(start.type(), distance) : null;
+    return shift == null
+        ? comparison
+        : simplify(
+            new Comparison(
+                comparison.operator(),
+                end,
+                new ExpressionFactory(evaluation).createCall("+", List.of(start, shift))));
+  }
+
+  /**
+   * Returns what moves a value of {@code type} by exactly {@code distance}, or null if it is no
+   * time or might overflow.
+   */
+  private static @Nullable Constant findShift(SqlType type, Constant distance) {
+    return switch (distance.value()) {
+      case Long days
+          when type.kind() == TypeKind.DATE
+              && distance.type().isInteger()
+              && days > -MAX_SHIFT_DAY_COUNT
+              && days < MAX_SHIFT_DAY_COUNT ->
+          new Constant(SqlType.INTEGER, days);
+      case Interval span when Math.abs(span.getSpanDays()) < MAX_SHIFT_DAY_COUNT ->
+          switch (type.kind()) {
+            case TIMESTAMP ->
+                new Constant(
+                    SqlType.INTERVAL,
+                    new Interval(0, (int) span.getSpanDays(), span.getSpanMicroseconds()));
+            case TIMESTAMPTZ ->
+                new Constant(
+                    SqlType.INTERVAL,
+                    new Interval(
+                        0,
+                        0,
+                        span.getSpanDays() * Interval.MICROSECONDS_PER_DAY
+                            + span.getSpanMicroseconds()));
+            default -> null;
+          };
+      case null, default -> null;
+    };
   }
 
   private Expression negate(Expression operand) {

@@ -116,7 +116,13 @@ final class JoinPushdown {
         leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft, !isDependent));
       }
       leftConjuncts.addAll(removeMovable(above, this::belongsToLeft, true));
-      if (kind == JoinKind.INNER && !(isDependent && Plans.hasExactlyOneRow(original.right()))) {
+      // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
+      // filter.
+      boolean isCorrelatedValue =
+          isDependent
+              && properties.isCorrelated(original.right())
+              && Plans.hasExactlyOneRow(original.right());
+      if (kind == JoinKind.INNER && !isCorrelatedValue) {
         condition.addAll(removeMovable(above, _ -> true, !isDependent));
         // A failing equality must be in the condition to serve as a key; otherwise the join is a
         // cross product.

@@ -1,6 +1,9 @@
 package dev.convoy.optimizer.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
@@ -9,6 +12,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.AsOfJoin;
@@ -220,6 +224,36 @@ final class RangeAnalysis {
     }
   }
 
+  /**
+   * Returns the ranges that hold where {@code predicate} is true. A disjunction gives the hull of
+   * its operands' ranges.
+   */
+  private static Map<Column, ValueRange> findImpliedRanges(Expression predicate) {
+    Map<Column, ValueRange> ranges = new HashMap<>();
+    switch (predicate) {
+      case And(List<Expression> operands) ->
+          operands.forEach(
+              operand ->
+                  findImpliedRanges(operand)
+                      .forEach(
+                          (column, range) -> ranges.merge(column, range, ValueRange::intersect)));
+      case Or(List<Expression> operands) -> {
+        ranges.putAll(findImpliedRanges(operands.getFirst()));
+        // Only a time is likely to be restricted to a narrow hull that prunes.
+        ranges.keySet().removeIf(column -> !isTemporalType(column.type()));
+        for (int index = 1; index < operands.size() && !ranges.isEmpty(); index++) {
+          Map<Column, ValueRange> others = findImpliedRanges(operands.get(index));
+          ranges.keySet().retainAll(others.keySet());
+          ranges.replaceAll(
+              (column, range) -> range.createHull(requireNonNull(others.get(column))));
+        }
+        ranges.values().removeIf(range -> range.lower() == null && range.upper() == null);
+      }
+      default -> addRanges(List.of(predicate), ranges);
+    }
+    return ranges;
+  }
+
   private static @Nullable ValueRange findRestriction(Expression conjunct) {
     return conjunct instanceof Comparison(ComparisonOperator operator, Column _, Constant constant)
             && constant.value() != null
@@ -232,7 +266,8 @@ final class RangeAnalysis {
     switch (node) {
       case Filter filter -> {
         ranges.putAll(getRanges(filter.input()));
-        addRanges(Expressions.getConjuncts(filter.predicate()), ranges);
+        findImpliedRanges(filter.predicate())
+            .forEach((column, range) -> ranges.merge(column, range, ValueRange::intersect));
       }
       case Project project ->
           project

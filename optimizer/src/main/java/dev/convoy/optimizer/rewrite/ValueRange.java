@@ -46,6 +46,12 @@ record ValueRange(@Nullable End lower, @Nullable End upper) {
         isAtLeastAsTight(upper, other.upper, -1) ? upper : other.upper);
   }
 
+  ValueRange createHull(ValueRange other) {
+    return new ValueRange(
+        isAtLeastAsTight(lower, other.lower, 1) ? other.lower : lower,
+        isAtLeastAsTight(upper, other.upper, -1) ? other.upper : upper);
+  }
+
   boolean contains(ValueRange other) {
     return isAtLeastAsTight(other.lower, lower, 1) && isAtLeastAsTight(other.upper, upper, -1);
   }

@@ -3,7 +3,9 @@ package dev.convoy.optimizer.rewrite;
 import static dev.convoy.optimizer.rewrite.RewrittenPlan.rewriteQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.plan.evaluation.ExpressionFormatter;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.TopNPerKey;
@@ -62,6 +64,35 @@ final class NormalizationTest {
         FROM shipments s WHERE s.shipped_at >= '2026-05-10' AND s.shipped_at < '2026-07-01'""");
     assertThat(plan.selectForms("unnest").listScanFilters())
         .contains("promised_at >= '2026-05-01 00:00:00' AND promised_at < '2026-07-01 00:00:00'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s.ship_date - i.issued_on BETWEEN 0 AND 3",
+        "i.issued_on - s.ship_date BETWEEN -3 AND 0"
+      })
+  void boundsSubqueryByDifferenceOfDates(String correlation) {
+    RewrittenPlan plan =
+        rewriteQuery(
+            "SELECT (SELECT count(*) FROM invoices i WHERE "
+                + correlation
+                + ") FROM shipments s WHERE s.ship_date = '2026-05-10' OR s.ship_date = '2026-05-12'");
+    assertThat(plan.selectForms("unnest").listScanFilters())
+        .filteredOn(filter -> filter.contains("issued_on"))
+        .isNotEmpty()
+        .allMatch(filter -> filter.startsWith("issued_on >= '2026-05-07' AND issued_on <"));
+  }
+
+  @Test
+  void joinsOnComparisonWithUncorrelatedValue() {
+    RewrittenPlan plan =
+        rewriteQuery(
+            "SELECT cost FROM shipments WHERE ship_date = (SELECT max(issued_on) FROM invoices)");
+    assertThat(plan.selectForms("unnest").listNodes(Join.class))
+        .singleElement()
+        .extracting(join -> ExpressionFormatter.format(join.condition()))
+        .isEqualTo("max = ship_date");
   }
 
   @Test

@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.FunctionRegistry;
@@ -40,6 +41,7 @@ public final class ConstantEvaluator {
             switch (foldNode(node, context)) {
               case Call call -> refineFailure(call);
               case Comparison comparison -> MonotonicComparisons.unwrap(comparison, context);
+              case InList list -> MonotonicComparisons.unwrap(list, context);
               case Expression folded -> folded;
             });
   }

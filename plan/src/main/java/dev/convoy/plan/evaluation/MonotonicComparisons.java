@@ -10,7 +10,9 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
@@ -25,6 +27,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -41,9 +44,28 @@ import org.jspecify.annotations.Nullable;
  * the changes near the bounds.
  */
 final class MonotonicComparisons {
+  private static final int MAX_LIST_SIZE = 64;
   private static final long MAX_DISORDER = 3 * Timestamps.MICROSECONDS_PER_DAY;
 
   private MonotonicComparisons() {}
+
+  /** Rewrites a short list to a disjunction of ranges. */
+  static Expression unwrap(InList list, EvaluationContext context) {
+    if (list.operand() instanceof Column
+        || list.values().size() < 2
+        || list.values().size() > MAX_LIST_SIZE) {
+      return list;
+    }
+    List<Expression> ranges = new ArrayList<>();
+    for (Constant value : list.values()) {
+      Comparison equality = new Comparison(ComparisonOperator.EQUAL, list.operand(), value);
+      ranges.add(unwrap(equality, context));
+      if (ranges.getLast().equals(equality)) {
+        return list;
+      }
+    }
+    return new Or(List.copyOf(ranges));
+  }
 
   static Expression unwrap(Comparison comparison, EvaluationContext context) {
     if (comparison

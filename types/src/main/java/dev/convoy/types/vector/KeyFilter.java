@@ -2,7 +2,10 @@ package dev.convoy.types.vector;
 
 import org.jspecify.annotations.Nullable;
 
-/** An immutable runtime filter: a superset of the non-NULL values of one join key. Thread-safe. */
+/**
+ * A runtime filter: a superset of the needed non-NULL values of one key. It may shrink, but never
+ * grows. Thread-safe.
+ */
 public interface KeyFilter {
   /** Returns false only if no key lies in the inclusive range of stored values of a LONG column. */
   boolean mayOverlap(long minimum, long maximum);
