@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ final class AdmissionControl {
   private final AdmissionQueue sharedQueue;
   private final LongAdder refusedCount = new LongAdder();
 
+  private final AtomicInteger lastQueryNumber =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  /** The high half of {@code queryId} is the id of the coordinator. */
   private record Ticket(long queryId) {}
 
   /** {@code refusal} is the message of the error, or null. */
@@ -71,6 +76,9 @@ final class AdmissionControl {
         (_, ticket) ->
             sharedQueue.getAdmission(ticket.queryId()).thenApply(_ -> new Decision(false, null)));
     transport.registerReceiver(RELEASE, (_, ticket) -> sharedQueue.releaseSlot(ticket.queryId()));
+    // Each queued query of a lost coordinator would otherwise hold a slot until that expires.
+    transport.addDisconnectListener(
+        nodeId -> sharedQueue.releaseSlots(queryId -> (queryId >> Integer.SIZE) == nodeId));
   }
 
   /**
@@ -81,7 +89,10 @@ final class AdmissionControl {
     if (request.isShort()) {
       return () -> {};
     }
-    long queryId = ThreadLocalRandom.current().nextLong();
+    long queryId =
+        ((long) transport.getLocalNodeId() << Integer.SIZE)
+            | Integer.toUnsignedLong(lastQueryNumber.incrementAndGet());
+
     OptionalInt gateId = findGateId(request);
     Slot slot =
         () -> {

@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Limits the queries that run at once, first come first served, and refuses new ones during a
@@ -94,6 +96,16 @@ final class AdmissionQueue {
       endedCount++;
       admitWaiting();
     }
+  }
+
+  /**
+   * Applies {@link #releaseSlot} to the queries that {@code isSelected} accepts, queued ones first.
+   */
+  synchronized void releaseSlots(LongPredicate isSelected) {
+    Stream.concat(waiting.keySet().stream(), admissionNanos.keySet().stream())
+        .filter(isSelected::test)
+        .toList()
+        .forEach(this::releaseSlot);
   }
 
   /** Frees the slots that have been held for the maximum time. Call it several times a second. */

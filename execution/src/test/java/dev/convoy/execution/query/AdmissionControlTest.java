@@ -92,6 +92,19 @@ class AdmissionControlTest {
   }
 
   @Test
+  void releasesSlotsAndQueuedQueriesOfLostCoordinator() throws InterruptedException {
+    var _ = enqueueQuery();
+    coordinatorTransport.close();
+    for (int i = 0; i < SHARED_SLOT_COUNT / 2; i++) {
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> acquireSlot(gate, 100), Thread::startVirtualThread))
+          .succeedsWithin(TIMEOUT);
+    }
+    assertThat(gate.getWaitingCount()).isZero();
+  }
+
+  @Test
   void admitsShortQueryAtOnce() {
     acquireSlot(coordinator, 0.2).close();
     assertThat(gate.getWaitingCount()).isZero();
