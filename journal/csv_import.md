@@ -7,7 +7,7 @@ An existing table gave the clean result or an error. For a new table, 11 variant
   row was loaded as data. A warning would still load that row, so a column whose values are mostly typed is now refused, with `--text` as
   the remedy. The cost is one option for house numbers such as `12a`. Codes with leading zeros stay text without it.
 - **The widest row chose the delimiter.** In `name,note` / `y,"red, green, blue"` the second row has three fields under `, ` and became
-  the header: the import succeeded with 0 rows. The delimiter is now the one under which most sampled rows have the header's width.
+  the header: the import succeeded with 0 rows. The delimiter is now the one under which most sampled rows have the header's width, and a tie is refused.
 
 Four variants still differ, each keeping the value as it is written: exponents, `1.0` for a whole number, spreadsheet date serials, and `$` in every cell.
 A file that has a space after a comma only before unquoted values is refused, with a message that does not name that cause.

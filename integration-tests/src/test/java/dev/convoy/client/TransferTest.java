@@ -114,6 +114,17 @@ class TransferTest {
   }
 
   @Test
+  void refusesAFileThatTwoDelimitersFitEquallyWell() throws Exception {
+    byte[] content = "Name, Vorname;Betrag\nA, B;15\nC, D;25\n".getBytes(UTF_8);
+    assertThat(importFile("import_new.csv", content).output())
+        .contains("the separator is unclear", "--delimiter");
+
+    importFile("import_new.csv", content, "--delimiter=;").getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM import_new ORDER BY 2"))
+        .containsExactly("A, B|15", "C, D|25");
+  }
+
+  @Test
   void createsATableWithInferredTypes() throws Exception {
     String output =
         importFile(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -209,8 +210,9 @@ final class CsvFile implements TableFile {
    */
   private Optional<Header> findHeader(ToLongFunction<List<String>> scorer, Comparator<Header> order)
       throws IOException {
-    Header best = null;
+    List<Header> candidates = new ArrayList<>();
     IllegalArgumentException firstFailure = null;
+
     for (String delimiter :
         options.delimiter == null
             ? DELIMITERS
@@ -223,17 +225,31 @@ final class CsvFile implements TableFile {
           rows.add(row);
         }
         Header candidate = findBestRow(delimiter, rows, scorer);
-        if (candidate != null && (best == null || order.compare(candidate, best) > 0)) {
-          best = candidate;
+        if (candidate != null) {
+          candidates.add(candidate);
         }
       } catch (IllegalArgumentException failure) {
         firstFailure = Objects.requireNonNullElse(firstFailure, failure);
       }
     }
-    if (best == null && firstFailure != null) {
+    if (candidates.isEmpty() && firstFailure != null) {
       throw firstFailure;
     }
-    return Optional.ofNullable(best);
+    Optional<Header> best = candidates.stream().reduce(BinaryOperator.maxBy(order));
+    best.ifPresent(chosen -> rejectTie(chosen, candidates, order));
+    return best;
+  }
+
+  private static void rejectTie(Header best, List<Header> candidates, Comparator<Header> order) {
+    for (Header other : candidates) {
+      if (order.compare(other, best) == 0
+          && other.delimiter().charAt(0) != best.delimiter().charAt(0)
+          && !other.row().getNames().equals(best.row().getNames())) {
+        throw new IllegalArgumentException(
+            "the separator is unclear: the header could be %s or %s; use --delimiter"
+                .formatted(best.row().getNames(), other.row().getNames()));
+      }
+    }
   }
 
   private static @Nullable Header findBestRow(
