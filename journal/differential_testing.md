@@ -86,4 +86,7 @@ The wrong answers were in the functions around subqueries, found by 286 further 
 | `to_date('2015 366', 'YYYY DDD')`, `string_to_table(s, NULL)`, `round` beyond 2,000 digits, `\"` in a number template | A wrong value | Fixed |
 | `MSK` from 2011 to 2014; `B.C.` and a lone `TZM` in `to_timestamp`; `to_char` of a float beyond 15 digits or with `FM999.`; capture groups under nested lazy quantifiers | A different value | Open |
 
+The first fix for the longest alternative tried every later end of the match. That was quadratic for `(?:error|warn): (.*);`, and failed on 20 kB.
+It now runs only if the literal prefixes of two alternatives overlap, and for at most a million steps.
+
 The other differences in those files depend on the order of tied or unsorted rows, or are at the limits of numeric (`10.0 ^ -2147483648`).

@@ -13,6 +13,10 @@ import java.util.regex.PatternSyntaxException;
 /** A PostgreSQL regular expression, translated to {@link Pattern}, with a bound on backtracking. */
 final class Regex {
   private static final long MAX_STEP_COUNT = 200_000_000;
+
+  /** The search for a longer match is quadratic, so it ends after this many steps on one text. */
+  private static final long MAX_EXTENSION_STEP_COUNT = 1_000_000;
+
   private static final Pattern BRACKET_ITEM = Pattern.compile("\\[:(\\w+):]|\\\\.|[\\[\\]&]");
   private static final Pattern TOKEN =
       Pattern.compile("\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^\\]])*+]|\\\\.|\\$|\\{(?!\\d)");
@@ -77,8 +81,9 @@ final class Regex {
                     "invalid regular expression option: \"" + flags.charAt(i) + "\"");
           };
     }
-    String operators = TOKEN.matcher(expression).replaceAll("_");
-    prefersLongest = operators.contains("|") && !LAZY_QUANTIFIER.matcher(operators).find();
+    String operators = TOKEN.matcher(expression).replaceAll(".");
+    prefersLongest =
+        RegexAlternatives.canOverlap(operators) && !LAZY_QUANTIFIER.matcher(operators).find();
     boolean isMultiline = (options & Pattern.MULTILINE) != 0;
     try {
       pattern =
@@ -99,14 +104,15 @@ final class Regex {
 
   /** Returns at most {@code limit} matches, in order. */
   List<MatchResult> findMatches(String text, int limit) {
+    BoundedText input = new BoundedText(text);
     return runMatcher(
-        text,
+        input,
         matcher -> {
           List<MatchResult> matches = new ArrayList<>();
           for (int start = 0;
               matches.size() < limit && start <= text.length() && matcher.find(start); ) {
             MatchResult match =
-                prefersLongest ? extendMatch(matcher, text.length()) : matcher.toMatchResult();
+                prefersLongest ? extendMatch(matcher, input) : matcher.toMatchResult();
             matches.add(match);
             boolean isEmpty = match.end() == match.start();
             start =
@@ -122,16 +128,13 @@ final class Regex {
   }
 
   boolean hasMatch(String text) {
-    return runMatcher(text, Matcher::find);
+    return runMatcher(new BoundedText(text), Matcher::find);
   }
 
-  private <T> T runMatcher(String text, Function<Matcher, T> search) {
+  private <T> T runMatcher(BoundedText text, Function<Matcher, T> search) {
     try {
       return search.apply(
-          pattern
-              .matcher(new BoundedText(text))
-              .useTransparentBounds(true)
-              .useAnchoringBounds(false));
+          pattern.matcher(text).useTransparentBounds(true).useAnchoringBounds(false));
     } catch (StackOverflowError e) {
       throw createTooComplex();
     }
@@ -142,9 +145,11 @@ final class Regex {
    * end.
    */
   @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
-  private static MatchResult extendMatch(Matcher matcher, int textLength) {
+  private static MatchResult extendMatch(Matcher matcher, BoundedText text) {
     MatchResult longest = matcher.toMatchResult();
-    for (int end = longest.end() + 1; end <= textLength; end++) {
+    for (int end = longest.end() + 1;
+        end <= text.length() && text.stepCount < MAX_EXTENSION_STEP_COUNT;
+        end++) {
       if (matcher.region(longest.start(), end).matches()) {
         longest = matcher.toMatchResult();
       } else if (!matcher.hitEnd()) {
