@@ -261,6 +261,19 @@ final class ReplicaSelector {
       }
       shardsByNode.computeIfAbsent(bestNodeId, _ -> new ArrayList<>()).add(shardIds.get(index));
     }
+    if (grantedNodeIds == null) {
+      ShardBalancer.balanceShards(
+          shardsByNode,
+          shardId ->
+              request.replicaNodeIds().apply(shardId).stream()
+                  .filter(
+                      nodeId ->
+                          transport.isReachable(nodeId)
+                              && getPenalty(nodeId, suspicions) == 0
+                              && !weights.isOverloaded(nodeId))
+                  .toList(),
+          fairShare);
+    }
     return shardsByNode;
   }
 
