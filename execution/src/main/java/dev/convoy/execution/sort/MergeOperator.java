@@ -6,65 +6,106 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Merges sorted inputs. */
+/** Merges sorted inputs in a tree of losers, which needs one comparison per row and level. */
 public final class MergeOperator implements BatchSource {
-  private final List<BatchSource> inputs;
+  private final Cursor[] cursors;
   private final RowOrder order;
   private final BatchBuilder output;
-  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>(this::compareCursors);
-  private boolean isStarted;
+  // The cursor that lost at each inner node. Node n has the children 2n and 2n + 1, and the leaves
+  // follow the inner nodes.
+  private final int[] losers;
+  private int winner = -1;
 
   public MergeOperator(List<BatchSource> inputs, List<SqlType> types, RowOrder order) {
-    this.inputs = inputs;
+    this.cursors = inputs.stream().map(Cursor::new).toArray(Cursor[]::new);
     this.order = order;
     this.output = new BatchBuilder(types);
+    this.losers = new int[cursors.length];
   }
 
   @Override
   public @Nullable Batch readBatch() {
-    if (!isStarted) {
-      isStarted = true;
-      inputs.forEach(input -> enqueue(new Cursor(input)));
+    if (cursors.length == 0) {
+      return null;
+    }
+    if (winner < 0) {
+      winner = buildTree(1);
     }
     output.clear();
-    while (!cursors.isEmpty() && output.getRowCount() < Batch.MAX_ROW_COUNT) {
-      Cursor first = cursors.remove();
-      Cursor second = cursors.peek();
-      int start = first.row;
-      int limit =
-          Math.min(first.batch.getRowCount(), start + Batch.MAX_ROW_COUNT - output.getRowCount());
-      do {
-        first.row++;
-      } while (first.row < limit && (second == null || compareCursors(first, second) <= 0));
-      output.appendRange(first.batch, start, first.row - start);
-      enqueue(first);
+    while (!cursors[winner].isEnded && output.getRowCount() < Batch.MAX_ROW_COUNT) {
+      appendRun();
     }
     return output.getRowCount() == 0 ? null : output.toBatch();
   }
 
   @Override
   public void close() {
-    inputs.forEach(BatchSource::close);
+    for (Cursor cursor : cursors) {
+      cursor.input.close();
+    }
   }
 
-  private int compareCursors(Cursor left, Cursor right) {
-    return order.compareRows(left.keys, left.row, right.keys, right.row);
-  }
-
-  private void enqueue(Cursor cursor) {
-    if (cursor.row == cursor.batch.getRowCount()) {
-      Batch next = cursor.input.readBatch();
-      if (next == null) {
+  /** Appends the rows of the winner's batch for as long as it wins, and finds the next winner. */
+  private void appendRun() {
+    Cursor cursor = cursors[winner];
+    int start = cursor.row;
+    int limit =
+        Math.min(cursor.batch.getRowCount(), start + Batch.MAX_ROW_COUNT - output.getRowCount());
+    while (++cursor.row < limit) {
+      replayWinner();
+      if (cursors[winner] != cursor) {
+        output.appendRange(cursor.batch, start, cursor.row - start);
         return;
       }
-      cursor.batch = next;
-      cursor.keys = order.getKeyVectors(next);
-      cursor.row = 0;
     }
-    cursors.add(cursor);
+    output.appendRange(cursor.batch, start, cursor.row - start);
+    refillCursor(cursor);
+    replayWinner();
+  }
+
+  /** Returns the winner of the subtree at {@code node}. */
+  private int buildTree(int node) {
+    if (node >= cursors.length) {
+      refillCursor(cursors[node - cursors.length]);
+      return node - cursors.length;
+    }
+    int left = buildTree(2 * node);
+    int right = buildTree(2 * node + 1);
+    boolean isRightFirst = isBefore(cursors[right], cursors[left]);
+    losers[node] = isRightFirst ? left : right;
+    return isRightFirst ? right : left;
+  }
+
+  private void replayWinner() {
+    int candidate = winner;
+    for (int node = (candidate + cursors.length) / 2; node > 0; node /= 2) {
+      int rival = losers[node];
+      if (isBefore(cursors[rival], cursors[candidate])) {
+        losers[node] = candidate;
+        candidate = rival;
+      }
+    }
+    winner = candidate;
+  }
+
+  private boolean isBefore(Cursor left, Cursor right) {
+    return !left.isEnded
+        && (right.isEnded || order.compareRows(left.keys, left.row, right.keys, right.row) < 0);
+  }
+
+  private void refillCursor(Cursor cursor) {
+    while (!cursor.isEnded && cursor.row == cursor.batch.getRowCount()) {
+      Batch next = cursor.input.readBatch();
+      if (next == null) {
+        cursor.isEnded = true;
+      } else {
+        cursor.batch = next;
+        cursor.keys = order.getKeyVectors(next);
+        cursor.row = 0;
+      }
+    }
   }
 
   private static final class Cursor {
@@ -72,6 +113,7 @@ public final class MergeOperator implements BatchSource {
     Batch batch = new Batch(0);
     FlatVector[] keys = new FlatVector[0];
     int row;
+    boolean isEnded;
 
     Cursor(BatchSource input) {
       this.input = input;

@@ -95,6 +95,25 @@ class OrderedOperatorsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 7, 64})
+  void mergeMatchesComparator(int inputCount) {
+    List<List<List<Object>>> inputs = new ArrayList<>();
+    for (int i = 0; i < inputCount; i++) {
+      inputs.add(
+          createRows(i % 3 == 2 ? 0 : 5000 / (i + 1), i).stream().sorted(COMPARATOR).toList());
+    }
+
+    BatchSource merged =
+        new MergeOperator(
+            inputs.stream().map(OrderedOperatorsTest::createSource).toList(),
+            ColumnLayout.getTypes(LAYOUT),
+            new RowOrder(LAYOUT, ORDER));
+
+    assertThat(readRows(merged))
+        .isEqualTo(inputs.stream().flatMap(List::stream).sorted(COMPARATOR).toList());
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1 << 10, 1 << 30})
   void sortMatchesComparator(long memoryLimit) {
     List<List<Object>> rows = createRows(80_000, 1);
