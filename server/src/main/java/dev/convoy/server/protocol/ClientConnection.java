@@ -109,7 +109,7 @@ final class ClientConnection {
 
   private void runSession(StartupParameters parameters, int minorVersion) throws IOException {
     MessageReader reader = new MessageReader(socket.getInputStream());
-    MessageWriter writer = new MessageWriter(socket.getOutputStream());
+    MessageWriter writer = new MessageWriter(new CoalescingOutput(socket));
     if (minorVersion > 0 || !parameters.getProtocolOptions().isEmpty()) {
       writer.writeProtocolNegotiation(parameters.getProtocolOptions());
     }
