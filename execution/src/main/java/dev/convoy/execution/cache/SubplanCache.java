@@ -3,6 +3,7 @@ package dev.convoy.execution.cache;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.exchange.WorkerLayout;
+import dev.convoy.execution.query.PeerReplies;
 import dev.convoy.execution.query.QueryRequest;
 import dev.convoy.execution.query.ShardOpener;
 import dev.convoy.plan.node.PlanNode;
@@ -12,14 +13,12 @@ import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.vector.VectorHasher;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * equals that of a cached result.
  */
 public final class SubplanCache {
-
-  private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(300);
 
   private final Transport transport;
   private final NodeCache cache;
@@ -83,16 +80,13 @@ public final class SubplanCache {
     SubplanDirectory.Lookup lookup =
         new SubplanDirectory.Lookup(
             cacheable.stream().map(Subplan::fingerprint).distinct().toList(), proposedLayout);
-    Optional<SubplanDirectory.Reply> answer =
-        waiter.await(
-            transport
-                .call(homeId, SubplanDirectory.LOOKUP, lookup, LOOKUP_TIMEOUT, counters)
-                .handle((reply, _) -> Optional.ofNullable(reply)));
-    if (answer.isEmpty()) {
-      transport.probe(homeId);
+    // A timeout would make a busy cluster lose its cache, and so become busier.
+    CompletableFuture<SubplanDirectory.Reply> answer =
+        transport.call(homeId, SubplanDirectory.LOOKUP, lookup, null, counters);
+    if (!PeerReplies.awaitAll(Map.of(homeId, answer), transport, waiter)) {
       return uncached;
     }
-    SubplanDirectory.Reply reply = answer.get();
+    SubplanDirectory.Reply reply = answer.join();
     List<Subplan> repeated =
         cacheable.stream()
             .filter(subplan -> reply.advice().containsKey(subplan.fingerprint()))

@@ -48,6 +48,7 @@ final class SubplanDirectory {
 
   private final Digest seed;
   private final LruMap<Digest, State> states;
+  private long lookupCount;
 
   /** {@code layout} holds the workers that the coordinator would choose without the cache. */
   record Lookup(List<Digest> fingerprints, WorkerLayout layout) {}
@@ -56,7 +57,8 @@ final class SubplanDirectory {
    * {@code advice} omits the subplans whose inputs are not worth checking. {@code holders} are the
    * workers that hold the pieces of its results.
    */
-  record Reply(Digest seed, Map<Digest, Advice> advice, @Nullable WorkerLayout holders) {}
+  record Reply(
+      Digest seed, long lookupNumber, Map<Digest, Advice> advice, @Nullable WorkerLayout holders) {}
 
   /**
    * What is known about one subplan.
@@ -77,9 +79,13 @@ final class SubplanDirectory {
     }
   }
 
-  /** What a query has learnt, by fingerprint. {@code seed} is the one from its lookup. */
+  /**
+   * What a query has learnt, by fingerprint. {@code seed} and {@code lookupNumber} are those of its
+   * lookup.
+   */
   record Report(
       Digest seed,
+      long lookupNumber,
       Map<Digest, Digest> inputDigests,
       Map<Digest, CachedResult> results,
       Set<Digest> rejected) {}
@@ -92,6 +98,7 @@ final class SubplanDirectory {
     boolean isRunning;
     int overlapCount;
     @Nullable Digest lastInputDigest;
+    long lastLookupNumber;
     long acceptanceNanos = System.nanoTime();
   }
 
@@ -139,7 +146,7 @@ final class SubplanDirectory {
                                 result.isReadableBy(holders == null ? lookup.layout() : holders))
                         .findFirst()
                         .orElse(null))));
-    return new Reply(seed, advice, holders);
+    return new Reply(seed, ++lookupCount, advice, holders);
   }
 
   /**
@@ -171,7 +178,11 @@ final class SubplanDirectory {
         .forEach(
             (fingerprint, inputDigest) -> {
               State state = states.find(fingerprint);
-              if (state != null) {
+              // A slow query that reports its older inputs would count as two more changes.
+              if (state != null
+                  && (report.lookupNumber() >= state.lastLookupNumber
+                      || inputDigest.equals(state.lastInputDigest))) {
+                state.lastLookupNumber = Math.max(state.lastLookupNumber, report.lookupNumber());
                 state.volatility =
                     updateVolatility(state.volatility, state.lastInputDigest, inputDigest);
                 state.lastInputDigest = inputDigest;

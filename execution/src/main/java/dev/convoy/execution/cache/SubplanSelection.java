@@ -172,6 +172,7 @@ final class SubplanSelection {
             }
           });
     }
-    return new SubplanDirectory.Report(reply.seed(), inputDigests, results, rejected);
+    return new SubplanDirectory.Report(
+        reply.seed(), reply.lookupNumber(), inputDigests, results, rejected);
   }
 }

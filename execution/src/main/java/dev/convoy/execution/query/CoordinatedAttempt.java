@@ -91,7 +91,7 @@ final class CoordinatedAttempt implements BatchSource {
               : subplanCache.preparePlan(
                   request,
                   assignedLayout,
-                  holders -> selector.canReplaceWorkers(request, assignedLayout, holders),
+                  holders -> selector.isUsable(request, holders),
                   cacheCounters,
                   waiter);
     } catch (RuntimeException | Error e) {

@@ -11,13 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,23 +156,19 @@ final class ReplicaSelector {
   }
 
   /**
-   * Returns whether {@code replacement} may run a query instead of {@code assigned}: its nodes
-   * still hold their shards, and those that were not assigned are neither suspect nor overloaded.
+   * Returns whether the nodes of {@code layout} still hold their shards and are not suspect. Their
+   * load does not count, because computing a cached result again would add to it.
    */
-  boolean canReplaceWorkers(QueryRequest request, WorkerLayout assigned, WorkerLayout replacement) {
-    Set<Integer> assignedNodeIds =
-        assigned.workers().stream().map(WorkerLayout.Worker::nodeId).collect(Collectors.toSet());
-    return replacement.workers().stream()
+  boolean isUsable(QueryRequest request, WorkerLayout layout) {
+    return layout.workers().stream()
         .allMatch(
             worker ->
-                worker.shardIds().stream()
+                transport.isReachable(worker.nodeId())
+                    && getPenalty(worker.nodeId(), Map.of()) == 0
+                    && worker.shardIds().stream()
                         .allMatch(
                             shardId ->
-                                request.replicaNodeIds().apply(shardId).contains(worker.nodeId()))
-                    && (assignedNodeIds.contains(worker.nodeId())
-                        || (transport.isReachable(worker.nodeId())
-                            && getPenalty(worker.nodeId(), Map.of()) == 0
-                            && !weights.isOverloaded(worker.nodeId()))));
+                                request.replicaNodeIds().apply(shardId).contains(worker.nodeId())));
   }
 
   /** Returns the {@code replicas} that are not suspect, or all of them if each one is. */

@@ -11,10 +11,13 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
@@ -67,6 +70,39 @@ class AggregateBeforeSemiJoinTest {
     PlanNode rewritten = AggregateBeforeSemiJoin.rewritePlan(plan);
     assertThat(rewritten.getOutputColumns()).isEqualTo(plan.getOutputColumns());
     assertThat(rewritten.getInputs().getFirst()).isEqualTo(plan.withInputs(List.of(SCAN)));
+  }
+
+  @Test
+  void keepsJoinBelowSumThatMayOverflow() {
+    AggregateCall sum =
+        new AggregateCall(new Column(3, "sum", SqlType.DOUBLE), "sum", List.of(OTHER));
+    Aggregate plan =
+        new Aggregate(
+            createPlan(JoinKind.SEMI, Constant.TRUE, KEY).input(),
+            List.of(KEY),
+            List.of(sum),
+            true);
+    assertThat(AggregateBeforeSemiJoin.rewritePlan(plan)).isEqualTo(plan);
+  }
+
+  @Test
+  void removesDuplicatesOfScanBeforeExchange() {
+    Exchange exchange =
+        new Exchange(
+            0,
+            createPlan(JoinKind.SEMI, Constant.TRUE, KEY).input(),
+            new Placement.AllWorkers(),
+            new Routing.Broadcast());
+    PlanNode rewritten =
+        AggregateBeforeSemiJoin.rewritePlan(
+            new Aggregate(exchange, List.of(OTHER), List.of(), false));
+    PlanNode join = rewritten.getInputs().getFirst().getInputs().getFirst();
+    assertThat(join.getInputs().getFirst())
+        .isEqualTo(new Aggregate(SCAN, List.of(KEY, OTHER), List.of(), true));
+
+    Aggregate counting =
+        (Aggregate) createPlan(JoinKind.SEMI, Constant.TRUE, KEY).withInputs(List.of(exchange));
+    assertThat(AggregateBeforeSemiJoin.rewritePlan(counting)).isEqualTo(counting);
   }
 
   @Test

@@ -28,14 +28,14 @@ class SubplanDirectoryTest {
 
   private void reportInputs(Digest inputs) {
     directory.acceptReport(
-        new SubplanDirectory.Report(seed, Map.of(FINGERPRINT, inputs), Map.of(), Set.of()));
+        new SubplanDirectory.Report(seed, 1, Map.of(FINGERPRINT, inputs), Map.of(), Set.of()));
   }
 
   private void reportResult(int nodeId) {
     CachedResult result = new CachedResult(nodeId, INPUTS, createLayout(nodeId), null);
     directory.acceptReport(
         new SubplanDirectory.Report(
-            seed, Map.of(FINGERPRINT, INPUTS), Map.of(FINGERPRINT, result), Set.of()));
+            seed, 1, Map.of(FINGERPRINT, INPUTS), Map.of(FINGERPRINT, result), Set.of()));
   }
 
   @Test
@@ -76,11 +76,20 @@ class SubplanDirectoryTest {
   }
 
   @Test
+  void ignoresOlderInputsOfSlowQuery() {
+    reportResult(1);
+    directory.acceptReport(
+        new SubplanDirectory.Report(
+            seed, 0, Map.of(FINGERPRINT, new Digest(3, 3)), Map.of(), Set.of()));
+    assertThat(lookUp(1).advice().get(FINGERPRINT).lastInputDigest()).isEqualTo(INPUTS);
+  }
+
+  @Test
   void forgetsRejectedResult() {
     reportResult(1);
     directory.acceptReport(
         new SubplanDirectory.Report(
-            seed, Map.of(FINGERPRINT, INPUTS), Map.of(), Set.of(FINGERPRINT)));
+            seed, 1, Map.of(FINGERPRINT, INPUTS), Map.of(), Set.of(FINGERPRINT)));
     assertThat(lookUp(1).advice().get(FINGERPRINT).result()).isNull();
   }
 }
