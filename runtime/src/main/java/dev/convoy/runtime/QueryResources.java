@@ -21,7 +21,7 @@ public final class QueryResources implements AutoCloseable {
   // postpones a query by this factor. Short queries overtake long ones, and none starves.
   private static final int POSTPONEMENT_FACTOR = 12;
   private static final long CPU_ALLOWANCE_NANOS = 25_000_000;
-  private static final long SINGLE_CORE_ALLOWANCE_NANOS = 250_000_000;
+  private static final long SINGLE_CORE_ALLOWANCE_NANOS = 500_000_000;
   private static final long MAX_GUARANTEED_BYTES = 1 << 20;
 
   private final NodeResources node;

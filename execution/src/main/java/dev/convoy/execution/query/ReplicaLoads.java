@@ -25,7 +25,7 @@ final class ReplicaLoads {
   // Below this, fixed costs dominate, and a query says nothing about the speed of a node.
   private static final double MIN_WORK_NANOS = 4e6;
   // The CPU scheduler lets later queries overtake one that needs more.
-  private static final double MAX_WORK_NANOS = 250e6;
+  private static final double MAX_WORK_NANOS = 500e6;
   private static final double SLOWNESS_GAIN = 0.08;
   private static final double MAX_LOG_SAMPLE = 1.5;
   private static final double WORK_GAIN = 0.2;
