@@ -44,7 +44,22 @@ On one node at a million a day, the form took 0.3 to 0.7 s of operator time agai
 windows of 7 and 3 days too. Keyed by carrier the two tie. Keyed by customer, where most keys have one edge row per shard, it lost:
 1.4 to 2.2 s against 1.2 to 1.5 s, and the cost model picks it by 4%.
 
-On 64 workers it has three more stages, two of them on 10 workers, and the cost model prefers the self join by 6%.
+## On 192 machines
+
+Both forms ran on 2 TB, on 192 one-core machines, alternately and after 280 runs of warm-up. CPU is operator time.
+
+| Form | Idle | Streams, MB | Alone at 400 a minute: p50, p99, CPU |
+|---|---|---|---|
+| Self join | 336 ms, 6.1 s | 6,017, 100 | 779 ms, 1,736 ms, 8.6 s; 644 ms, 1,140 ms, 8.2 s |
+| `bounded_average` | 399 ms, 3.7 s | 4,063, 65 | 847 ms, 1,708 ms, 5.3 s; 1,041 ms, 3,565 ms, 5.7 s |
+
+The limits save a third of the CPU but are slower: they add three stages, and those on 10 workers queue. Some of those runs were
+also planned again. q02's own p99 is the figure that misses its target, so the self join stays the choice at that size. Before its
+code was compiled, the bounded form took 787 ms and 6.8 s.
+
+The cost model makes that choice for a wrong reason. It gives the collapsed rows the table's frequent key, 40%, where the busiest
+of 10 workers really gets 15%. With that estimate corrected it chose the slower form (1,191 against 1,403), so the correction was
+left out. It should come with a higher cost for serial narrow stages.
 
 ## Failures
 
@@ -53,8 +68,7 @@ On 64 workers it has three more stages, two of them on 10 workers, and the cost 
   query costs the same as the self join (5.0 to 7.8 s against 5.5 to 8.5 s).
 - Joining the totals before the range join was meant to put the undecided rows on 10 workers before their broadcast. The search
   then moved all edge rows to those workers. A relay through a few workers is now costed instead.
-- A cursor per key in `RangeCollapse` replaced batched binary searches. It is simpler, but gained nothing measurable: a quarter of
-  the rows leave their key's interval.
+- A cursor per key in `RangeCollapse` replaced batched binary searches. It is simpler, but gained nothing measurable.
 - A partial top-1 with a table that fits the cache, and that passes other keys through, saved 1.9 s in that operator. It sent 13.1
   million rows instead of 9.3, and q13 took 6.6 s instead of 5.9. Removed.
 
@@ -73,3 +87,5 @@ of 680 and 536 MB.
 - q13 moves 9.3 million candidates, one for each customer and shard.
 - The self join's busiest worker gets 1.7 times the mean, because the buckets of frequent keys are placed by hash.
 - An unbounded lookup cannot stop early while one outer row has no predecessor.
+- From 100,000 to 1,000,000 shipments a day, q10 grows 13 to 21-fold, from 8 ms. The cause was not profiled.
+- Three ranges, a range under `GROUP BY`, and `LIMIT n > 1` or a percentile with `<>` still test every pair of a key.
