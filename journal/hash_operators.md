@@ -84,6 +84,8 @@ parent. The load average was 75 to 150.
 `BypassJoin` came later. It takes q10 from 3,314 streams to 1,866, from 32 to 28 MB, and the rows of its busiest join worker from
 2.2 to 1.0 times the mean. Its CPU time was not compared.
 
+- On one node with a million shipments a day, q10 first built its hash table on the 247,000 undecided rows. Charging the left build of
+  an outer join twice gave 76, 77 and 54 ms instead of 97, 96 and 80. Without `BypassJoin` it took 74, 64 and 63 there.
 - First estimates of these gains were up to twice as high, because the baseline had run only 5 to 13 times and was not fully compiled.
 - q03 and q05 did not gain. q03 spends 72% of its time in the scan. Direct addressing was expected to halve q01, but its profile is
   flat: 14% in updating states, 12% in allocating arrays, 17% in decoding.

@@ -40,3 +40,11 @@ Three nodes with two cores each on a busy machine, 5 million shipments a day; th
 
 The split shard is divided by row ids, because replicas need not have the same files. It did not shorten that 50 ms query on the busy
 machine.
+
+## One node with two shards
+
+The first three runs on a quiet machine (`974ab7e`, 3 replicas) had a busiest node above 1.5 times the mean in 48 of 198 cells with
+frequent keys, and in 6 of 33 with uniform keys, at most 1.86. The cells differed between runs, so the JIT compiler was suspected.
+The round-trip counts showed the cause: 26% to 46% of the queries ran on 11 nodes. The greedy choice of replicas ends with one node
+holding two shards when a replica position names a node twice. Ignoring the load weights did not help. With `ShardBalancer`, 200
+of 200 queries used all 12 nodes.

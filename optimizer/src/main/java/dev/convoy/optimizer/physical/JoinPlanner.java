@@ -263,6 +263,12 @@ public final class JoinPlanner {
                 + 2 * CostModel.getCopyWork(build.estimate)
             : CostModel.getLookupWork(build.estimate.rowCount(), entryCount, keyCount)
                 + CostModel.getInsertWork(build.estimate);
+    // The preserved rows of an outer join are chained by key, tracked and gathered, whereas as the
+    // probe side they pass through.
+    buildWork +=
+        buildsLeft && (kind == JoinKind.LEFT || kind == JoinKind.SINGLE)
+            ? CostModel.getInsertWork(build.estimate)
+            : 0;
     double probeWork =
         CostModel.getLookupWork(
             probe.estimate.rowCount() * effect.passFraction(),
