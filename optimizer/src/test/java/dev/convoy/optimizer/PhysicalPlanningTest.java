@@ -99,6 +99,22 @@ class PhysicalPlanningTest {
   }
 
   @Test
+  void mergesOverlappingRangesOfASelfJoinOnUniqueKeys() {
+    assertThat(
+            planner.explainQuery(
+                "SELECT count(*) FROM shipments s WHERE s.ship_date BETWEEN "
+                    + DAY
+                    + " - 9 AND "
+                    + DAY
+                    + " AND EXISTS (SELECT FROM shipments p WHERE p.tracking_code = s.tracking_code AND p.shipment_id <> s.shipment_id AND p.ship_date BETWEEN "
+                    + DAY
+                    + " - 10 AND "
+                    + DAY
+                    + " - 1)"))
+        .contains("key_hash", "where ship_date >= '2026-12-18' AND ship_date <= '2026-12-28'");
+  }
+
+  @Test
   void mergesSortedStreams() {
     assertThat(planner.explainQuery("SELECT shipment_id FROM shipments ORDER BY cost"))
         .containsPattern("Exchange merge.*\n *Sort");

@@ -1,8 +1,13 @@
 package dev.convoy.optimizer.memo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -12,7 +17,11 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,12 +88,59 @@ record FilteredScan(Scan scan, Expression predicate) {
           Expression first = getRestriction(ordinal, column);
           Expression second = other.getRestriction(ordinal, column);
           if (!first.equals(Constant.TRUE) && !second.equals(Constant.TRUE)) {
-            conjuncts.add(first.equals(second) ? first : new Or(List.of(first, second)));
+            conjuncts.add(first.equals(second) ? first : createDisjunction(column, first, second));
           }
         });
     return new FilteredScan(
         new Scan(scan.table(), List.copyOf(columns.values()), List.copyOf(columns.keySet())),
         Expressions.createConjunction(conjuncts));
+  }
+
+  /**
+   * Merges overlapping ranges. Histograms estimate one range, whereas a sample, which estimates a
+   * disjunction, misses a narrow one.
+   */
+  private static Expression createDisjunction(Column column, Expression first, Expression second) {
+    List<Constant> firstRange = findRange(first);
+    List<Constant> secondRange = findRange(second);
+    if (firstRange.isEmpty() || secondRange.isEmpty()) {
+      return new Or(List.of(first, second));
+    }
+    Comparator<Constant> order =
+        (left, right) ->
+            BoxedValues.compare(requireNonNull(left.value()), requireNonNull(right.value()));
+    if (order.compare(firstRange.getFirst(), secondRange.getLast()) > 0
+        || order.compare(secondRange.getFirst(), firstRange.getLast()) > 0) {
+      return new Or(List.of(first, second));
+    }
+    return new And(
+        List.of(
+            new Comparison(
+                ComparisonOperator.GREATER_OR_EQUAL,
+                column,
+                Collections.min(List.of(firstRange.getFirst(), secondRange.getFirst()), order)),
+            new Comparison(
+                ComparisonOperator.LESS_OR_EQUAL,
+                column,
+                Collections.max(List.of(firstRange.getLast(), secondRange.getLast()), order))));
+  }
+
+  /**
+   * Returns a lower and an upper bound, both inclusive, that {@code restriction} implies for its
+   * column; or none.
+   */
+  private static List<Constant> findRange(Expression restriction) {
+    Constant lower = null;
+    Constant upper = null;
+    for (Expression conjunct : Expressions.getConjuncts(restriction)) {
+      if (conjunct instanceof Comparison(ComparisonOperator operator, Column column, Constant bound)
+          && bound.value() != null
+          && column.type().getPhysicalType() == PhysicalType.LONG) {
+        lower = operator.isLowerBound() || operator == ComparisonOperator.EQUAL ? bound : lower;
+        upper = operator.isUpperBound() || operator == ComparisonOperator.EQUAL ? bound : upper;
+      }
+    }
+    return lower == null || upper == null ? List.of() : List.of(lower, upper);
   }
 
   /**
