@@ -17,6 +17,9 @@ final class Regex {
   /** The search for a longer match is quadratic, so it ends after this many steps on one text. */
   private static final long MAX_EXTENSION_STEP_COUNT = 1_000_000;
 
+  /** Raises that limit, so that a long text with many short matches does not reach it. */
+  private static final long EXTENSION_STEPS_PER_CHARACTER = 16;
+
   private static final Pattern BRACKET_ITEM = Pattern.compile("\\[:(\\w+):]|\\\\.|[\\[\\]&]");
   private static final Pattern TOKEN =
       Pattern.compile("\\[\\^?+]?+(?:\\[:\\w+:]|\\\\.|[^\\]])*+]|\\\\.|\\$|\\{(?!\\d)");
@@ -147,8 +150,9 @@ final class Regex {
   @SuppressWarnings("JdkObsolete") // Only hitEnd tells whether more input could match.
   private static MatchResult extendMatch(Matcher matcher, BoundedText text) {
     MatchResult longest = matcher.toMatchResult();
+    long maxStepCount = MAX_EXTENSION_STEP_COUNT + EXTENSION_STEPS_PER_CHARACTER * text.length();
     for (int end = longest.end() + 1;
-        end <= text.length() && text.stepCount < MAX_EXTENSION_STEP_COUNT;
+        end <= text.length() && text.stepCount < maxStepCount;
         end++) {
       if (matcher.region(longest.start(), end).matches()) {
         longest = matcher.toMatchResult();
