@@ -86,6 +86,8 @@ parent. The load average was 75 to 150.
 
 - On one node with a million shipments a day, q10 first built its hash table on the 247,000 undecided rows. Charging the left build of
   an outer join twice gave 76, 77 and 54 ms instead of 97, 96 and 80. Without `BypassJoin` it took 74, 64 and 63 there.
+- At 2 TB, q11's disjunction of two date ranges was estimated on the 2,048-row sample: 1.4 million rows instead of 55 million, so its
+  exchange went to 10 workers. Overlapping ranges are now merged, and estimated by the histogram.
 - First estimates of these gains were up to twice as high, because the baseline had run only 5 to 13 times and was not fully compiled.
 - q03 and q05 did not gain. q03 spends 72% of its time in the scan. Direct addressing was expected to halve q01, but its profile is
   flat: 14% in updating states, 12% in allocating arrays, 17% in decoding.

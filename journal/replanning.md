@@ -48,3 +48,7 @@ frequent keys, and in 6 of 33 with uniform keys, at most 1.86. The cells differe
 The round-trip counts showed the cause: 26% to 46% of the queries ran on 11 nodes. The greedy choice of replicas ends with one node
 holding two shards when a replica position names a node twice. Ignoring the load weights did not help. With `ShardBalancer`, 200
 of 200 queries used all 12 nodes.
+
+## Open
+
+On 192 nodes some executions of q06 and q07 were planned again. That was not reproduced, and its cause is unknown.
