@@ -63,7 +63,9 @@ mix, and q02 on the last day 16%. q04 and q09 read all invoices under a runtime 
 The first version refused the holders of a result if one of their nodes was much busier than the median. On 192 nodes (1450ce1)
 the cache cut q01 from 2.6 to 0.82 core-seconds at 2,000 a minute, but only to 1.78 at 6,000, where 3,600 a minute were
 answered. At saturation some node among 64 is nearly always that busy, and each miss adds load. That rule and a timeout of the
-lookup were removed together; the cause was inferred from the code, and not reproduced.
+lookup were removed together; the cause was inferred from the code, and not isolated. Afterwards (ecb6deb) q01 took 0.85 at
+6,000 a minute, and about 5,000 were answered. The target of 12,000 is out of reach there: it allows 0.5 core-seconds a query,
+and the one query in ten that reads an old day, which nothing has cached, takes about 0.3 of that.
 
 ### Checks
 
