@@ -221,9 +221,16 @@ public final class RunningReplica<S extends ReplicatedState> {
       // JRaft refuses pre-votes while it still trusts its leader.
       node.forgetLeader();
     }
-    CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
-    applier.commitAwaitedEntries();
-    return reply;
+    try {
+      CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
+      applier.commitAwaitedEntries();
+      return reply;
+    } catch (IllegalStateException e) {
+      if (node.getNodeState().isActive()) {
+        throw e;
+      }
+      return fail("is stopping its replica of");
+    }
   }
 
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
