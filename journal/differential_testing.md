@@ -38,6 +38,8 @@ Three nodes and eight shards, against PostgreSQL 15.
 | 700 | up to 6,000 | No mismatch; 280 skipped |
 | 12,000, later code | up to 288 | No wrong answer; 185 skipped; 1 exceeded 20 s |
 | 2,000, later code | up to 6,000 | No wrong answer; 487 skipped; 5 exceeded 20 s |
+| 90,000, on four commits up to ae9bfe6 | up to 24 | No mismatch; one skipped at an internal error of PostgreSQL |
+| 6,000 on commit 0ee6337 | up to 288 | No mismatch and no timeout; 92 skipped |
 
 - **PostgreSQL was wrong once.** For `(b.k = ANY (ARRAY(SELECT ...)))::integer >= 0` above a left join it drops the
   NULL-extended rows, although its select list shows the condition as true for an empty array. The generator now wraps that operand in `coalesce`.

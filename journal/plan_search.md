@@ -90,6 +90,34 @@ tracking code over five days.
 In the worst row, 1.52, `auto` runs the same form as the fastest column. With one outer row on the shard key the constant
 propagates and no subquery remains. Two earlier sweeps under a higher load had worst rows of 1.45 and 1.65.
 
+The 1.52 was noise: one form took 4 and 2 ms on an overloaded machine. `bench/sweep_outer_size.py` repeats the sweep with the median of 11
+alternating runs, here on a quiet 32-core machine. With the optimizer's costs unchanged, the worst rows of three sweeps were 1.17, 1.26 and 1.28. After the
+changes to range joins, skew and costs (commit b5bc052) they were 1.13, 1.26 and 1.18. This is the second of those:
+
+| Subquery | Outer rows | auto | batched_apply | magic_set | unnest | Chosen | auto / best |
+|---|---|---|---|---|---|---|---|
+| customer | 1 | 12.2 | 11.0 | 21.9 | 49.4 | batched_apply | 1.11 |
+| customer | 100 | 17.1 | 17.9 | 36.1 | 48.2 | batched_apply | 0.96 |
+| customer | 10,000 | 23.5 | 23.4 | 35.0 | 48.2 | batched_apply | 1.01 |
+| customer | 100,000 | 29.2 | 28.3 | 39.6 | 45.0 | batched_apply | 1.03 |
+| customer | 1,000,000 | 43.8 | 44.3 | 44.1 | 50.9 | batched_apply | 0.99 |
+| customer | 5,000,000 | 60.4 | 69.3 | 69.1 | 61.5 | unnest | 0.98 |
+| invoices | 1 | 2.5 | 3.1 | 2.6 | 2.5 | - | 1.00 |
+| invoices | 100 | 5.7 | 5.5 | 4.7 | 4.5 | unnest | 1.26 |
+| invoices | 10,000 | 4.9 | 5.6 | 5.9 | 4.6 | unnest | 1.07 |
+| invoices | 100,000 | 7.7 | 9.2 | 9.1 | 7.0 | unnest | 1.10 |
+| invoices | 1,000,000 | 25.5 | 32.5 | 32.1 | 24.0 | unnest | 1.06 |
+| invoices | 5,000,000 | 150.7 | 203.2 | 201.2 | 149.9 | unnest | 1.00 |
+| tracking | 1 | 5.1 | 4.3 | 34.3 | 33.6 | batched_apply | 1.19 |
+| tracking | 100 | 9.2 | 8.3 | 46.8 | 51.7 | batched_apply | 1.10 |
+| tracking | 10,000 | 30.9 | 30.8 | 51.4 | 53.6 | batched_apply | 1.00 |
+| tracking | 100,000 | 41.7 | 40.9 | 62.4 | 54.3 | batched_apply | 1.02 |
+| tracking | 1,000,000 | 75.3 | 138.2 | 110.7 | 77.4 | unnest | 0.97 |
+| tracking | 5,000,000 | 158.7 | 507.6 | 308.4 | 164.6 | unnest | 0.96 |
+
+The same changes enlarged the search for six nested `EXISTS` from 1,975 to 4,929 tasks, and its time from 23 to 85 ms (on different machines).
+The cause has not been isolated.
+
 ## Frequent keys
 
 12 one-core nodes on one machine, 5.6 million rows, with uniform lanes and with 40% and 90% of the rows on one lane. Answers
