@@ -216,21 +216,18 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   private CompletableFuture<RaftProtocol.Reply> dispatch(RaftProtocol.Call call) {
+    // JRaft would let a leadership transfer start an election on a node that has shut down.
+    if (!node.getNodeState().isActive()) {
+      return fail("is stopping its replica of");
+    }
     if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE
         && !host.getTransport().isReachable(PeerIds.toNodeId(node.getLeaderId()))) {
       // JRaft refuses pre-votes while it still trusts its leader.
       node.forgetLeader();
     }
-    try {
-      CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
-      applier.commitAwaitedEntries();
-      return reply;
-    } catch (IllegalStateException e) {
-      if (node.getNodeState().isActive()) {
-        throw e;
-      }
-      return fail("is stopping its replica of");
-    }
+    CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
+    applier.commitAwaitedEntries();
+    return reply;
   }
 
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
