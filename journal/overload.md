@@ -29,4 +29,7 @@ was full, and could store a duplicate (fixed in 1af7f32).
 
 The rise was then 2.1 to 2.2-fold. The collector's log showed about 240 humongous regions and repeated concurrent cycles, from
 buffers of 65,536 rows; with 16,384 rows there are about 30. Also, a repeated `UPDATE` left fully deleted segments faster than
-one job a second dropped them, so one job now drops 64. These two changes were measured only together.
+one job a second dropped them, so one job now drops 64. These two changes were measured only together, and with other
+speed-ups (ec72a07): the p99 beside the `UPDATE` fell from 244 to 283 ms to 155 to 217 ms. The p99 without it fell too, so the rise
+is 1.7, 2.3 and 1.9-fold. The gateway still allocated about 800 MB per statement on the busy machine, where young collections took
+14 to 45 ms; those pauses are the likely remainder.
