@@ -79,6 +79,43 @@ With 8 MB of read-ahead, opening a segment read the whole file. Two of ten colum
 
 The last reads a fifth of the bytes, which matters more than the time where the data exceeds the page cache.
 
+That measurement had no filter, and hid two faults. They showed on one full-size replica (1,900 days, 13,400 segments, one core).
+A range of up to 128 dates counted as a search for keys, so only the date column was prefetched, and the first block of every
+other column was faulted in page by page. And prefetching started at 64 kB boundaries, though a column of a small segment has about
+40 kB. A scan now treats keys as a search only where the segment's range has 1,024 values per key, prefetches by pages, and waits
+in `MADV_POPULATE_READ` without its CPU permit.
+
+| Evicted days, three alternating runs on a busy machine | Milliseconds holding the permit, before | After | Major faults | MB read |
+|---|---|---|---|---|
+| q01 | 214, 188, 184 | 87, 70, 99 | 518 to 2 | 19.6 to 7.5 |
+| q03 | 196, 158, 265 | 51, 49, 84 | 870 to 0 | 24.0 to 10.5 |
+| q06 | 94, 92, 124 | 54, 45, 79 | 188 to 2 | 6.3 to 2.4 |
+| q09 | 20, 21, 28 | 14, 12, 18 | 7 to 7 | 5.2 to 4.2 |
+
+The same days read again took 53 to 77 ms for q01 and 27 to 53 for q03. The three changes were not measured separately. Waiting on
+another thread was rejected: a cancelled scan could unmap the segment under it.
+
+## The warm scan of a full-size replica
+
+Scans are about a quarter of the mix's operator time there, and a quarter to a half of that is unpacking. Segment pruning, recent rows and
+merge planning were each below 1% of the node's CPU time. Little was gained:
+
+| Tried | Result |
+|---|---|
+| Gaps instead of row indexes when a filter removes at most 64 rows of a block | Three columns: 4.1 ns per row before; 2.3 to 3.1, 3.2 and 3.7 with 0.5%, 1.4% and 2.5% removed. Kept |
+| Runtime filters that collect 64 results in a mask, or write byte flags | 0.5 to 0.7 ns per row against 0.6 to 0.9 at 0.1% matches, no gain at 12%, and up to twice as slow above. Dropped |
+| AVX2, 32-byte vectors, no alignment loop | Within the noise. Stripes have 48 to 410 values, so the loops around the vector loop probably take half of the time |
+| Merges that end between two days | Kept, not timed. Before, a merge held 2.5 days, so one day in five was divided |
+
+## Queries over the whole history
+
+Ending a semi or anti join once every key has matched was considered for first-time customers, and not built. The rarest customer
+appears once in 14 million shipments, so a replica's 148 million are almost read before all have matched, and one new customer
+prevents the end. A shrinking runtime filter would save only the aggregate's lookups, which direct indexing has since made cheap.
+
+`ORDER BY shipped_at DESC LIMIT 10` took over 5 s on the replica and `max(ship_date)` 750 ms. With `TopKeyBound` and the newest
+segments first they take 33 and 19 ms.
+
 ## Compaction
 
 Replicas must hold identical files, so that catching up transfers only what is missing, but the apply thread must not
@@ -113,4 +150,11 @@ The tokenizer searched for one separator at a time, and each search waited for t
 of a 16 kB window in a vectorized loop, parsing column by column, and parsing short numbers without branches took the
 parser, with the other code in `types`, from 3.1 to 2.1 times the cost of encoding in the same profile. Rows with quotes or escapes, and any error, take
 the row-by-row path. One replica loads 120 to 150 MB per core-second once warm, and about 70 while the JIT is busy.
-The largest part of encoding is now the distinct-count sketch, about a quarter.
+
+The distinct-count sketch was a quarter of encoding. Computing its hash in vectorized loops, and passing on only the values that may
+raise a register, took it from 11.2 to 1.7-2.3 ns per distinct value with identical bytes. As one loop the JIT did not vectorize it,
+and nothing was gained. Reserving a write buffer's final size at a quarter full, and 64 kB socket reads, were measured together:
+65-73 MB per core-second over three replicas before and 78-92 after, on a busy machine with input in key order.
+
+The profile is now flat. On the gateway, parsing takes 30%, encoding 23%, reading the socket 10% and buffers 7%. On a follower, 18%
+is checkpoints that write the chunks of unfinished payloads into their manifest; postponing those checkpoints was not tried.
