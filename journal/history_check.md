@@ -57,14 +57,19 @@ went through a killed driver, two killed nodes, an empty disk and a pause: 5,826
 
 ## Counts
 
-Clusters of 3, 4, 5 and 10 nodes on one busy machine, with about 60 writes and 30 reads a second:
+Clusters of 3, 4, 5 and 10 nodes on one busy machine:
 
 | Code | Faults | Reads | Commits | Result |
 |---|---|---|---|---|
-| After the fixes of all rows above but the first | 1,222 | 189,691 | 300,349 | The two losses of the first row, both on 5 nodes; no other violation |
+| Before 69f6e1e | 1,222 | 189,691 | 300,349 | The two losses of the first row, both on 5 nodes; no other violation |
+| From 69f6e1e to the fixes above, and after them | About 1,000 | | | The replica that never caught up (seed 5501, 4 nodes, TLS; not run again); no other violation |
+| 4c3b9cb: 5 nodes, seeds 7000, 7001, 7010, 7011 and so on to 7111, each run once | 1,008 | 57,970 | 96,165 | No violation |
 
-Those losses need a replica to move in the second after a node is killed, and then a lost disk. The fix of the gate has unit tests and
-only a short directed run (`--nodes 5 --kinds long_pause,restart_cluster_with_lost_disk`); a run of 1,000 faults on it is still due.
-The longest time without a commit during a fault of one node was typically 2 to 3 s, and 3.5 s at worst outside those two runs.
+The last run had 12 checks in parallel, three of them with TLS, at a load average of about 370 on 32 cores. That cut the workload to a third.
+In 10 of its 24 clusters, a kill or pause stopped commits for over 3 s, at worst 3.9 s; other faults of one node for up to 4.4 s. Starvation
+is the likely cause, but those gaps were not analysed. At load averages up to 150, the worst kill or pause took 2.4 s.
 
-Not covered: power loss (a killed process keeps its page cache), overlapping faults beyond the listed combinations, TLS between nodes, and the release of memory by failed queries.
+The benchmark at 2,000 queries a minute ran twice through a pause and a kill of the metadata leader and of another node, without an error.
+The first time, at a load average of 110 to 155, dashboard p99 was 1,422, 403, 4,062 and 1,779 ms. The second time, at 55 to 75, it was 1,001, 206, 1,257 and 187 ms.
+
+Power loss was checked at 60be93b, on 66 virtual machines. Not covered: overlapping faults beyond the listed combinations.
