@@ -24,6 +24,9 @@ The runs below used 63 data nodes, 21 shards with 3 replicas, and 1,640,000 ship
 
 The gain is small in typical runs; it removed the one bad run of three. Near saturation, the choice of replicas cannot help.
 
+A node that was no candidate for 100 queries starts again at the highest slowness, because it may run uncompiled code. That rule was
+not measured by itself, and it is not enough: at 2 TB, the 10 s in which a replaced node began to serve had a p99 of 5.0 s.
+
 ## The cost of a message
 
 One data node's CPU was measured while a single connection repeated one template on 64 nodes, less the idle node's CPU.
