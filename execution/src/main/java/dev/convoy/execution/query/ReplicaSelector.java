@@ -163,8 +163,7 @@ final class ReplicaSelector {
     return layout.workers().stream()
         .allMatch(
             worker ->
-                transport.isReachable(worker.nodeId())
-                    && getPenalty(worker.nodeId(), Map.of()) == 0
+                isHealthy(worker.nodeId(), Map.of())
                     && worker.shardIds().stream()
                         .allMatch(
                             shardId ->
@@ -174,9 +173,7 @@ final class ReplicaSelector {
   /** Returns the {@code replicas} that are not suspect, or all of them if each one is. */
   private int[] listCandidates(List<Integer> replicas, Map<Integer, Integer> suspicions) {
     List<Integer> healthy =
-        replicas.stream()
-            .filter(nodeId -> transport.isReachable(nodeId) && getPenalty(nodeId, suspicions) == 0)
-            .toList();
+        replicas.stream().filter(nodeId -> isHealthy(nodeId, suspicions)).toList();
     return (healthy.isEmpty() ? replicas : healthy).stream().mapToInt(Integer::intValue).toArray();
   }
 
@@ -193,7 +190,7 @@ final class ReplicaSelector {
     }
     return request.replicaNodeIds().apply(0).reversed().stream()
         .mapToInt(Integer::intValue)
-        .filter(nodeId -> transport.isReachable(nodeId) && getPenalty(nodeId, Map.of()) == 0)
+        .filter(nodeId -> isHealthy(nodeId, Map.of()))
         .findFirst();
   }
 
@@ -260,11 +257,7 @@ final class ReplicaSelector {
           shardsByNode,
           shardId ->
               request.replicaNodeIds().apply(shardId).stream()
-                  .filter(
-                      nodeId ->
-                          transport.isReachable(nodeId)
-                              && getPenalty(nodeId, suspicions) == 0
-                              && !weights.isOverloaded(nodeId))
+                  .filter(nodeId -> isHealthy(nodeId, suspicions) && !weights.isOverloaded(nodeId))
                   .toList(),
           fairShare);
     }
@@ -292,6 +285,10 @@ final class ReplicaSelector {
                             .sum()))
             .orElseThrow();
     return (best % positionCount + ThreadLocalRandom.current().nextDouble()) / positionCount;
+  }
+
+  private boolean isHealthy(int nodeId, Map<Integer, Integer> suspicions) {
+    return transport.isReachable(nodeId) && getPenalty(nodeId, suspicions) == 0;
   }
 
   private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {
