@@ -7,7 +7,7 @@
   <packaging>pom</packaging>
   <name>Convoy</name>
   <modules>
-        <module>test-support</module>
+    <module>test-support</module>
     <module>types</module>
     <module>runtime</module>
     <module>parser</module>
@@ -16,6 +16,7 @@
     <module>storage</module>
     <module>transport</module>
     <module>execution</module>
+    <module>distributed</module>
     <module>cluster</module>
     <module>server</module>
     <module>bench</module>

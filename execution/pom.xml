@@ -23,10 +23,5 @@
       <artifactId>convoy-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>dev.convoy</groupId>
-      <artifactId>convoy-transport</artifactId>
-      <version>${project.version}</version>
-    </dependency>
   </dependencies>
 </project>

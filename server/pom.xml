@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>dev.convoy</groupId>
-      <artifactId>convoy-execution</artifactId>
+      <artifactId>convoy-distributed</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,7 +1,7 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.cluster.Transaction;
-import dev.convoy.execution.query.QueryExecution;
+import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;

@@ -1,6 +1,6 @@
 package dev.convoy.server.activity;
 
-import dev.convoy.execution.query.QueryStatistics;
+import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.types.SqlException;
 import java.time.Instant;

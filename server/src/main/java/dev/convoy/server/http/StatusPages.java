@@ -3,7 +3,7 @@ package dev.convoy.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.ClusterStatus;
-import dev.convoy.execution.query.QueryStatistics;
+import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.server.activity.SessionActivity;

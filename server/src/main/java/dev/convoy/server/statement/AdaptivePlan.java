@@ -1,6 +1,6 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.execution.query.Replanner;
+import dev.convoy.distributed.schedule.Replanner;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.feedback.ExchangeLimits;

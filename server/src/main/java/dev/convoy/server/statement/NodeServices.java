@@ -3,7 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
-import dev.convoy.execution.query.QueryCoordinator;
+import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;

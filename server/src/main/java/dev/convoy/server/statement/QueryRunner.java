@@ -1,9 +1,9 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.execution.query.QueryExecution;
-import dev.convoy.execution.query.QueryRequest;
-import dev.convoy.execution.query.QueryStatistics;
+import dev.convoy.distributed.coordinator.QueryExecution;
+import dev.convoy.distributed.coordinator.QueryStatistics;
+import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;

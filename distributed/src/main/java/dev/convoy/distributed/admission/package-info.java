@@ -1,0 +1,2 @@
+/** Limits the number of queries that run at once. */
+package dev.convoy.distributed.admission;

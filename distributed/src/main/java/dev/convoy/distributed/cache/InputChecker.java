@@ -1,0 +1,164 @@
+package dev.convoy.distributed.cache;
+
+import dev.convoy.distributed.schedule.PeerReplies;
+import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.execution.OperatorScanTask;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.storage.TableReader;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.TrafficCounters;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.io.RecordCodec;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The round of requests in which the workers' nodes compute the digests of scans, and confirm that
+ * they hold pieces.
+ */
+final class InputChecker {
+  private static final Endpoint<Request, Reply> CHECK =
+      new Endpoint<>("cache.check", TrafficClass.INTERACTIVE, Request.class, Reply.class);
+
+  private final Transport transport;
+  private final NodeResources resources;
+  private final ShardOpener shardOpener;
+  private final NodeCache cache;
+
+  /** The part of a request that is equal for all nodes. */
+  record Inputs(Digest seed, List<Scan> scans, EvaluationContext context) {}
+
+  /** {@code digests} has an element for each scan, which is null if the scan has no digest. */
+  record Reply(List<@Nullable Digest> digests, Set<Long> missingResultIds, long cpuNanos) {}
+
+  private record Request(
+      byte[] encodedInputs,
+      Map<Integer, byte[]> readTokens,
+      List<PieceDirective.PieceKey> pieces) {}
+
+  InputChecker(
+      Transport transport, NodeResources resources, ShardOpener shardOpener, NodeCache cache) {
+    this.transport = transport;
+    this.resources = resources;
+    this.shardOpener = shardOpener;
+    this.cache = cache;
+    transport.registerHandler(CHECK, (_, request) -> startCheck(request));
+  }
+
+  /**
+   * Returns the sums over all shards, or null if a node failed. {@code pieces} is keyed by node.
+   * Only the cancellation of {@code waiter} raises an error.
+   */
+  @Nullable Reply checkInputs(
+      Inputs inputs,
+      Map<Integer, List<PieceDirective.PieceKey>> pieces,
+      WorkerLayout layout,
+      QueryRequest query,
+      TrafficCounters counters,
+      TaskContext waiter) {
+    byte[] encodedInputs = RecordCodec.encodeSharing(inputs);
+    Map<Integer, CompletableFuture<Reply>> replies = new HashMap<>();
+    for (int nodeId : layout.getNodeIds(new Placement.AllWorkers())) {
+      Request request =
+          new Request(
+              encodedInputs,
+              query.getReadTokens(layout, nodeId),
+              pieces.getOrDefault(nodeId, List.of()));
+      replies.put(
+          nodeId,
+          nodeId == transport.getLocalNodeId()
+              ? startCheck(request)
+              : transport.call(nodeId, CHECK, request, null, counters));
+    }
+    return PeerReplies.awaitAll(replies, transport, waiter)
+        ? replies.values().stream()
+            .map(CompletableFuture::join)
+            .reduce(InputChecker::combineReplies)
+            .orElseThrow()
+        : null;
+  }
+
+  private static Reply combineReplies(Reply first, Reply second) {
+    List<@Nullable Digest> digests = new ArrayList<>();
+    for (int i = 0; i < first.digests().size(); i++) {
+      Digest left = first.digests().get(i);
+      Digest right = second.digests().get(i);
+      digests.add(left == null || right == null ? null : left.add(right));
+    }
+    Set<Long> missingResultIds = new HashSet<>(first.missingResultIds());
+    missingResultIds.addAll(second.missingResultIds());
+    return new Reply(digests, missingResultIds, first.cpuNanos() + second.cpuNanos());
+  }
+
+  private CompletableFuture<Reply> startCheck(Request request) {
+    return CompletableFuture.supplyAsync(() -> runCheck(request), Thread::startVirtualThread);
+  }
+
+  private Reply runCheck(Request request) {
+    Inputs inputs = RecordCodec.decode(request.encodedInputs(), Inputs.class);
+    Set<Long> missingResultIds =
+        request.pieces().stream()
+            .filter(piece -> cache.findPiece(piece) == null)
+            .map(PieceDirective.PieceKey::resultId)
+            .collect(Collectors.toSet());
+    Reply sum =
+        new Reply(Collections.nCopies(inputs.scans().size(), Digest.EMPTY), missingResultIds, 0);
+    ScanDigester digester = new ScanDigester(inputs.seed(), inputs.context(), cache);
+    Map<Integer, TableReader> readers = new HashMap<>();
+    try (QueryResources query = resources.openQuery(0)) {
+      // Opening a shard may block, so it precedes the permit.
+      request
+          .readTokens()
+          .forEach((shardId, token) -> readers.put(shardId, shardOpener.openShard(shardId, token)));
+      TaskContext task = query.createTask();
+      task.markUrgent();
+      try {
+        task.acquirePermit();
+        for (Map.Entry<Integer, TableReader> shard : readers.entrySet()) {
+          long startNanos = task.getCpuNanos();
+          List<@Nullable Digest> digests = new ArrayList<>();
+          inputs
+              .scans()
+              .forEach(
+                  scan ->
+                      digests.add(
+                          digestShard(digester, scan, shard.getKey(), shard.getValue(), task)));
+          sum = combineReplies(sum, new Reply(digests, Set.of(), task.getCpuNanos() - startNanos));
+        }
+      } finally {
+        task.releasePermit();
+      }
+    } finally {
+      readers.values().forEach(ShardOpener::closeShard);
+    }
+    return sum;
+  }
+
+  private static @Nullable Digest digestShard(
+      ScanDigester digester, Scan scan, int shardId, TableReader reader, TaskContext task) {
+    try {
+      Digest digest = digester.digestScan(scan, reader, new OperatorScanTask(task));
+      return digest == null ? null : digest.append(shardId);
+    } catch (SqlException _) {
+      // The filter also ran on deleted rows. The query itself raises any error that concerns it.
+      return null;
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.convoy.distributed.cache;
+
+import dev.convoy.types.vector.VectorHasher;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The rows and the digests that one node has cached. Thread-safe. */
+public final class NodeCache {
+  private static final int MIN_ENTRY_COUNT = 16;
+  private static final int ENTRY_OVERHEAD_BYTES = 512;
+  // The digests, the reductions and the directory each get one part in this many.
+  private static final int BOOKKEEPING_DIVISOR = 16;
+  // The data or the filter may change, so a measured reduction expires.
+  private static final long REDUCTION_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private final long capacityBytes;
+  private final LruMap<Object, Entry> rows;
+  private final LruMap<ReductionKey, Reduction> reductions;
+  private final LruMap<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> segmentDigests;
+  private final int[] requestedHashes = new int[1 << 14];
+
+  private record Entry(Object version, RecordedRows rows) {}
+
+  /** Row counts within a factor of four share a key. */
+  private record ReductionKey(AggregateFingerprint fingerprint, int sizeClass) {
+    static ReductionKey of(AggregateFingerprint fingerprint, long rowCount) {
+      return new ReductionKey(fingerprint, Long.numberOfLeadingZeros(rowCount) / 2);
+    }
+  }
+
+  private record Reduction(long rowsPerGroup, long nanos) {}
+
+  public NodeCache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    rows = new LruMap<>(capacityBytes - 3 * getBookkeepingBytes());
+    reductions = new LruMap<>(getBookkeepingBytes());
+    segmentDigests = new LruMap<>(getBookkeepingBytes());
+  }
+
+  /** Returns the size of the cached rows. */
+  public long getUsedBytes() {
+    return rows.getUsedBytes();
+  }
+
+  long getBookkeepingBytes() {
+    return capacityBytes / BOOKKEEPING_DIVISOR;
+  }
+
+  long getMaxEntryBytes() {
+    return capacityBytes / MIN_ENTRY_COUNT;
+  }
+
+  LruMap<ScanDigester.SegmentKey, ScanDigester.SegmentDigest> getSegmentDigests() {
+    return segmentDigests;
+  }
+
+  /** Returns the rows of {@code key}, if they were stored with an equal {@code version}. */
+  @Nullable RecordedRows findRows(Object key, Object version) {
+    Entry entry = rows.find(key);
+    return entry != null && entry.version().equals(version) ? entry.rows() : null;
+  }
+
+  /**
+   * Replaces any other version. {@code keyBytes} is the size of the variable parts of {@code key}
+   * and {@code version}.
+   */
+  void putRows(Object key, Object version, long keyBytes, RecordedRows recorded) {
+    rows.put(
+        key,
+        new Entry(version, recorded),
+        ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount());
+  }
+
+  @Nullable RecordedRows findPiece(PieceDirective.PieceKey key) {
+    return findRows(key, key);
+  }
+
+  void putPiece(PieceDirective.PieceKey key, RecordedRows piece) {
+    putRows(key, key, 0, piece);
+  }
+
+  /**
+   * Records a request for the entry with {@code hash}, and returns whether it was probably
+   * requested before.
+   */
+  boolean recordRequest(int hash) {
+    int slot = (int) VectorHasher.hashLong(hash) & (requestedHashes.length - 1);
+    // A lost update only changes when an entry is built.
+    boolean isRepeated = requestedHashes[slot] == hash;
+    requestedHashes[slot] = hash;
+    return isRepeated;
+  }
+
+  /** Records how much an aggregation reduced {@code rowCount} stored rows. */
+  void recordRowsPerGroup(AggregateFingerprint fingerprint, long rowCount, long rowsPerGroup) {
+    reductions.put(
+        ReductionKey.of(fingerprint, rowCount),
+        new Reduction(rowsPerGroup, System.nanoTime()),
+        2 * ENTRY_OVERHEAD_BYTES);
+  }
+
+  /**
+   * Returns what was recently recorded for a similar {@code rowCount}, or else the largest long.
+   */
+  long getRowsPerGroup(AggregateFingerprint fingerprint, long rowCount) {
+    Reduction reduction = reductions.find(ReductionKey.of(fingerprint, rowCount));
+    return reduction == null || System.nanoTime() - reduction.nanos() > REDUCTION_NANOS
+        ? Long.MAX_VALUE
+        : reduction.rowsPerGroup();
+  }
+}

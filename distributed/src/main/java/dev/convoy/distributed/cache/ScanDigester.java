@@ -1,0 +1,101 @@
+package dev.convoy.distributed.cache;
+
+import dev.convoy.plan.node.Scan;
+import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.ScanTask;
+import dev.convoy.storage.SplittableScan;
+import dev.convoy.storage.TableReader;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.BatchSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a digest of the rows that a scan returns from one shard, without reading most of them.
+ * Equal digests of one scan mean equal rows, on any replica and at any snapshot.
+ *
+ * <p>A lasting segment counts by its identity, minus its deleted rows. Recent rows and the small
+ * segments that they are compacted into count by their values. The digest therefore survives those
+ * compactions, writes outside the filter, and updates of columns that the scan does not return,
+ * whose delete and insert cancel out.
+ */
+final class ScanDigester {
+  private static final int ENTRY_BYTES = 512;
+
+  private final Digest seed;
+  private final EvaluationContext context;
+  private final LruMap<SegmentKey, SegmentDigest> segmentDigests;
+  private final RowDigester rowDigester;
+
+  /** {@code rows} identifies the rows as far as they are the same at every snapshot. */
+  record SegmentKey(
+      Digest seed, List<Integer> ordinals, String timeZone, SplittableScan.PartKey rows) {}
+
+  /** The digest that was last computed for a segment, and the exact rows that it stands for. */
+  record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {}
+
+  ScanDigester(Digest seed, EvaluationContext context, NodeCache cache) {
+    this.seed = seed;
+    this.context = context;
+    segmentDigests = cache.getSegmentDigests();
+    rowDigester = new RowDigester(seed);
+  }
+
+  /**
+   * Ignores the runtime filters of {@code scan}. Returns null if the scan includes uncommitted
+   * rows.
+   */
+  @Nullable Digest digestScan(Scan scan, TableReader reader, ScanTask task) {
+    ScanRequest request =
+        new ScanRequest(
+            scan.table(),
+            scan.columns(),
+            scan.ordinals(),
+            scan.outputCount(),
+            scan.filter(),
+            List.of(),
+            context);
+    try (BatchSource rows = reader.scan(request, task)) {
+      if (!(rows instanceof SplittableScan splittable)) {
+        return null;
+      }
+      Digest sum = Digest.EMPTY;
+      for (SplittableScan.Part part : splittable.detachParts(0)) {
+        sum = sum.add(digestPart(part, splittable, scan));
+      }
+      return sum.add(rowDigester.digestRows(rows));
+    }
+  }
+
+  private Digest digestPart(SplittableScan.Part part, SplittableScan shardScan, Scan scan) {
+    boolean countsByValues = part.isTransient() || part.hasLaterRows();
+    if (!countsByValues && !part.hasDeleteMarks()) {
+      return digestIdentity(part);
+    }
+    SplittableScan.PartKey rows = part.getKey();
+    SegmentKey key =
+        new SegmentKey(
+            seed,
+            scan.ordinals().subList(0, scan.outputCount()),
+            context.timeZone(),
+            rows.removeVisibility());
+    SegmentDigest cached = segmentDigests.find(key);
+    if (cached != null && cached.rows().equals(rows)) {
+      return cached.digest();
+    }
+    Digest digest =
+        countsByValues
+            ? rowDigester.digestRows(shardScan.openParts(List.of(part), false))
+            : digestIdentity(part)
+                .subtract(rowDigester.digestRows(shardScan.openDeletedRows(part)));
+    segmentDigests.put(key, new SegmentDigest(rows, digest), ENTRY_BYTES + rows.estimateBytes());
+    return digest;
+  }
+
+  private Digest digestIdentity(SplittableScan.Part part) {
+    // The complement keeps segments apart from rows, which start from the seed itself.
+    return new Digest(~seed.high(), ~seed.low())
+        .append(part.getSegmentId())
+        .append(part.getSegmentChecksum().hashCode());
+  }
+}

@@ -1,0 +1,252 @@
+package dev.convoy.distributed.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows, for the subplans of the queries whose <em>home</em> is this node, how often they are
+ * requested, how often their inputs change, and where their results are. All of it is a hint: a
+ * coordinator uses a result only after it has compared the digest of its inputs.
+ */
+final class SubplanDirectory {
+  static final Endpoint<Lookup, Reply> LOOKUP =
+      new Endpoint<>("cache.lookup", TrafficClass.INTERACTIVE, Lookup.class, Reply.class);
+  static final Endpoint<Report, Void> REPORT =
+      Endpoint.createOneWay("cache.report", TrafficClass.INTERACTIVE, Report.class);
+
+  /** The limit on a result from a coordinator, which the directory itself stores. */
+  static final long MAX_STORED_ROW_BYTES = 256 << 10;
+
+  // A subplan's volatility rises when its inputs have changed since the last request, and falls by
+  // one otherwise.
+  private static final int VOLATILITY_STEP = 2;
+  private static final int MAX_VOLATILITY = 8;
+  // At the highest volatility, only one request in this many checks the inputs.
+  private static final int SAMPLING_INTERVAL = 8;
+  // Executions that overlap would queue on the holders of one result, so it gets copies on other
+  // workers. Later the oldest
+  // copy is replaced now and then, which follows the changing load of the nodes.
+  private static final int MAX_COPY_COUNT = 3;
+  private static final int OVERLAPS_PER_NEW_COPY = 4;
+  private static final int OVERLAPS_PER_REPLACED_COPY = 64;
+  private static final long REJECTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final int STATE_BYTES = 256;
+  private static final int WORKER_BYTES = 64;
+
+  private final Digest seed;
+  private final LruMap<Digest, State> states;
+  private long lookupCount;
+
+  /** {@code layout} holds the workers that the coordinator would choose without the cache. */
+  record Lookup(List<Digest> fingerprints, WorkerLayout layout) {}
+
+  /**
+   * {@code advice} omits the subplans whose inputs are not worth checking. {@code holders} are the
+   * workers that hold the pieces of its results.
+   */
+  record Reply(
+      Digest seed, long lookupNumber, Map<Digest, Advice> advice, @Nullable WorkerLayout holders) {}
+
+  /**
+   * What is known about one subplan.
+   *
+   * @param isRejected whether its result was recently too large, incomplete or evicted
+   * @param result a result from a coordinator, or from the holders in the reply
+   */
+  record Advice(
+      long requestCount,
+      int volatility,
+      @Nullable Digest lastInputDigest,
+      boolean isRejected,
+      @Nullable CachedResult result) {
+    /** Returns whether a result for {@code inputDigest} is likely to be used again. */
+    boolean isWorthRecording(Digest inputDigest) {
+      return !isRejected
+          && updateVolatility(volatility, lastInputDigest, inputDigest) <= VOLATILITY_STEP;
+    }
+  }
+
+  /**
+   * What a query has learnt, by fingerprint. {@code seed} and {@code lookupNumber} are those of its
+   * lookup.
+   */
+  record Report(
+      Digest seed,
+      long lookupNumber,
+      Map<Digest, Digest> inputDigests,
+      Map<Digest, CachedResult> results,
+      Set<Digest> rejected) {}
+
+  private static final class State {
+    final List<CachedResult> results = new ArrayList<>();
+    long requestCount;
+    int volatility;
+    // Whether an execution has looked the subplan up and not reported yet.
+    boolean isRunning;
+    int overlapCount;
+    @Nullable Digest lastInputDigest;
+    long lastLookupNumber;
+    long acceptanceNanos = System.nanoTime();
+  }
+
+  SubplanDirectory(long capacityBytes) {
+    SecureRandom random = new SecureRandom();
+    seed = new Digest(random.nextLong(), random.nextLong());
+    states = new LruMap<>(capacityBytes);
+  }
+
+  synchronized Reply lookUp(Lookup lookup) {
+    Map<Digest, State> checked = new LinkedHashMap<>();
+    for (Digest fingerprint : lookup.fingerprints()) {
+      State state = states.find(fingerprint);
+      if (state == null) {
+        state = new State();
+        states.put(fingerprint, state, STATE_BYTES);
+      }
+      long requestCount = ++state.requestCount;
+      if (requestCount > 1
+          && (state.volatility < MAX_VOLATILITY || requestCount % SAMPLING_INTERVAL == 0)) {
+        state.overlapCount += state.isRunning ? 1 : 0;
+        state.isRunning = true;
+        checked.put(fingerprint, state);
+      }
+    }
+    WorkerLayout holders =
+        checked.values().stream()
+            .filter(state -> !state.results.isEmpty() && state.results.getFirst().layout() != null)
+            .findFirst()
+            .map(state -> selectHolders(state, lookup.layout()))
+            .orElse(null);
+    Map<Digest, Advice> advice = new HashMap<>();
+    checked.forEach(
+        (fingerprint, state) ->
+            advice.put(
+                fingerprint,
+                new Advice(
+                    state.requestCount,
+                    state.volatility,
+                    state.lastInputDigest,
+                    System.nanoTime() - state.acceptanceNanos < 0,
+                    state.results.stream()
+                        .filter(
+                            result ->
+                                result.isReadableBy(holders == null ? lookup.layout() : holders))
+                        .findFirst()
+                        .orElse(null))));
+    return new Reply(seed, ++lookupCount, advice, holders);
+  }
+
+  /**
+   * Returns the holders that are most similar to {@code proposed}, or null if a new copy is due.
+   */
+  private static @Nullable WorkerLayout selectHolders(State state, WorkerLayout proposed) {
+    WorkerLayout holders =
+        state.results.stream()
+            .map(result -> requireNonNull(result.layout()))
+            .max(Comparator.comparingInt(layout -> countCommonReplicas(layout, proposed)))
+            .orElseThrow();
+    if (countCommonReplicas(holders, proposed) < proposed.shardCount()
+        && state.overlapCount
+            >= (state.results.size() < MAX_COPY_COUNT
+                ? OVERLAPS_PER_NEW_COPY
+                : OVERLAPS_PER_REPLACED_COPY)) {
+      state.overlapCount = 0;
+      return null;
+    }
+    return holders;
+  }
+
+  synchronized void acceptReport(Report report) {
+    if (!report.seed().equals(seed)) {
+      return;
+    }
+    report
+        .inputDigests()
+        .forEach(
+            (fingerprint, inputDigest) -> {
+              State state = states.find(fingerprint);
+              // A slow query that reports its older inputs would count as two more changes.
+              if (state != null
+                  && (report.lookupNumber() >= state.lastLookupNumber
+                      || inputDigest.equals(state.lastInputDigest))) {
+                state.lastLookupNumber = Math.max(state.lastLookupNumber, report.lookupNumber());
+                state.volatility =
+                    updateVolatility(state.volatility, state.lastInputDigest, inputDigest);
+                state.lastInputDigest = inputDigest;
+                state.isRunning = false;
+                if (report.rejected().contains(fingerprint)) {
+                  state.acceptanceNanos = System.nanoTime() + REJECTION_NANOS;
+                  state.results.clear();
+                }
+                CachedResult result = report.results().get(fingerprint);
+                if (result != null) {
+                  addResult(state, result);
+                } else if (state.volatility == MAX_VOLATILITY) {
+                  state.results.clear();
+                }
+                states.put(
+                    fingerprint,
+                    state,
+                    STATE_BYTES
+                        + state.results.stream().mapToLong(SubplanDirectory::estimateBytes).sum());
+              }
+            });
+  }
+
+  private static void addResult(State state, CachedResult added) {
+    WorkerLayout layout = added.layout();
+    state.results.removeIf(
+        result ->
+            !result.inputDigest().equals(added.inputDigest())
+                || layout == null
+                || result.isReadableBy(layout));
+    state.results.addFirst(added);
+    if (state.results.size() > MAX_COPY_COUNT) {
+      state.results.removeLast();
+    }
+  }
+
+  private static int updateVolatility(int volatility, @Nullable Digest lastDigest, Digest digest) {
+    return Math.clamp(
+        volatility + (lastDigest == null || lastDigest.equals(digest) ? -1 : VOLATILITY_STEP),
+        0,
+        MAX_VOLATILITY);
+  }
+
+  private static long estimateBytes(CachedResult result) {
+    RecordedRows rows = result.rows();
+    WorkerLayout layout = result.layout();
+    return (rows == null ? 0 : rows.getByteCount())
+        + (layout == null ? 0 : (long) WORKER_BYTES * layout.workers().size());
+  }
+
+  /** Returns the number of shards that both layouts read on the same node. */
+  private static int countCommonReplicas(WorkerLayout first, WorkerLayout second) {
+    Map<Integer, Integer> nodeIds = new HashMap<>();
+    first
+        .workers()
+        .forEach(
+            worker -> worker.shardIds().forEach(shardId -> nodeIds.put(shardId, worker.nodeId())));
+    return second.workers().stream()
+        .mapToInt(
+            worker ->
+                (int)
+                    worker.shardIds().stream()
+                        .filter(shardId -> nodeIds.getOrDefault(shardId, 0) == worker.nodeId())
+                        .count())
+        .sum();
+  }
+}

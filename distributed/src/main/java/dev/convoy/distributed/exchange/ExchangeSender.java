@@ -1,0 +1,201 @@
+package dev.convoy.distributed.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.distributed.schedule.Fragment;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.EncodedBatchBuilder;
+import dev.convoy.types.vector.RowPartitioner;
+import dev.convoy.types.vector.ShardFunction;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Routes the rows of one worker's fragment to their receivers. */
+final class ExchangeSender {
+  // A receiver gets a batch when this many rows are waiting for it.
+  private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
+  // A trickle of rows to one receiver, which may have a LIMIT, is not held back for longer.
+  private static final long MAX_DELAY_NANOS = 100_000_000;
+
+  // From this size, a batch ends where its dictionary changes, instead of becoming flat.
+  private static final int MIN_ENCODED_ROW_COUNT = 256;
+
+  private final Fragment fragment;
+  private final int senderIndex;
+  private final WorkerLayout layout;
+  private final List<SqlType> types;
+  private final Map<Integer, OutboundStream> streams;
+  private final TaskContext task;
+  private final ByteWriter encoded = new ByteWriter();
+
+  /** {@code streams} is keyed by the receiving node. */
+  ExchangeSender(
+      Fragment fragment,
+      int senderIndex,
+      WorkerLayout layout,
+      Map<Integer, OutboundStream> streams,
+      TaskContext task) {
+    this.fragment = fragment;
+    this.senderIndex = senderIndex;
+    this.layout = layout;
+    this.types = ColumnLayout.getTypes(fragment.exchange().getOutputColumns());
+    this.streams = streams;
+    this.task = task;
+  }
+
+  /** Sends all of {@code input}, ends the streams, and returns the bytes sent to other nodes. */
+  long sendAll(BatchSource input) {
+    int[] receivers = layout.getWorkerIndexes(fragment.target());
+    if (fragment.exchange().routing() instanceof Routing.Hash hash && receivers.length > 1) {
+      sendPartitioned(input, hash.keys(), List.of(), false, receivers);
+    } else if (fragment.exchange().routing() instanceof Routing.SkewedHash skewed
+        && receivers.length > 1) {
+      sendPartitioned(
+          input,
+          List.of(skewed.key()),
+          skewed.frequentValues(),
+          skewed.replicatesFrequent(),
+          receivers);
+    } else {
+      sendToAll(input, receivers.length == 1);
+    }
+    task.await(
+        CompletableFuture.allOf(
+            streams.values().stream()
+                .map(OutboundStream::end)
+                .toArray(CompletableFuture<?>[]::new)));
+    return streams.values().stream().mapToLong(OutboundStream::getSentBytes).sum();
+  }
+
+  private void sendToAll(BatchSource input, boolean boundsDelay) {
+    BatchBuilder pending = new BatchBuilder(types);
+    long flushNanos = System.nanoTime();
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      if (batch.getRowCount() >= MIN_BATCH_ROW_COUNT) {
+        broadcastPending(pending);
+        broadcastBatch(batch);
+      } else {
+        pending.appendAll(batch);
+        if (pending.getRowCount() >= MIN_BATCH_ROW_COUNT) {
+          broadcastPending(pending);
+        }
+      }
+      if (boundsDelay && System.nanoTime() - flushNanos > MAX_DELAY_NANOS) {
+        broadcastPending(pending);
+        streams.values().forEach(stream -> stream.flushFrame(task));
+        flushNanos = System.nanoTime();
+      }
+    }
+    broadcastPending(pending);
+  }
+
+  private void broadcastPending(BatchBuilder pending) {
+    if (pending.getRowCount() > 0) {
+      broadcastBatch(pending.toBatch());
+      pending.clear();
+    }
+  }
+
+  private void broadcastBatch(Batch batch) {
+    encoded.clear();
+    for (OutboundStream stream : streams.values()) {
+      if (stream.isLocal()) {
+        stream.handOver(InboundStream.ALL_RECEIVERS, batch.copyEncoded(), () -> {}, task);
+        continue;
+      }
+      if (encoded.getSize() == 0) {
+        OutboundStream.encodeBatch(InboundStream.ALL_RECEIVERS, batch, encoded);
+      }
+      stream.sendEncoded(encoded, task);
+    }
+  }
+
+  /** Rows are frequent by their hash, so that both inputs of a join agree even on a collision. */
+  private void sendPartitioned(
+      BatchSource input,
+      List<Column> keys,
+      List<Constant> frequentValues,
+      boolean replicatesFrequent,
+      int[] receivers) {
+    long[] frequentHashes =
+        frequentValues.stream()
+            .mapToLong(value -> VectorHasher.hashValue(value.type(), value.value()))
+            .toArray();
+    int frequentPartition = receivers.length;
+    int ownPosition =
+        fragment.exchange().source().equals(fragment.target())
+            ? Arrays.stream(receivers).boxed().toList().indexOf(senderIndex)
+            : -1;
+    int spreadPosition = senderIndex;
+    int[] keyIndexes = ColumnLayout.getIndexes(fragment.exchange().getOutputColumns(), keys);
+    int[] bucketReceivers = layout.getBucketReceivers(fragment.target());
+    EncodedBatchBuilder[] builders = new EncodedBatchBuilder[receivers.length];
+    Arrays.setAll(builders, _ -> new EncodedBatchBuilder(types));
+    VectorHasher hasher = new VectorHasher();
+    RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
+    long[] hashes = new long[Batch.MAX_ROW_COUNT];
+    int[] partitions = new int[Batch.MAX_ROW_COUNT];
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      hasher.hashRows(batch, keyIndexes, hashes);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        partitions[row] =
+            bucketReceivers[ShardFunction.getShard(hashes[row], bucketReceivers.length)];
+      }
+      spreadPosition = ownPosition >= 0 ? ownPosition : (spreadPosition + 1) % receivers.length;
+      int destination = replicatesFrequent ? frequentPartition : spreadPosition;
+      for (long frequentHash : frequentHashes) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          partitions[row] = hashes[row] == frequentHash ? destination : partitions[row];
+        }
+      }
+      partitioner.partitionRows(partitions, batch.getRowCount());
+      for (int i = 0; i < receivers.length; i++) {
+        builders[i] = appendPartition(batch, partitioner, i, receivers[i], builders[i]);
+        builders[i] =
+            appendPartition(batch, partitioner, frequentPartition, receivers[i], builders[i]);
+      }
+    }
+    for (int i = 0; i < receivers.length; i++) {
+      if (builders[i].getRowCount() > 0) {
+        sendRows(receivers[i], builders[i]);
+      }
+    }
+  }
+
+  private EncodedBatchBuilder appendPartition(
+      Batch batch,
+      RowPartitioner partitioner,
+      int partition,
+      int receiverIndex,
+      EncodedBatchBuilder builder) {
+    int count = partitioner.getRowCount(partition);
+    if (count == 0) {
+      return builder;
+    }
+    EncodedBatchBuilder target =
+        builder.getRowCount() + count > Batch.MAX_ROW_COUNT
+                || (builder.getRowCount() >= MIN_ENCODED_ROW_COUNT && builder.losesEncoding(batch))
+            ? sendRows(receiverIndex, builder)
+            : builder;
+    target.appendSelected(batch, partitioner.getRows(), partitioner.getOffset(partition), count);
+    return target;
+  }
+
+  private EncodedBatchBuilder sendRows(int receiverIndex, EncodedBatchBuilder builder) {
+    return requireNonNull(streams.get(layout.getNodeId(receiverIndex)))
+        .sendRows(receiverIndex, builder, types, task);
+  }
+}

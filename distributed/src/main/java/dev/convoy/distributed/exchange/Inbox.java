@@ -1,0 +1,100 @@
+package dev.convoy.distributed.exchange;
+
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one worker receives from some streams, in order of arrival. */
+final class Inbox {
+  private final Queue<Chunk> chunks = new ArrayDeque<>();
+  private final Gate arrival = new Gate();
+  private int openStreamCount;
+  private boolean isClosed;
+
+  Inbox(int streamCount) {
+    openStreamCount = streamCount;
+  }
+
+  void addChunk(Chunk chunk) {
+    if (tryEnqueue(chunk)) {
+      // Outside the lock, which the reader takes as soon as it wakes.
+      arrival.setClosed(false);
+    } else {
+      chunk.release();
+    }
+  }
+
+  private synchronized boolean tryEnqueue(Chunk chunk) {
+    return !isClosed && chunks.add(chunk);
+  }
+
+  void endStream() {
+    boolean isLast;
+    synchronized (this) {
+      isLast = --openStreamCount == 0;
+    }
+    if (isLast) {
+      arrival.setClosed(false);
+    }
+  }
+
+  BatchSource openReader(List<SqlType> types, TaskContext task) {
+    return new BatchSource() {
+      private final FlatVector[] vectors =
+          types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+      private @Nullable Chunk current;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        releaseCurrent();
+        current = takeChunk(task);
+        return current == null ? null : current.read(vectors);
+      }
+
+      @Override
+      public void close() {
+        releaseCurrent();
+        discardChunks();
+      }
+
+      private void releaseCurrent() {
+        if (current != null) {
+          current.release();
+        }
+        current = null;
+      }
+    };
+  }
+
+  /** Drops the queued chunks and all later ones. */
+  void discardChunks() {
+    List<Chunk> discarded;
+    synchronized (this) {
+      isClosed = true;
+      discarded = List.copyOf(chunks);
+      chunks.clear();
+    }
+    discarded.forEach(Chunk::release);
+  }
+
+  private @Nullable Chunk takeChunk(TaskContext task) {
+    while (true) {
+      synchronized (this) {
+        if (isClosed && chunks.isEmpty()) {
+          throw new IllegalStateException("an exchange was read after it was closed");
+        }
+        if (!chunks.isEmpty() || openStreamCount == 0) {
+          return chunks.poll();
+        }
+        arrival.setClosed(true);
+      }
+      arrival.awaitOpen(task);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package dev.convoy.distributed.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.distributed.exchange.OutboundStream.StreamKey;
+import dev.convoy.distributed.schedule.Fragment;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.sort.MergeOperator;
+import dev.convoy.execution.sort.RowOrder;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.TrafficCounters;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.BatchSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** All stream ends of one attempt on one node. They exist before any task runs. */
+public final class NodeExchanges {
+  private static final long MIN_WINDOW_BYTES = 256 << 10;
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+
+  private final long attemptId;
+  private final WorkerLayout layout;
+  private final Transport transport;
+  private final TrafficCounters counters;
+  private final int nodeId;
+  private final Map<StreamKey, InboundStream> inboundStreams = new HashMap<>();
+  private final Map<StreamKey, OutboundStream> outboundStreams = new HashMap<>();
+  private final Map<ReceiverKey, List<Inbox>> inboxes = new HashMap<>();
+
+  private record ReceiverKey(int exchangeId, int receiverIndex) {}
+
+  /** Opens the streams. Their windows together take about {@code bufferBytes}. */
+  public NodeExchanges(
+      long attemptId,
+      List<Fragment> fragments,
+      WorkerLayout layout,
+      long bufferBytes,
+      Transport transport,
+      TrafficCounters counters) {
+    this.attemptId = attemptId;
+    this.layout = layout;
+    this.transport = transport;
+    this.counters = counters;
+    this.nodeId = transport.getLocalNodeId();
+    for (Fragment fragment : fragments) {
+      createInboundStreams(fragment, bufferBytes / fragments.size());
+      createOutboundStreams(fragment);
+    }
+  }
+
+  /** Returns the rows that {@code exchange} delivers to one local worker. */
+  public BatchSource openReceiver(Exchange exchange, int receiverIndex, TaskContext task) {
+    List<SqlType> types = ColumnLayout.getTypes(exchange.getOutputColumns());
+    List<BatchSource> readers =
+        requireNonNull(inboxes.get(new ReceiverKey(exchange.exchangeId(), receiverIndex))).stream()
+            .map(inbox -> inbox.openReader(types, task))
+            .toList();
+    return exchange.routing() instanceof Routing.Merge merge && readers.size() > 1
+        ? new MergeOperator(
+            readers, types, new RowOrder(exchange.getOutputColumns(), merge.order()))
+        : readers.getFirst();
+  }
+
+  /**
+   * Sends all of {@code input} from one local worker, and returns the bytes sent to other nodes.
+   */
+  public long sendAll(Fragment fragment, int senderIndex, BatchSource input, TaskContext task) {
+    Map<Integer, OutboundStream> streams = new LinkedHashMap<>();
+    for (int receiverNodeId : layout.getNodeIds(fragment.target())) {
+      streams.put(
+          receiverNodeId,
+          requireNonNull(
+              outboundStreams.get(
+                  new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId))));
+    }
+    return new ExchangeSender(fragment, senderIndex, layout, streams, task).sendAll(input);
+  }
+
+  public void acceptMessage(int peerNodeId, StreamMessage message) {
+    switch (message) {
+      case StreamMessage.Rows rows ->
+          requireNonNull(
+                  inboundStreams.get(new StreamKey(rows.exchangeId(), rows.senderIndex(), nodeId)))
+              .acceptFrame(rows);
+      case StreamMessage.Flow flow ->
+          requireNonNull(
+                  outboundStreams.get(
+                      new StreamKey(flow.exchangeId(), flow.senderIndex(), peerNodeId)))
+              .setPaused(flow.isPaused());
+    }
+  }
+
+  /** Returns the nodes from which a stream has not ended. */
+  public Set<Integer> getActiveSenders() {
+    Set<Integer> peers = new HashSet<>();
+    inboundStreams.values().stream()
+        .filter(stream -> !stream.isEnded())
+        .forEach(stream -> peers.add(stream.getSenderNodeId()));
+    return peers;
+  }
+
+  /** Returns the nodes with which a stream has not ended. */
+  public Set<Integer> getActivePeers() {
+    Set<Integer> peers = getActiveSenders();
+    outboundStreams.forEach(
+        (key, stream) -> {
+          if (!stream.isEnded()) {
+            peers.add(key.receiverNodeId());
+          }
+        });
+    return peers;
+  }
+
+  /** Drops everything that is not yet read, which resumes all paused senders. */
+  public void discardAll() {
+    inboxes.values().forEach(list -> list.forEach(Inbox::discardChunks));
+  }
+
+  private void createInboundStreams(Fragment fragment, long bufferBytes) {
+    int[] receivers = layout.getWorkerIndexes(fragment.target(), nodeId);
+    if (receivers.length == 0) {
+      return;
+    }
+    int exchangeId = fragment.exchange().exchangeId();
+    int[] senders = layout.getWorkerIndexes(fragment.exchange().source());
+    long windowBytes = Math.clamp(bufferBytes / senders.length, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    boolean isMerged = fragment.exchange().routing() instanceof Routing.Merge;
+    Map<Integer, Inbox> shared =
+        isMerged ? Map.of() : createInboxes(exchangeId, receivers, senders.length);
+    for (int senderIndex : senders) {
+      StreamKey key = new StreamKey(exchangeId, senderIndex, nodeId);
+      inboundStreams.put(
+          key,
+          new InboundStream(
+              layout.getNodeId(senderIndex),
+              isMerged ? createInboxes(exchangeId, receivers, 1) : shared,
+              windowBytes,
+              isPaused -> signalFlow(key, isPaused)));
+    }
+  }
+
+  private Map<Integer, Inbox> createInboxes(int exchangeId, int[] receivers, int streamCount) {
+    Map<Integer, Inbox> created = new HashMap<>();
+    for (int receiverIndex : receivers) {
+      Inbox inbox = new Inbox(streamCount);
+      created.put(receiverIndex, inbox);
+      inboxes
+          .computeIfAbsent(new ReceiverKey(exchangeId, receiverIndex), _ -> new ArrayList<>())
+          .add(inbox);
+    }
+    return created;
+  }
+
+  private void createOutboundStreams(Fragment fragment) {
+    for (int senderIndex : layout.getWorkerIndexes(fragment.exchange().source(), nodeId)) {
+      for (int receiverNodeId : layout.getNodeIds(fragment.target())) {
+        StreamKey key =
+            new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId);
+        outboundStreams.put(
+            key,
+            new OutboundStream(
+                attemptId,
+                key,
+                transport.openStream(receiverNodeId, StreamMessage.ENDPOINT, counters),
+                inboundStreams.get(key)));
+      }
+    }
+  }
+
+  private void signalFlow(StreamKey key, boolean isPaused) {
+    OutboundStream localSender = outboundStreams.get(key);
+    if (localSender != null) {
+      localSender.setPaused(isPaused);
+    } else {
+      counters.frames().increment();
+      transport.send(
+          layout.getNodeId(key.senderIndex()),
+          StreamMessage.ENDPOINT,
+          new StreamMessage.Flow(attemptId, key.exchangeId(), key.senderIndex(), isPaused));
+    }
+  }
+}

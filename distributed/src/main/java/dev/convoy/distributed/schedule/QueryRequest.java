@@ -1,0 +1,75 @@
+package dev.convoy.distributed.schedule;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/**
+ * A query to run.
+ *
+ * @param costMillis the estimated duration of {@code plan}
+ * @param prefersFixedReplicas whether the aggregates that a replica has cached matter more than its
+ *     load
+ * @param replicaNodeIds the nodes that hold a shard, in placement order
+ * @param readTokens what a replica of a shard needs to read the snapshot
+ * @param virtualTables all rows and columns of a virtual table
+ * @param memoryLimitBytes the memory of the query on one node, past which operators spill
+ * @param isCacheEnabled whether to use cached results; a profiled query never does
+ * @param isProfiled whether to measure each operator
+ */
+public record QueryRequest(
+    PhysicalPlan plan,
+    Replanner replanner,
+    double costMillis,
+    boolean prefersFixedReplicas,
+    int shardCount,
+    IntFunction<List<Integer>> replicaNodeIds,
+    IntFunction<byte[]> readTokens,
+    Function<TableDescriptor, Batch> virtualTables,
+    EvaluationContext evaluationContext,
+    long memoryLimitBytes,
+    boolean isCacheEnabled,
+    boolean isProfiled) {
+  private static final double MAX_SHORT_COST_MILLIS = 2;
+
+  /**
+   * Returns whether the query is as cheap as a lookup by key. It then needs no admission and no
+   * cached subplan, and overtakes other queries.
+   */
+  public boolean isShort() {
+    return costMillis < MAX_SHORT_COST_MILLIS;
+  }
+
+  /** Returns the read tokens of the shards that {@code layout} assigns to one node, by shard. */
+  public Map<Integer, byte[]> getReadTokens(WorkerLayout layout, int nodeId) {
+    Map<Integer, byte[]> tokens = new HashMap<>();
+    for (WorkerLayout.Worker worker : layout.workers()) {
+      if (worker.nodeId() == nodeId) {
+        worker.shardIds().forEach(shardId -> tokens.put(shardId, readTokens.apply(shardId)));
+      }
+    }
+    return tokens;
+  }
+
+  public QueryRequest withPlan(PhysicalPlan newPlan) {
+    return new QueryRequest(
+        newPlan,
+        replanner,
+        costMillis,
+        prefersFixedReplicas,
+        shardCount,
+        replicaNodeIds,
+        readTokens,
+        virtualTables,
+        evaluationContext,
+        memoryLimitBytes,
+        isCacheEnabled,
+        isProfiled);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.convoy.distributed.schedule;
+
+import dev.convoy.plan.node.Placement;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The workers of one attempt. The coordinator's worker has the index {@code workers.size()}.
+ *
+ * @param rotation the first worker of every SomeWorkers placement
+ */
+public record WorkerLayout(
+    List<Worker> workers, int coordinatorNodeId, int shardCount, int rotation) {
+  /** A worker and the shards that it reads. */
+  public record Worker(int nodeId, List<Integer> shardIds) {}
+
+  /** Returns the same workers under another coordinator. */
+  public WorkerLayout withCoordinator(int nodeId) {
+    return new WorkerLayout(workers, nodeId, shardCount, rotation);
+  }
+
+  public int getCoordinatorIndex() {
+    return workers.size();
+  }
+
+  public int getNodeId(int workerIndex) {
+    return workerIndex == workers.size() ? coordinatorNodeId : workers.get(workerIndex).nodeId();
+  }
+
+  public int[] getWorkerIndexes(Placement placement) {
+    int count = workers.size();
+    return switch (placement) {
+      case Placement.Coordinator _ -> new int[] {getCoordinatorIndex()};
+      case Placement.AllWorkers _ -> IntStream.range(0, count).toArray();
+      case Placement.SomeWorkers(int requestedWidth) -> {
+        int width = Math.min(requestedWidth, count);
+        yield IntStream.range(0, width).map(i -> (rotation + i * count / width) % count).toArray();
+      }
+    };
+  }
+
+  /** Returns the indexes of the workers of {@code placement} on one node. */
+  public int[] getWorkerIndexes(Placement placement, int nodeId) {
+    return Arrays.stream(getWorkerIndexes(placement))
+        .filter(index -> getNodeId(index) == nodeId)
+        .toArray();
+  }
+
+  public int[] getNodeIds(Placement placement) {
+    return Arrays.stream(getWorkerIndexes(placement)).map(this::getNodeId).distinct().toArray();
+  }
+
+  /**
+   * Returns, for each hash bucket, the position of its receiver in {@link
+   * #getWorkerIndexes(Placement)}.
+   */
+  public int[] getBucketReceivers(Placement placement) {
+    if (!(placement instanceof Placement.AllWorkers)) {
+      return IntStream.range(0, getWorkerIndexes(placement).length).toArray();
+    }
+    int[] receivers = new int[shardCount];
+    Arrays.setAll(receivers, shardId -> shardId % workers.size());
+    for (int index = 0; index < workers.size(); index++) {
+      for (int shardId : workers.get(index).shardIds()) {
+        receivers[shardId] = index;
+      }
+    }
+    return receivers;
+  }
+}

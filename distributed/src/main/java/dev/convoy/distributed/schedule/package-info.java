@@ -1,0 +1,2 @@
+/** Describes a query and assigns the fragments of its plan to workers. */
+package dev.convoy.distributed.schedule;

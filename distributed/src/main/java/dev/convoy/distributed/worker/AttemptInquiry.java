@@ -1,0 +1,29 @@
+package dev.convoy.distributed.worker;
+
+import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import java.util.List;
+
+/**
+ * Asks a node which of some slow attempts have ended there. A stop message or the last frame of a
+ * stream can be lost while both nodes answer pings, and the attempt that expects it would wait
+ * forever.
+ */
+record AttemptInquiry(List<Entry> entries) {
+  static final Endpoint<AttemptInquiry, Void> ENDPOINT =
+      Endpoint.createOneWay("query.inquiry", TrafficClass.INTERACTIVE, AttemptInquiry.class);
+
+  /** {@code isCoordinator} says that the receiver of the inquiry coordinates the attempt. */
+  record Entry(long attemptId, boolean isCoordinator) {}
+
+  /**
+   * A one-way message on the connection of the streams, so that it cannot overtake their last
+   * frames.
+   */
+  record Reply(List<Long> endedAttemptIds) {
+    static final Endpoint<Reply, Void> ENDPOINT =
+        Endpoint.createOneWay(
+            "query.inquiry.reply", StreamMessage.ENDPOINT.trafficClass(), Reply.class);
+  }
+}

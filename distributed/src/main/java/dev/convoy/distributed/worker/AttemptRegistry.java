@@ -1,0 +1,270 @@
+package dev.convoy.distributed.worker;
+
+import dev.convoy.distributed.cache.NodeCache;
+import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.vector.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that run on this node: starts them on request, routes their messages, and ends those
+ * whose peers are lost.
+ */
+public final class AttemptRegistry {
+  // How long frames wait for their attempt's request, and how long late frames are recognized.
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+  // Probes between workers grow with the square of their count, so only slow attempts send them.
+  private static final long PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final Transport transport;
+  private final NodeResources resources;
+  private final ShardOpener shardOpener;
+  private final NodeCache cache;
+  private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
+  private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
+
+  private final LongAdder startedCount = new LongAdder();
+
+  public AttemptRegistry(Transport transport, NodeResources resources, ShardOpener shardOpener) {
+    this.transport = transport;
+    this.resources = resources;
+    this.shardOpener = shardOpener;
+    cache = new NodeCache(resources.getCacheBytes());
+    transport.registerReceiver(
+        StreamMessage.ENDPOINT,
+        (peerId, message) ->
+            getSlot(message.attemptId())
+                .deliver(attempt -> attempt.acceptMessage(peerId, message)));
+    transport.registerReceiver(
+        AttemptStart.Stop.ENDPOINT,
+        (_, stop) -> getSlot(stop.attemptId()).deliver(NodeAttempt::stop));
+    transport.registerHandler(
+        AttemptStart.ENDPOINT,
+        (_, start) ->
+            CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
+                .thenCompose(NodeAttempt::getReport));
+    transport.registerReceiver(
+        SenderReport.ENDPOINT,
+        (_, report) ->
+            getSlot(report.attemptId()).deliver(attempt -> attempt.acceptReport(report)));
+    transport.registerReceiver(AttemptInquiry.ENDPOINT, this::answerInquiry);
+    transport.registerReceiver(AttemptInquiry.Reply.ENDPOINT, this::handleReply);
+    transport.addDisconnectListener(this::handleDisconnect);
+  }
+
+  /** Starts this node's tasks. The caller must release the attempt. */
+  public NodeAttempt start(
+      long attemptId,
+      AttemptStart.Program program,
+      Map<Integer, byte[]> readTokens,
+      Function<TableDescriptor, Batch> virtualTables,
+      Consumer<SenderReport> reportListener) {
+    NodeAttempt attempt =
+        new NodeAttempt(
+            attemptId, program, virtualTables, reportListener, transport, resources, cache);
+    // Without an exchange no message can arrive.
+    Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
+    running.add(attempt);
+    startedCount.increment();
+    slot.attach(attempt);
+    var _ =
+        attempt
+            .getReport()
+            .thenRun(
+                () -> {
+                  running.remove(attempt);
+                  slot.expire();
+                });
+    attempt.startTasks(readTokens, shardOpener);
+    return attempt;
+  }
+
+  public NodeCache getCache() {
+    return cache;
+  }
+
+  public long getStartedCount() {
+    return startedCount.sum();
+  }
+
+  public int getRunningCount() {
+    return running.size();
+  }
+
+  /** Probes the peers of slow attempts and forgets old ones. */
+  public void maintain() {
+    Map<Integer, List<AttemptInquiry.Entry>> inquiries = new HashMap<>();
+    for (NodeAttempt attempt : running) {
+      if (attempt.getAgeNanos() > PROBE_AGE_NANOS) {
+        attempt.getRequiredPeers().forEach(this::checkPeer);
+        for (int peerId : attempt.getAwaitedPeers()) {
+          inquiries
+              .computeIfAbsent(peerId, _ -> new ArrayList<>())
+              .add(
+                  new AttemptInquiry.Entry(
+                      attempt.getAttemptId(), peerId == attempt.getCoordinatorNodeId()));
+        }
+      }
+    }
+    inquiries.forEach(
+        (peerId, entries) ->
+            transport.send(peerId, AttemptInquiry.ENDPOINT, new AttemptInquiry(entries)));
+    slots.values().removeIf(Slot::isForgettable);
+  }
+
+  private NodeAttempt startRemote(AttemptStart start) {
+    NodeAttempt attempt =
+        start(
+            start.attemptId(),
+            RecordCodec.decode(start.encodedProgram(), AttemptStart.Program.class),
+            start.readTokens(),
+            table -> {
+              throw new IllegalArgumentException(
+                  "virtual table " + table.name() + " is readable only on the coordinator");
+            },
+            _ -> {});
+    attempt.release();
+    return attempt;
+  }
+
+  private void answerInquiry(int peerId, AttemptInquiry inquiry) {
+    List<Long> endedIds =
+        inquiry.entries().stream()
+            .filter(this::hasEnded)
+            .map(AttemptInquiry.Entry::attemptId)
+            .toList();
+    if (!endedIds.isEmpty()) {
+      transport.send(peerId, AttemptInquiry.Reply.ENDPOINT, new AttemptInquiry.Reply(endedIds));
+    }
+  }
+
+  /**
+   * A coordinator starts an attempt before any other node, whose request may still be in transit.
+   */
+  private boolean hasEnded(AttemptInquiry.Entry entry) {
+    Slot slot = slots.get(entry.attemptId());
+    return entry.isCoordinator()
+        ? slot == null || !slot.isAttached()
+        : slot != null && slot.isExpired();
+  }
+
+  private void handleReply(int peerId, AttemptInquiry.Reply reply) {
+    for (long attemptId : reply.endedAttemptIds()) {
+      getSlot(attemptId)
+          .deliver(
+              attempt -> {
+                if (attempt.getAwaitedPeers().contains(peerId)) {
+                  attempt.fail(
+                      new SqlException(
+                          SqlState.CONNECTION_FAILURE,
+                          "node "
+                              + transport.getLocalNodeId()
+                              + " lost the last message of node "
+                              + peerId),
+                      peerId);
+                }
+              });
+    }
+  }
+
+  private void checkPeer(int peerId) {
+    if (transport.isReachable(peerId)) {
+      transport.probe(peerId);
+    } else {
+      handleDisconnect(peerId);
+    }
+  }
+
+  private void handleDisconnect(int peerId) {
+    for (NodeAttempt attempt : running) {
+      if (attempt.getRequiredPeers().contains(peerId)) {
+        attempt.fail(
+            new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "node " + transport.getLocalNodeId() + " lost its connection to node " + peerId),
+            peerId);
+      }
+    }
+  }
+
+  private Slot getSlot(long attemptId) {
+    return slots.computeIfAbsent(attemptId, _ -> new Slot());
+  }
+
+  /**
+   * Holds the messages that overtake an attempt's request, and absorbs those that arrive after its
+   * end.
+   */
+  private static final class Slot {
+    private final List<Consumer<NodeAttempt>> earlyMessages = new ArrayList<>();
+    private @Nullable NodeAttempt attempt;
+    private boolean isExpired;
+    private long changeNanos = System.nanoTime();
+
+    void deliver(Consumer<NodeAttempt> message) {
+      NodeAttempt target;
+      synchronized (this) {
+        target = attempt;
+        if (target == null && !isExpired) {
+          earlyMessages.add(message);
+        }
+      }
+      if (target != null) {
+        message.accept(target);
+      }
+    }
+
+    synchronized void attach(NodeAttempt started) {
+      if (isExpired) {
+        started.fail(
+            new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "the request arrived after its frames were discarded"));
+      }
+      earlyMessages.forEach(message -> message.accept(started));
+      earlyMessages.clear();
+      attempt = started;
+    }
+
+    synchronized boolean isAttached() {
+      return attempt != null;
+    }
+
+    synchronized boolean isExpired() {
+      return isExpired;
+    }
+
+    synchronized void expire() {
+      attempt = null;
+      isExpired = true;
+      earlyMessages.clear();
+      changeNanos = System.nanoTime();
+    }
+
+    synchronized boolean isForgettable() {
+      if (attempt != null || System.nanoTime() - changeNanos < RETENTION_NANOS) {
+        return false;
+      }
+      boolean wasExpired = isExpired;
+      expire();
+      return wasExpired;
+    }
+  }
+}

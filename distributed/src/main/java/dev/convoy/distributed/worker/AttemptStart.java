@@ -1,0 +1,40 @@
+package dev.convoy.distributed.worker;
+
+import dev.convoy.distributed.cache.PieceDirective;
+import dev.convoy.distributed.schedule.SplitShards;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The one request that a node gets for an attempt; its reply is the node's report. {@code
+ * readTokens} is keyed by shard.
+ */
+public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, byte[]> readTokens) {
+  public static final Endpoint<AttemptStart, NodeReport> ENDPOINT =
+      new Endpoint<>("query.start", TrafficClass.INTERACTIVE, AttemptStart.class, NodeReport.class);
+
+  /** The part that is equal for all nodes, and is encoded once. */
+  public record Program(
+      PlanNode root,
+      List<PieceDirective> directives,
+      List<ExchangeLimit> limits,
+      WorkerLayout layout,
+      SplitShards splitShards,
+      EvaluationContext evaluationContext,
+      long memoryLimitBytes,
+      boolean isCacheEnabled,
+      boolean isProfiled,
+      boolean isShort) {}
+
+  /** Stops a node's tasks. */
+  public record Stop(long attemptId) {
+    public static final Endpoint<Stop, Void> ENDPOINT =
+        Endpoint.createOneWay("query.stop", TrafficClass.INTERACTIVE, Stop.class);
+  }
+}

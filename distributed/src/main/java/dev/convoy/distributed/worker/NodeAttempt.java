@@ -1,0 +1,297 @@
+package dev.convoy.distributed.worker;
+
+import dev.convoy.distributed.cache.NodeCache;
+import dev.convoy.distributed.exchange.NodeExchanges;
+import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.distributed.schedule.Fragment;
+import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.With;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.TrafficCounters;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The tasks of one attempt on one node. */
+public final class NodeAttempt {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeAttempt.class);
+
+  private final long attemptId;
+  private final int nodeId;
+  private final Transport transport;
+  private final Consumer<SenderReport> reportListener;
+  private final int coreCount;
+  private final List<Fragment> fragments;
+  private final QueryResources resources;
+  private final WorkerState.NodeState state;
+  private final TrafficCounters counters = new TrafficCounters();
+  private final Map<Integer, WorkerState> workers = new ConcurrentHashMap<>();
+  private final AtomicReference<NodeReport.@Nullable Failure> failure = new AtomicReference<>();
+  private final CompletableFuture<NodeReport> report = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
+  // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
+  // coordinator, ended the root.
+  private final AtomicInteger holderCount = new AtomicInteger(1);
+
+  NodeAttempt(
+      long attemptId,
+      AttemptStart.Program program,
+      Function<TableDescriptor, Batch> virtualTables,
+      Consumer<SenderReport> reportListener,
+      Transport transport,
+      NodeResources node,
+      NodeCache cache) {
+    this.attemptId = attemptId;
+    this.transport = transport;
+    this.reportListener = reportListener;
+    nodeId = transport.getLocalNodeId();
+    coreCount = node.getCoreCount();
+    fragments = Fragment.collectFragments(program.root());
+    resources = node.openQuery(program.memoryLimitBytes());
+    NodeExchanges exchanges =
+        new NodeExchanges(
+            attemptId,
+            fragments,
+            program.layout(),
+            resources.getMemoryLimitBytes() / 4,
+            transport,
+            counters);
+    Map<Integer, With> spoolDefinitions = new HashMap<>();
+    collectSpools(program.root(), spoolDefinitions);
+    state =
+        new WorkerState.NodeState(
+            program,
+            exchanges,
+            spoolDefinitions,
+            new HashMap<>(),
+            virtualTables,
+            new ConcurrentHashMap<>(),
+            program.isCacheEnabled() && !program.isProfiled() ? cache : null,
+            program.isProfiled() ? new PlanProfiler(program.root()) : null);
+  }
+
+  public QueryResources getResources() {
+    return resources;
+  }
+
+  public TrafficCounters getCounters() {
+    return counters;
+  }
+
+  public CompletableFuture<NodeReport> getReport() {
+    return report;
+  }
+
+  public NodeReport.@Nullable Failure getFailure() {
+    return failure.get();
+  }
+
+  public long getAgeNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  void startTasks(Map<Integer, byte[]> readTokens, ShardOpener shardOpener) {
+    readTokens.forEach(
+        (shardId, token) ->
+            state
+                .shards()
+                .put(
+                    shardId,
+                    CompletableFuture.supplyAsync(
+                        () -> shardOpener.openShard(shardId, token), Thread::startVirtualThread)));
+    for (Fragment fragment : fragments.reversed()) {
+      startTasks(
+          fragment.exchange().source(),
+          (workerIndex, task) -> runFragment(fragment, workerIndex, task));
+    }
+    startSpoolTasks(state.program().root(), new Placement.Coordinator());
+  }
+
+  public BatchSource createRoot(TaskContext task) {
+    return getWorker(state.program().layout().getCoordinatorIndex())
+        .createFragment(state.program().root(), task);
+  }
+
+  void acceptReport(SenderReport senderReport) {
+    reportListener.accept(senderReport);
+  }
+
+  void acceptMessage(int peerNodeId, StreamMessage message) {
+    try {
+      state.exchanges().acceptMessage(peerNodeId, message);
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  /** Returns the nodes whose loss would leave a task of this node waiting. */
+  Set<Integer> getRequiredPeers() {
+    Set<Integer> peers = state.exchanges().getActivePeers();
+    peers.add(getCoordinatorNodeId());
+    return peers;
+  }
+
+  /**
+   * Returns the nodes on which this attempt must not have ended: its senders and its coordinator.
+   */
+  Set<Integer> getAwaitedPeers() {
+    Set<Integer> peers = state.exchanges().getActiveSenders();
+    peers.add(getCoordinatorNodeId());
+    peers.remove(nodeId);
+    return peers;
+  }
+
+  long getAttemptId() {
+    return attemptId;
+  }
+
+  int getCoordinatorNodeId() {
+    return state.program().layout().coordinatorNodeId();
+  }
+
+  public void fail(Throwable cause) {
+    fail(cause, nodeId);
+  }
+
+  /** Records the first failure and stops the tasks. */
+  public void fail(Throwable cause, int suspectNodeId) {
+    SqlException exception =
+        cause instanceof StackOverflowError
+            ? new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+            : SqlException.from(cause);
+    if (failure.compareAndSet(
+        null,
+        new NodeReport.Failure(exception.getState(), exception.getMessage(), suspectNodeId))) {
+      if (exception.getState() == SqlState.INTERNAL_ERROR) {
+        LOGGER.error("A query failed", cause);
+      }
+      resources.cancel(exception);
+    }
+  }
+
+  public void stop() {
+    fail(new SqlException(SqlState.QUERY_CANCELED, "the coordinator stopped the query"));
+  }
+
+  public void release() {
+    if (holderCount.decrementAndGet() > 0) {
+      return;
+    }
+    state.exchanges().discardAll();
+    state
+        .shards()
+        .values()
+        .forEach(
+            shard -> {
+              var _ = shard.thenAccept(ShardOpener::closeShard);
+            });
+    resources.close();
+    PlanProfiler profiler = state.profiler();
+    report.complete(
+        new NodeReport(
+            failure.get(),
+            coreCount,
+            counters.roundTrips().sum(),
+            counters.frames().sum(),
+            counters.bytes().sum(),
+            resources.getCpuNanos(),
+            resources.getPeakMemoryBytes(),
+            resources.getSpilledBytes(),
+            profiler == null ? List.of() : profiler.getProfiles()));
+  }
+
+  /**
+   * A spool that reads an exchange is filled at once: if one worker skipped it, the paused senders
+   * would starve the others.
+   */
+  private void startSpoolTasks(PlanNode plan, Placement placement) {
+    if (plan instanceof With with && !Fragment.collectFragments(with.producer()).isEmpty()) {
+      startTasks(placement, (workerIndex, task) -> getWorker(workerIndex).getSpool(with, task));
+    }
+    plan.getInputs()
+        .forEach(
+            input ->
+                startSpoolTasks(
+                    input, plan instanceof Exchange exchange ? exchange.source() : placement));
+  }
+
+  private void startTasks(Placement placement, BiConsumer<Integer, TaskContext> body) {
+    for (int workerIndex : state.program().layout().getWorkerIndexes(placement, nodeId)) {
+      holderCount.incrementAndGet();
+      Thread.startVirtualThread(
+          () -> {
+            TaskContext task = resources.createTask();
+            try {
+              if (placement instanceof Placement.Coordinator || state.program().isShort()) {
+                task.markUrgent();
+              }
+              task.acquirePermit();
+              body.accept(workerIndex, task);
+            } catch (RuntimeException | Error e) {
+              fail(e);
+            } finally {
+              task.releasePermit();
+              release();
+            }
+          });
+    }
+  }
+
+  private void runFragment(Fragment fragment, int workerIndex, TaskContext task) {
+    try (BatchSource input =
+        getWorker(workerIndex)
+            .createSenderInput(
+                fragment.exchange(),
+                task,
+                observation -> sendReport(new SenderReport(attemptId, workerIndex, observation)))) {
+      long sentBytes = state.exchanges().sendAll(fragment, workerIndex, input, task);
+      PlanProfiler profiler = state.profiler();
+      if (profiler != null) {
+        profiler.addProfile(fragment.exchange(), new OperatorProfile(0, 0, 0, 0, sentBytes));
+      }
+    }
+  }
+
+  private void sendReport(SenderReport senderReport) {
+    if (getCoordinatorNodeId() == nodeId) {
+      acceptReport(senderReport);
+    } else {
+      counters.frames().increment();
+      transport.send(getCoordinatorNodeId(), SenderReport.ENDPOINT, senderReport);
+    }
+  }
+
+  private WorkerState getWorker(int workerIndex) {
+    return workers.computeIfAbsent(workerIndex, index -> new WorkerState(state, index));
+  }
+
+  private static void collectSpools(PlanNode plan, Map<Integer, With> definitions) {
+    if (plan instanceof With with) {
+      definitions.put(with.spoolId(), with);
+    }
+    plan.getInputs().forEach(input -> collectSpools(input, definitions));
+  }
+}

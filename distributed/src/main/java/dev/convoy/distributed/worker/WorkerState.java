@@ -1,0 +1,447 @@
+package dev.convoy.distributed.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.distributed.cache.CachedAggregation;
+import dev.convoy.distributed.cache.NodeCache;
+import dev.convoy.distributed.cache.PieceDirective;
+import dev.convoy.distributed.exchange.ExchangeMonitor;
+import dev.convoy.distributed.exchange.NodeExchanges;
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.OperatorScanTask;
+import dev.convoy.execution.aggregate.AggregateOperator;
+import dev.convoy.execution.aggregate.SingletonFilter;
+import dev.convoy.execution.join.HashJoinOperator;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.ExpandOperator;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.Spool;
+import dev.convoy.execution.operator.ValuesOperator;
+import dev.convoy.execution.range.CollapseOperator;
+import dev.convoy.execution.range.DeviationsOperator;
+import dev.convoy.execution.range.RangeJoins;
+import dev.convoy.execution.range.SelfJoinOperator;
+import dev.convoy.execution.sort.LimitOperator;
+import dev.convoy.execution.sort.SortOperator;
+import dev.convoy.execution.sort.TopKeyBound;
+import dev.convoy.execution.sort.TopRowsOperator;
+import dev.convoy.execution.window.WindowOperator;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.AsOfJoin;
+import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.ExchangeLimit;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.plan.node.Expand;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeDeviations;
+import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.plan.node.RuntimeFilter;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.ScanSplit;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.With;
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.SplittableScan;
+import dev.convoy.storage.TableReader;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.KeyFilter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the tasks of one worker share, and the translation of plan nodes into operators. */
+final class WorkerState {
+  /**
+   * What the workers of one attempt on one node share. {@code shards} holds the local shards, by
+   * id.
+   */
+  record NodeState(
+      AttemptStart.Program program,
+      NodeExchanges exchanges,
+      Map<Integer, With> spoolDefinitions,
+      Map<Integer, CompletableFuture<TableReader>> shards,
+      Function<TableDescriptor, Batch> virtualTables,
+      Map<Object, CompletableFuture<Object>> values,
+      @Nullable NodeCache cache,
+      @Nullable PlanProfiler profiler) {}
+
+  private final NodeState node;
+  private final int workerIndex;
+  private final Set<Scan> reversedScans =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+  private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
+  private final Map<PlanNode, TopKeyBound> scanBounds =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+  private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
+
+  WorkerState(NodeState node, int workerIndex) {
+    this.node = node;
+    this.workerIndex = workerIndex;
+  }
+
+  BatchSource createFragment(PlanNode root, TaskContext task) {
+    return createOperator(root, createContext(task));
+  }
+
+  /**
+   * Returns the rows that this worker sends to {@code exchange}, and passes what exceeds the
+   * exchange's limits to {@code reporter}.
+   */
+  BatchSource createSenderInput(
+      Exchange exchange, TaskContext task, Consumer<ExchangeObservation> reporter) {
+    OperatorContext context = createContext(task);
+    BatchSource input = createOperator(exchange.input(), context);
+    for (ExchangeLimit limit : node.program().limits()) {
+      if (limit.exchangeId() == exchange.exchangeId()) {
+        return new ExchangeMonitor(
+            input,
+            exchange,
+            limit,
+            node.program().layout().getWorkerIndexes(exchange.source()).length,
+            context::hasUniqueKeys,
+            reporter);
+      }
+    }
+    return input;
+  }
+
+  /** Returns this worker's spool, which the first caller fills. */
+  Spool getSpool(With definition, TaskContext task) {
+    OperatorContext context = createContext(task);
+    return context.shareOnNode(
+        spoolKeys.computeIfAbsent(definition.spoolId(), _ -> new Object()),
+        Spool.class,
+        () -> {
+          try (BatchSource input = createOperator(definition.producer(), context)) {
+            return new Spool(
+                input, ColumnLayout.getTypes(definition.producer().getOutputColumns()), context);
+          }
+        },
+        () -> {});
+  }
+
+  private OperatorContext createContext(TaskContext task) {
+    return new OperatorContext(
+        task, node.program().evaluationContext(), node.values(), runtimeFilters);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private BatchSource createOperator(PlanNode plan, OperatorContext context) {
+    for (PieceDirective directive : node.program().directives()) {
+      if (directive.node() == plan) {
+        return monitor(
+            plan,
+            directive.openOperator(
+                () -> translateNode(plan, context),
+                workerIndex,
+                node.program().layout(),
+                requireNonNull(node.cache()),
+                context),
+            context);
+      }
+    }
+    return translateNode(plan, context);
+  }
+
+  private BatchSource translateNode(PlanNode plan, OperatorContext context) {
+    EvaluationContext evaluation = context.getEvaluationContext();
+    BatchSource operator =
+        switch (plan) {
+          case Scan scan -> createScan(scan, context);
+          case Values values -> ValuesOperator.create(values, evaluation);
+          case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
+          case Project project -> createProjection(project, context);
+          case Aggregate aggregate -> createAggregate(aggregate, context);
+          case HashJoin join ->
+              HashJoinOperator.create(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case RangeGroupJoin join ->
+              RangeJoins.createGroupJoin(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case AsOfJoin join ->
+              RangeJoins.createAsOfJoin(
+                  join,
+                  createOperator(join.left(), context),
+                  createOperator(join.right(), context),
+                  context);
+          case RangeSelfJoin join ->
+              SelfJoinOperator.create(join, createOperator(join.input(), context), context);
+          case RangeCollapse collapse ->
+              CollapseOperator.create(
+                  collapse,
+                  createOperator(collapse.rows(), context),
+                  createOperator(collapse.ranges(), context),
+                  context);
+          case RangeDeviations deviations ->
+              DeviationsOperator.create(
+                  deviations, createOperator(deviations.input(), context), context);
+          case Window window ->
+              WindowOperator.create(window, createOperator(window.input(), context), context);
+          case Sort sort ->
+              SortOperator.create(
+                  createOperator(sort.input(), context),
+                  sort.getOutputColumns(),
+                  sort.order(),
+                  context);
+          case Limit limit ->
+              LimitOperator.create(
+                  limit,
+                  createLimitInput(limit, context),
+                  limit.input() instanceof Exchange exchange
+                      && exchange.routing().equals(new Routing.Merge(limit.order())),
+                  context);
+          case TopNPerKey top ->
+              TopRowsOperator.create(
+                  createTopInput(top.input(), top.order(), context),
+                  top.getOutputColumns(),
+                  top.keys(),
+                  top.order(),
+                  top.count(),
+                  context);
+          case UnionAll union ->
+              Concatenation.of(
+                  IntStream.range(0, union.inputs().size())
+                      .mapToObj(
+                          i ->
+                              MapOperator.selectColumns(
+                                  createOperator(union.inputs().get(i), context),
+                                  union.inputs().get(i).getOutputColumns(),
+                                  union.inputColumns().get(i)))
+                      .toList());
+          case Expand expand ->
+              new ExpandOperator(expand, createOperator(expand.input(), context), evaluation);
+          case With with -> createOperator(with.body(), context);
+          case SpoolScan scan -> createSpoolScan(scan, context);
+          case Exchange exchange ->
+              node.exchanges().openReceiver(exchange, workerIndex, context.getTask());
+          case Join _, Apply _, Choice _ ->
+              throw new IllegalArgumentException(
+                  plan.getClass().getSimpleName() + " is not a physical operator");
+        };
+    return monitor(plan, operator, context);
+  }
+
+  private BatchSource monitor(PlanNode plan, BatchSource operator, OperatorContext context) {
+    return new MonitoredOperator(plan, operator, context.getTask(), node.profiler());
+  }
+
+  private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
+    NodeCache cache = node.cache();
+    BatchSource cached =
+        cache == null
+            ? null
+            : CachedAggregation.tryCreate(
+                aggregate, scan -> getShardScans(scan, context), cache, context);
+    return cached != null
+        ? cached
+        : AggregateOperator.create(
+            aggregate,
+            createBoundedInput(
+                aggregate.input(), TopKeyBound.tryCreate(aggregate), List.of(), context),
+            context);
+  }
+
+  private BatchSource createLimitInput(Limit limit, OperatorContext context) {
+    return createBoundedInput(limit.input(), TopKeyBound.tryCreate(limit), limit.order(), context);
+  }
+
+  /**
+   * Lets a scan skip the rows beyond {@code bound}, unless its rows are cached for other queries.
+   */
+  private BatchSource createBoundedInput(
+      PlanNode input, @Nullable TopKeyBound bound, List<SortKey> order, OperatorContext context) {
+    if (bound == null
+        || node.program().directives().stream()
+            .anyMatch(directive -> directive.node().equals(input))) {
+      return createTopInput(input, order, context);
+    }
+    scanBounds.put(input, bound);
+    return bound.observeRows(
+        createTopInput(input, List.of(bound.getSortKey()), context), input.getOutputColumns());
+  }
+
+  private BatchSource createFilter(Filter filter, List<Column> columns, OperatorContext context) {
+    BatchSource input =
+        filter.input() instanceof Aggregate aggregate
+                && SingletonFilter.isApplicable(aggregate, filter.predicate())
+            ? monitor(
+                aggregate,
+                AggregateOperator.create(
+                    aggregate,
+                    SingletonFilter.create(
+                        aggregate, createOperator(aggregate.input(), context), context),
+                    context),
+                context)
+            : createOperator(filter.input(), context);
+    return MapOperator.createFilter(
+        input,
+        filter.getOutputColumns(),
+        filter.predicate(),
+        columns,
+        context.getEvaluationContext());
+  }
+
+  private BatchSource createProjection(Project project, OperatorContext context) {
+    if (!(project.input() instanceof Filter filter)) {
+      return MapOperator.createProjection(
+          createOperator(project.input(), context),
+          project.input().getOutputColumns(),
+          project.assignments(),
+          context.getEvaluationContext());
+    }
+    // The filter copies only the columns that the projection reads.
+    Set<Column> used = new LinkedHashSet<>();
+    project
+        .assignments()
+        .forEach(assignment -> Expressions.collectColumns(assignment.expression(), used));
+    List<Column> layout = List.copyOf(used);
+    return MapOperator.createProjection(
+        monitor(filter, createFilter(filter, layout, context), context),
+        layout,
+        project.assignments(),
+        context.getEvaluationContext());
+  }
+
+  private BatchSource createSpoolScan(SpoolScan scan, OperatorContext context) {
+    With definition = requireNonNull(node.spoolDefinitions().get(scan.spoolId()));
+    return MapOperator.selectColumns(
+        Concatenation.defer(() -> getSpool(definition, context.getTask()).openReader(), () -> {}),
+        definition.producer().getOutputColumns(),
+        scan.producerColumns());
+  }
+
+  /**
+   * Creates the input of an operator that keeps the first rows in {@code order}. Values tend to
+   * grow with the age of a table, so for a descending order the newest segments come first, and
+   * most later rows fail one comparison.
+   */
+  private BatchSource createTopInput(PlanNode input, List<SortKey> order, OperatorContext context) {
+    PlanNode source = input;
+    while (source instanceof Project || source instanceof Filter || source instanceof HashJoin) {
+      source =
+          source instanceof HashJoin join && join.buildsLeft()
+              ? join.right()
+              : source.getInputs().getFirst();
+    }
+    if (source instanceof Scan scan && !order.isEmpty() && order.getFirst().isDescending()) {
+      reversedScans.add(scan);
+    }
+    return createOperator(input, context);
+  }
+
+  private BatchSource createScan(Scan scan, OperatorContext context) {
+    if (scan.table().distribution() == TableDistribution.VIRTUAL) {
+      int[] ordinals = scan.ordinals().stream().mapToInt(Integer::intValue).toArray();
+      BatchSource rows =
+          Concatenation.defer(
+              () ->
+                  new BatchSlicer(node.virtualTables().apply(scan.table()).selectColumns(ordinals)),
+              () -> {});
+      return MapOperator.createFilter(
+          rows,
+          scan.columns(),
+          scan.filter(),
+          scan.getOutputColumns(),
+          context.getEvaluationContext());
+    }
+    Iterator<Supplier<BatchSource>> remaining = getShardScans(scan, context).iterator();
+    return new Concatenation(() -> remaining.hasNext() ? remaining.next().get() : null, () -> {});
+  }
+
+  private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
+    Stream<Integer> ownShardIds =
+        node.program().layout().workers().get(workerIndex).shardIds().stream();
+    Stream<Integer> sharedShardIds = node.program().splitShards().getShardIds(workerIndex);
+    // Every shard has a whole copy of a replicated table.
+    Stream<Integer> shardIds =
+        scan.table().distribution() == TableDistribution.REPLICATED
+            ? Stream.concat(ownShardIds, sharedShardIds).limit(1)
+            : ScanSplit.find(scan) == null
+                ? ownShardIds
+                : Stream.concat(ownShardIds, sharedShardIds).distinct();
+    return shardIds
+        .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
+        .toList();
+  }
+
+  private BatchSource scanShard(Scan scan, int shardId, OperatorContext context) {
+    List<ScanRequest.ColumnKeyFilter> keyFilters = new ArrayList<>();
+    for (RuntimeFilter runtimeFilter : scan.runtimeFilters()) {
+      KeyFilter filter = context.findRuntimeFilter(runtimeFilter.filterId());
+      if (filter != null) {
+        keyFilters.add(new ScanRequest.ColumnKeyFilter(runtimeFilter.column(), filter));
+      }
+    }
+    TopKeyBound bound = scanBounds.get(scan);
+    if (bound != null) {
+      keyFilters.add(new ScanRequest.ColumnKeyFilter(bound.getSortKey().column(), bound));
+    }
+    TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
+    ScanRequest request =
+        new ScanRequest(
+            scan.table(),
+            scan.columns(),
+            scan.ordinals(),
+            scan.outputCount(),
+            scan.filter(),
+            keyFilters,
+            context.getEvaluationContext());
+    ScanSplit split = ScanSplit.find(scan);
+    BatchSource rows =
+        reader.scan(
+            split == null
+                ? request
+                : node.program()
+                    .splitShards()
+                    .restrictRequest(request, scan, split, shardId, workerIndex),
+            new OperatorScanTask(context.getTask()));
+    if (reversedScans.contains(scan) && rows instanceof SplittableScan splittable) {
+      splittable.reverseSegments();
+    }
+    return rows;
+  }
+}

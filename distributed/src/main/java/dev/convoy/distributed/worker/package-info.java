@@ -1,0 +1,2 @@
+/** Runs one node's part of a query attempt. */
+package dev.convoy.distributed.worker;

@@ -1,0 +1,150 @@
+package dev.convoy.distributed.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.distributed.schedule.SplitShards;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Routing;
+import dev.convoy.plan.node.Values;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.transport.Transport;
+import dev.convoy.transport.TransportConfiguration;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AttemptRegistryTest {
+  private static final long ATTEMPT_ID = 7;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final PlanNode ONE_ROW = new Values(List.of(), List.of(List.of()));
+
+  @TempDir Path spillDirectory;
+  private final List<Transport> transports =
+      IntStream.range(0, 3)
+          .mapToObj(
+              nodeId ->
+                  Transport.start(
+                      new TransportConfiguration(
+                          nodeId,
+                          "test",
+                          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                          null)))
+          .toList();
+
+  @BeforeEach
+  void connectNodes() {
+    transports.forEach(
+        transport ->
+            transports.forEach(
+                peer -> transport.setPeer(peer.getLocalNodeId(), peer.getListenAddress())));
+  }
+
+  @AfterEach
+  void closeTransports() {
+    transports.forEach(Transport::close);
+  }
+
+  @Test
+  void attemptEndsWithItsCoordinatorIfTheStopMessageIsLost() {
+    AttemptRegistry coordinator = createRegistry(0);
+    AttemptRegistry worker = createRegistry(1);
+    // Node 2 never gets its request, so node 1 waits for its rows.
+    createRegistry(2);
+    AttemptStart.Program program =
+        createProgram(createExchange(0, createExchange(1, ONE_ROW)), 1, 2);
+    NodeAttempt root = startAttempt(coordinator, program);
+    NodeAttempt waiting = startAttempt(worker, program);
+    waiting.release();
+    maintainUntil(worker, waiting.getReport(), Duration.ofSeconds(4));
+    assertThat(waiting.getFailure()).isNull();
+
+    root.release();
+    maintainUntil(worker, waiting.getReport(), TIMEOUT);
+    assertThat(waiting.getReport()).isCompleted();
+    assertThat(waiting.getFailure().suspectNodeId()).isZero();
+  }
+
+  @Test
+  void attemptFailsIfTheLastFrameIsLostBeforeItStarts() {
+    CompletableFuture<StreamMessage> lostFrame = new CompletableFuture<>();
+    transports
+        .getFirst()
+        .registerReceiver(StreamMessage.ENDPOINT, (_, frame) -> lostFrame.complete(frame));
+    AttemptStart.Program program = createProgram(createExchange(0, ONE_ROW), 1);
+    startAttempt(createRegistry(1), program).release();
+    assertThat(lostFrame).succeedsWithin(TIMEOUT);
+
+    AttemptRegistry receiver = createRegistry(0);
+    NodeAttempt attempt = startAttempt(receiver, program);
+    CompletableFuture<Batch> read =
+        CompletableFuture.supplyAsync(
+            () -> attempt.createRoot(attempt.getResources().createTask()).readBatch(),
+            Thread::startVirtualThread);
+    maintainUntil(receiver, read, TIMEOUT);
+    assertThat(read).isCompletedExceptionally();
+    assertThat(attempt.getFailure().state()).isEqualTo(SqlState.CONNECTION_FAILURE);
+    assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
+  }
+
+  private AttemptRegistry createRegistry(int nodeId) {
+    return new AttemptRegistry(
+        transports.get(nodeId),
+        new NodeResources(1, 64 << 20, spillDirectory, 0),
+        (_, _) -> {
+          throw new AssertionError("the plans read no shard");
+        });
+  }
+
+  private static NodeAttempt startAttempt(AttemptRegistry registry, AttemptStart.Program program) {
+    return registry.start(ATTEMPT_ID, program, Map.of(), _ -> new Batch(0), _ -> {});
+  }
+
+  private static PlanNode createExchange(int exchangeId, PlanNode input) {
+    return new Exchange(exchangeId, input, new Placement.AllWorkers(), new Routing.Broadcast());
+  }
+
+  private static AttemptStart.Program createProgram(PlanNode root, int... workerNodeIds) {
+    List<WorkerLayout.Worker> workers =
+        Arrays.stream(workerNodeIds)
+            .mapToObj(nodeId -> new WorkerLayout.Worker(nodeId, List.of()))
+            .toList();
+    return new AttemptStart.Program(
+        root,
+        List.of(),
+        List.of(),
+        new WorkerLayout(workers, 0, 1, 0),
+        SplitShards.NONE,
+        EvaluationContext.DEFAULT,
+        16 << 20,
+        false,
+        false,
+        false);
+  }
+
+  private static void maintainUntil(
+      AttemptRegistry registry, CompletableFuture<?> future, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!future.isDone() && System.nanoTime() - startNanos < timeout.toNanos()) {
+      registry.maintain();
+      LockSupport.parkNanos(50_000_000);
+    }
+  }
+}
