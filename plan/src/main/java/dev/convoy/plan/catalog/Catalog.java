@@ -13,6 +13,11 @@ public interface Catalog {
 
   List<ViewDescriptor> getViews();
 
+  /** Returns the indexes of a table, including those that are not ready. */
+  default List<IndexDescriptor> getIndexes(long tableId) {
+    return List.of();
+  }
+
   /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */
   TableStatistics getStatistics(long tableId);
 }
