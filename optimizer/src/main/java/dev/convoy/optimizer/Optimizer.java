@@ -5,6 +5,7 @@ import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.optimizer.feedback.ErrorAttribution;
 import dev.convoy.optimizer.feedback.ExchangeLimits;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.optimizer.memo.MemoSearch;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.PlanExtractor;
@@ -22,6 +23,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class Optimizer {
   private final OptimizerSettings settings;
   private final EvaluationContext context;
   private final @Nullable List<Integer> shardIds;
+  private final IndexMatcher indexes;
   private final EstimateCorrections corrections = new EstimateCorrections();
 
   public Optimizer(
@@ -50,7 +53,9 @@ public final class Optimizer {
     this.catalog = catalog;
     this.settings = settings;
     this.context = context;
-    this.shardIds = ShardPruner.findShards(plan, settings.shardCount());
+    this.shardIds = ShardPruner.findShards(plan, settings.shardCount(), _ -> Set.of());
+    // An index has the rows of those shards on all shards.
+    this.indexes = new IndexMatcher(catalog, settings.usesIndexes() && shardIds == null);
   }
 
   /**
@@ -75,9 +80,17 @@ public final class Optimizer {
             plan,
             planning,
             new CardinalityEstimator(catalog, corrections, planning.model().getWorkerCount()),
+            indexes,
             settings);
     Candidate best = search.findBestPlan();
-    return PlanExtractor.extractPlan(best, resultColumns, shardIds, search.getCounters(), context);
+    return PlanExtractor.extractPlan(
+        best, resultColumns, this::findShards, search.getCounters(), context);
+  }
+
+  private @Nullable List<Integer> findShards(PlanNode physicalPlan) {
+    return shardIds != null
+        ? shardIds
+        : ShardPruner.findShards(physicalPlan, settings.shardCount(), indexes::getSpreadKeys);
   }
 
   /**
@@ -87,7 +100,7 @@ public final class Optimizer {
   public PhysicalPlan addLimits(OptimizedPlan found, long minRowCount) {
     return new PhysicalPlan(
         found.plan().root(),
-        shardIds,
+        found.plan().shardIds(),
         minRowCount == 0
             ? List.of()
             : ExchangeLimits.computeLimits(found, createCostModel(), minRowCount));
@@ -99,7 +112,7 @@ public final class Optimizer {
    */
   public void correctEstimates(
       OptimizedPlan running, ExchangeObservation observation, ExchangeLimit limit) {
-    new ErrorAttribution(running, createCostModel(), corrections)
+    new ErrorAttribution(running, createCostModel(), corrections, indexes)
         .addCorrections(observation, limit);
   }
 

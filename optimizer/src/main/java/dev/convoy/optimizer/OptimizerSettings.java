@@ -17,10 +17,11 @@ public record OptimizerSettings(
     int nodeCount,
     int replicaCount,
     int taskBudget,
-    long costNoiseSeed) {
+    long costNoiseSeed,
+    boolean usesIndexes) {
   public OptimizerSettings(
       SubqueryStrategy strategy, int shardCount, int workerCount, int nodeCount, int taskBudget) {
-    this(strategy, shardCount, workerCount, nodeCount, 1, taskBudget, 0);
+    this(strategy, shardCount, workerCount, nodeCount, 1, taskBudget, 0, true);
   }
 
   public static final int DEFAULT_TASK_BUDGET = 20_000;

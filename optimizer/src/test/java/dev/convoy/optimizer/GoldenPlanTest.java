@@ -32,6 +32,11 @@ class GoldenPlanTest {
     checkPlans("freight_64_nodes.txt", TestPlanner.createForCluster());
   }
 
+  @Test
+  void plansFreightTemplatesWithAnIndex() throws IOException {
+    checkPlans("freight_64_nodes_indexed.txt", TestPlanner.createWithLaneIndex());
+  }
+
   private static void checkPlans(String fileName, TestPlanner planner) throws IOException {
     List<String> lines = new ArrayList<>();
     FreightTemplates.readQueries()

@@ -6,19 +6,25 @@ import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.Interval;
 import dev.convoy.types.function.EvaluationContext;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tables without rows, with the statistics that 45 days of freight data have. */
 public final class StatisticsCatalog implements Catalog {
@@ -27,6 +33,7 @@ public final class StatisticsCatalog implements Catalog {
 
   private final Map<String, TableDescriptor> tables = new LinkedHashMap<>();
   private final Map<Long, TableStatistics> statistics = new HashMap<>();
+  private final List<IndexDescriptor> indexes = new ArrayList<>();
 
   public StatisticsCatalog(long shipmentsPerDay) {
     long laneCount = shipmentsPerDay / 100;
@@ -107,6 +114,40 @@ public final class StatisticsCatalog implements Catalog {
             (Statement.Bindable) SqlParser.parseStatements(sql).getFirst().statement(), List.of());
   }
 
+  /**
+   * Adds an index whose key is the first two of {@code columnNames}. The key's frequent values are
+   * spread.
+   */
+  void addIndex(
+      String name,
+      String tableName,
+      String columnNames,
+      @Nullable String predicateSql,
+      boolean isReady) {
+    TableDescriptor table = tables.get(tableName);
+    List<String> names = table.columns().stream().map(ColumnDescriptor::name).toList();
+    List<Integer> ordinals = Stream.of(columnNames.split(", ")).map(names::indexOf).toList();
+    TableDescriptor storage =
+        new TableDescriptor(
+            100L + indexes.size(),
+            "public",
+            name,
+            ordinals.stream().map(table.columns()::get).toList(),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of());
+    List<@Nullable Object> spreadKeys = new ArrayList<>();
+    getStatistics(table.tableId())
+        .columns()
+        .get(ordinals.getFirst())
+        .frequentValues()
+        .forEach(value -> spreadKeys.add(value.value()));
+    indexes.add(
+        new IndexDescriptor(
+            table.tableId(), storage, ordinals, 2, predicateSql, spreadKeys, isReady));
+  }
+
   private void addTable(String definition, long rowCount, ColumnStatistics... columns) {
     TableDescriptor table =
         ((BoundStatement.CreateTable) bindStatement("CREATE TABLE " + definition)).table();
@@ -167,6 +208,11 @@ public final class StatisticsCatalog implements Catalog {
   @Override
   public List<ViewDescriptor> getViews() {
     return List.of();
+  }
+
+  @Override
+  public List<IndexDescriptor> getIndexes(long tableId) {
+    return indexes.stream().filter(index -> index.tableId() == tableId).toList();
   }
 
   @Override

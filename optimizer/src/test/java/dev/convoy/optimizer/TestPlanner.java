@@ -6,6 +6,7 @@ import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Routing;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,18 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
             SubqueryStrategy.AUTO, 64, 64, 64, OptimizerSettings.DEFAULT_TASK_BUDGET));
   }
 
+  /** As {@link #createForCluster}, with an index of the shipments by lane. */
+  static TestPlanner createWithLaneIndex() {
+    TestPlanner planner = createForCluster();
+    planner.catalog.addIndex(
+        "shipments_by_lane",
+        "shipments",
+        "lane_id, shipped_at, shipment_id, carrier_id, ship_date, promised_at, delivered_at, service_level, cost",
+        null,
+        true);
+    return planner;
+  }
+
   TestPlanner withSearch(SubqueryStrategy strategy, int taskBudget, long costNoiseSeed) {
     return new TestPlanner(
         catalog,
@@ -31,7 +44,8 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
             settings.nodeCount(),
             settings.replicaCount(),
             taskBudget,
-            costNoiseSeed));
+            costNoiseSeed,
+            settings.usesIndexes()));
   }
 
   OptimizedPlan optimizeQuery(String sql) {
@@ -50,7 +64,10 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
     return String.join("\n", PlanExplainer.explainPlan(planQuery(sql), true, List.of()));
   }
 
-  /** Returns the streams of {@code plan}: one from each sender to each receiving node. */
+  /**
+   * Returns the streams of {@code plan}: one from each sender to each receiving node, or between
+   * each worker and the relay.
+   */
   int countStreams(OptimizedPlan plan) {
     return countStreams(
         plan.plan().root(),
@@ -60,7 +77,10 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
 
   private static int countStreams(PlanNode node, Placement placement, CostModel model) {
     return node instanceof Exchange exchange
-        ? model.getWidth(exchange.source()) * model.getNodeCount(placement)
+        ? model.getWidth(exchange.source())
+                * (exchange.routing() instanceof Routing.Relayed
+                    ? 1
+                    : model.getNodeCount(placement))
             + countStreams(exchange.input(), exchange.source(), model)
         : node.getInputs().stream().mapToInt(input -> countStreams(input, placement, model)).sum();
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.catalog.SpreadKeyHashes;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Routing;
@@ -20,6 +21,7 @@ import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -79,6 +81,8 @@ final class ExchangeSender {
           skewed.frequentValues(),
           skewed.replicatesFrequent(),
           receivers);
+    } else if (fragment.exchange().routing() instanceof Routing.Relayed relayed) {
+      sendRelayed(input, relayed, receivers);
     } else {
       sendToAll(input, receivers.length == 1);
     }
@@ -214,6 +218,38 @@ final class ExchangeSender {
         sendRows(receivers[i], builders[i]);
       }
     }
+  }
+
+  private void sendRelayed(BatchSource input, Routing.Relayed routing, int[] receivers) {
+    int relayIndex = layout.getRelayIndex();
+    int[] spreadReceivers = routing.replicates() ? receivers : new int[] {relayIndex};
+    int[] keyIndexes =
+        ColumnLayout.getIndexes(fragment.exchange().getOutputColumns(), List.of(routing.key()));
+    SpreadKeyHashes spreadKeys = new SpreadKeyHashes(routing.spreadKeys());
+    Map<Integer, EncodedBatchBuilder> builders = new LinkedHashMap<>();
+    VectorHasher hasher = new VectorHasher();
+    int[][] partitionReceivers = {spreadReceivers, {senderIndex}};
+    RowPartitioner partitioner = new RowPartitioner(partitionReceivers.length);
+    long[] hashes = new long[Batch.MAX_ROW_COUNT];
+    int[] partitions = new int[Batch.MAX_ROW_COUNT];
+    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+      hasher.hashRows(batch, keyIndexes, hashes);
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        partitions[row] = spreadKeys.containsHash(hashes[row]) ? 0 : 1;
+      }
+      partitioner.partitionRows(partitions, batch.getRowCount());
+      for (int partition = 0; partition < partitionReceivers.length; partition++) {
+        if (partitioner.getRowCount(partition) == 0) {
+          continue;
+        }
+        for (int receiver : partitionReceivers[partition]) {
+          EncodedBatchBuilder builder =
+              builders.computeIfAbsent(receiver, _ -> new EncodedBatchBuilder(types));
+          builders.put(receiver, appendPartition(batch, partitioner, partition, receiver, builder));
+        }
+      }
+    }
+    builders.forEach(this::sendRows);
   }
 
   private EncodedBatchBuilder appendPartition(

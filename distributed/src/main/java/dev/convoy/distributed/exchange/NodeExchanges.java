@@ -83,7 +83,7 @@ public final class NodeExchanges {
    */
   public long sendAll(Fragment fragment, int senderIndex, BatchSource input, TaskContext task) {
     Map<Integer, OutboundStream> streams = new LinkedHashMap<>();
-    for (int receiverNodeId : layout.getNodeIds(fragment.target())) {
+    for (int receiverNodeId : fragment.getReceiverNodeIds(layout, senderIndex)) {
       streams.put(
           receiverNodeId,
           requireNonNull(
@@ -142,7 +142,7 @@ public final class NodeExchanges {
       return;
     }
     int exchangeId = fragment.exchange().exchangeId();
-    int[] senders = layout.getWorkerIndexes(fragment.exchange().source());
+    int[] senders = fragment.getSenderIndexes(layout, nodeId);
     long windowBytes = Math.clamp(bufferBytes / senders.length, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     boolean isMerged = fragment.exchange().routing() instanceof Routing.Merge;
     Map<Integer, Inbox> shared =
@@ -174,7 +174,7 @@ public final class NodeExchanges {
 
   private void createOutboundStreams(Fragment fragment) {
     for (int senderIndex : layout.getWorkerIndexes(fragment.exchange().source(), nodeId)) {
-      for (int receiverNodeId : layout.getNodeIds(fragment.target())) {
+      for (int receiverNodeId : fragment.getReceiverNodeIds(layout, senderIndex)) {
         StreamKey key =
             new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId);
         outboundStreams.put(

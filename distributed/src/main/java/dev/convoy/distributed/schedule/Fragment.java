@@ -3,8 +3,11 @@ package dev.convoy.distributed.schedule;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Routing;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The input of {@code exchange}, and the workers that consume its rows. */
 public record Fragment(Exchange exchange, Placement target) {
@@ -25,6 +28,40 @@ public record Fragment(Exchange exchange, Placement target) {
   }
 
   public int getStreamCount(WorkerLayout layout) {
-    return layout.getWorkerIndexes(exchange.source()).length * layout.getNodeIds(target).length;
+    if (!(exchange.routing() instanceof Routing.Relayed)) {
+      return layout.getWorkerIndexes(exchange.source()).length * layout.getNodeIds(target).length;
+    }
+    return Arrays.stream(layout.getWorkerIndexes(exchange.source()))
+        .map(senderIndex -> getReceiverNodeIds(layout, senderIndex).length)
+        .sum();
+  }
+
+  /** Returns the nodes to which the worker {@code senderIndex} has a stream. */
+  public int[] getReceiverNodeIds(WorkerLayout layout, int senderIndex) {
+    if (!(exchange.routing() instanceof Routing.Relayed relayed)
+        || (relayed.replicates() && senderIndex == layout.getRelayIndex())) {
+      return layout.getNodeIds(target);
+    }
+    return IntStream.of(senderIndex, relayed.replicates() ? senderIndex : layout.getRelayIndex())
+        .map(layout::getNodeId)
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns the workers that have a stream to {@code nodeId}, the node of a receiver. */
+  public int[] getSenderIndexes(WorkerLayout layout, int nodeId) {
+    int[] senders = layout.getWorkerIndexes(exchange.source());
+    if (!(exchange.routing() instanceof Routing.Relayed relayed)) {
+      return senders;
+    }
+    int relayIndex = layout.getRelayIndex();
+    return Arrays.stream(senders)
+        .filter(
+            index ->
+                layout.getNodeId(index) == nodeId
+                    || (relayed.replicates()
+                        ? index == relayIndex
+                        : layout.getNodeId(relayIndex) == nodeId))
+        .toArray();
   }
 }

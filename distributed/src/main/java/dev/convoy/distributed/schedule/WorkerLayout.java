@@ -24,6 +24,11 @@ public record WorkerLayout(
     return workers.size();
   }
 
+  /** Returns the worker through which {@code Routing.Relayed} moves spread keys. */
+  public int getRelayIndex() {
+    return rotation % workers.size();
+  }
+
   public int getNodeId(int workerIndex) {
     return workerIndex == workers.size() ? coordinatorNodeId : workers.get(workerIndex).nodeId();
   }

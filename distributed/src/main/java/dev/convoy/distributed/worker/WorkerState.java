@@ -23,6 +23,7 @@ import dev.convoy.execution.range.CollapseOperator;
 import dev.convoy.execution.range.DeviationsOperator;
 import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.execution.range.SelfJoinOperator;
+import dev.convoy.execution.range.SliceOperators;
 import dev.convoy.execution.sort.LimitOperator;
 import dev.convoy.execution.sort.SortOperator;
 import dev.convoy.execution.sort.TopKeyBound;
@@ -44,12 +45,14 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
@@ -219,6 +222,13 @@ final class WorkerState {
           case RangeDeviations deviations ->
               DeviationsOperator.create(
                   deviations, createOperator(deviations.input(), context), context);
+          case RangeSlices slices ->
+              SliceOperators.create(
+                  slices,
+                  createOperator(slices.input(), context),
+                  node.program().layout().getBucketReceivers(new Placement.AllWorkers()),
+                  workerIndex,
+                  context);
           case Window window ->
               WindowOperator.create(window, createOperator(window.input(), context), context);
           case Sort sort ->

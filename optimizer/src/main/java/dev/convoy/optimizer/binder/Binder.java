@@ -1,17 +1,21 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -84,6 +88,22 @@ public final class Binder {
       throw SqlException.createUnsupported("a subquery in an EXECUTE parameter");
     }
     return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
+  }
+
+  /** Binds {@code conditionSql} over a scan of all columns of {@code table}, in their order. */
+  public Filter bindTableFilter(TableDescriptor table, String conditionSql) {
+    BindingContext context = createContext(Parameters.createValues(List.of()));
+    Scan scan = FromBinder.createScan(context, table, false);
+    Scope scope =
+        Scope.createRoot(context)
+            .withNamespace(
+                Namespace.createTable(
+                    table.name(), FromBinder.getColumnNames(table), scan.columns()));
+    return new Filter(
+        scan,
+        scope
+            .enterClause(Clause.WHERE)
+            .bindCondition("WHERE", SqlParser.parseExpression(conditionSql)));
   }
 
   /** Resolves a parameter type of PREPARE. */

@@ -25,6 +25,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SetFunctionCall;
 import dev.convoy.plan.node.Sort;
@@ -144,7 +145,7 @@ public final class CardinalityEstimator {
               inputs.get(0).rowCount() * Math.min((double) join.count(), inputs.get(1).rowCount()),
               inputs.get(0),
               inputs.get(1));
-      case Apply _, HashJoin _, Exchange _ ->
+      case Apply _, HashJoin _, RangeSlices _, Exchange _ ->
           throw new IllegalArgumentException(
               "not a node of an unnested logical plan: " + node.getClass().getSimpleName());
     };
@@ -264,7 +265,7 @@ public final class CardinalityEstimator {
   }
 
   /** Appends computed columns about whose values nothing is known. */
-  static RelationEstimate appendColumns(RelationEstimate input, List<Column> added) {
+  public static RelationEstimate appendColumns(RelationEstimate input, List<Column> added) {
     Map<Column, ColumnEstimate> columns = new LinkedHashMap<>(input.columns());
     added.forEach(
         column ->

@@ -57,14 +57,26 @@ public final class CostModel {
   /** One stream or one byte, at each end of an exchange within a node and between nodes. */
   private static final double LOCAL_STREAM_WORK = 3_000;
 
-  private static final double REMOTE_STREAM_WORK = 150_000;
+  private static final double REMOTE_STREAM_WORK = 225_000;
   private static final double LOCAL_BYTE_WORK = 0.7;
-  private static final double REMOTE_BYTE_WORK = 3;
+  private static final double REMOTE_BYTE_WORK = 5.3;
+
+  /**
+   * The part of one node's stream work that delays a stage. The rest overlaps the wait for the
+   * slowest node.
+   */
+  private static final double SERIAL_STREAM_FRACTION = 0.5;
+
+  /**
+   * Network work runs ahead of all operators on its node, so it delays other queries more than
+   * their own work does.
+   */
+  private static final double NETWORK_LOAD_FACTOR = 1.25;
 
   /** The delay that one more stage adds to a query, within a node and between nodes. */
   private static final double LOCAL_STAGE_DELAY = 100_000;
 
-  private static final double REMOTE_STAGE_DELAY = 1_000_000;
+  private static final double REMOTE_STAGE_DELAY = 4_000_000;
 
   private static final double MAX_NOISE = 1e9;
 
@@ -152,8 +164,9 @@ public final class CostModel {
     int receiverCount = getNodeCount(target);
     return LOCAL_STAGE_DELAY
         + remoteFraction * REMOTE_STAGE_DELAY
-        + getCost(streamWork * receiverCount, 1, senderCount)
-        + getCost(streamWork * senderCount, 1, receiverCount);
+        + streamWork
+            * (SERIAL_STREAM_FRACTION * (senderCount + receiverCount)
+                + NETWORK_LOAD_FACTOR * loadWeight * 2 * senderCount * receiverCount / workerCount);
   }
 
   /** Returns the work at one end of an exchange for one copy of {@code rows}. */

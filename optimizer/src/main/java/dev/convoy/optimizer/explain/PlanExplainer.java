@@ -113,6 +113,10 @@ public final class PlanExplainer {
   private static String describeNode(PlanNode node, Placement placement) {
     String description = PlanPrinter.describe(node);
     return switch (node) {
+      case Exchange exchange when exchange.routing() instanceof Routing.Relayed relayed ->
+          "Exchange "
+              + describeRouting(relayed, placement)
+              + (relayed.replicates() ? " from 1 worker" : " to 1 worker");
       case Exchange exchange ->
           "Exchange "
               + describeRouting(exchange.routing(), placement)
@@ -139,6 +143,12 @@ public final class PlanExplainer {
               ? "gather"
               : "broadcast";
       case Routing.Merge _ -> "merge";
+      case Routing.Relayed relayed ->
+          (relayed.replicates() ? "broadcast " : "gather ")
+              + relayed.spreadKeys().size()
+              + " spread keys of ["
+              + relayed.key().name()
+              + "]";
       case Routing.SkewedHash skewed ->
           "hash ["
               + skewed.key().name()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.EstimateCorrections;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -45,13 +46,16 @@ public final class ErrorAttribution {
 
   private final EstimateCorrections corrections;
   private final CostModel model;
+  private final IndexMatcher indexes;
   private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
   private final Map<Integer, Exchange> exchanges = new HashMap<>();
   private final Map<Integer, PlanNode> producers = new HashMap<>();
   private final Map<Column, EstimateCorrections.TableColumn> tableColumns = new HashMap<>();
   private final Map<Column, Set<Column>> sourceColumns = new HashMap<>();
 
-  public ErrorAttribution(OptimizedPlan plan, CostModel model, EstimateCorrections corrections) {
+  public ErrorAttribution(
+      OptimizedPlan plan, CostModel model, EstimateCorrections corrections, IndexMatcher indexes) {
+    this.indexes = indexes;
     this.model = model;
     this.corrections = corrections;
     indexNode(plan.plan().root(), plan.estimates().iterator());
@@ -64,10 +68,7 @@ public final class ErrorAttribution {
       case With with -> producers.put(with.spoolId(), with.producer());
       case Scan scan -> {
         for (int index = 0; index < scan.columns().size(); index++) {
-          tableColumns.put(
-              scan.columns().get(index),
-              new EstimateCorrections.TableColumn(
-                  scan.table().tableId(), scan.ordinals().get(index)));
+          tableColumns.put(scan.columns().get(index), indexes.getTableColumn(scan, index));
         }
       }
       case Project project ->

@@ -65,6 +65,7 @@ public final class ExchangeLimits {
     boolean canSpread =
         isHashed
             && width > 1
+            && !(exchange.routing() instanceof Routing.Relayed)
             && !(exchange.routing() instanceof Routing.SkewedHash skewed
                 && skewed.replicatesFrequent());
     if (minRowCount == FORCED_ROW_COUNT) {

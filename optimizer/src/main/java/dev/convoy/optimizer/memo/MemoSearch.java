@@ -5,6 +5,7 @@ import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.ChoicePlanner;
 import dev.convoy.optimizer.physical.Distribution;
@@ -16,6 +17,7 @@ import dev.convoy.optimizer.physical.OrderPlanner;
 import dev.convoy.optimizer.physical.PlanSet;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.optimizer.physical.RowwisePlanner;
+import dev.convoy.optimizer.physical.SlicedJoinPlanner;
 import dev.convoy.optimizer.physical.SpoolPlanner;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -36,6 +38,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -81,12 +84,14 @@ public final class MemoSearch {
       PlanNode root,
       PlanningContext context,
       CardinalityEstimator estimator,
+      IndexMatcher indexes,
       OptimizerSettings settings) {
     this.root = root;
     this.context = context;
     memo = new Memo(root, context, estimator, settings);
     forcedStrategy = settings.strategy();
-    storage = new LeafPlanner.Storage(settings.getShardReaderCount(), context.ids(), estimator);
+    storage =
+        new LeafPlanner.Storage(settings.getShardReaderCount(), context.ids(), estimator, indexes);
   }
 
   /** Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. */
@@ -204,8 +209,11 @@ public final class MemoSearch {
               optimizeGroup(join.right(), strategy),
               estimate,
               output);
-      case RangeSelfJoin join ->
-          KeyedPlanner.planSelfJoin(join, optimizeGroup(join.input(), strategy), estimate, output);
+      case RangeSelfJoin join -> {
+        PlanSet input = optimizeGroup(join.input(), strategy);
+        KeyedPlanner.planSelfJoin(join, input, estimate, output);
+        SlicedJoinPlanner.planSelfJoin(join, input, estimate, context, output);
+      }
       case RangeCollapse collapse ->
           JoinPlanner.planCollapse(
               collapse,
@@ -223,7 +231,7 @@ public final class MemoSearch {
         output.addCandidates(optimizeGroup(with.body(), strategy));
       }
       case SpoolScan scan -> implementReader(scan, estimate, output);
-      case Apply _, HashJoin _, Exchange _ ->
+      case Apply _, HashJoin _, RangeSlices _, Exchange _ ->
           throw new IllegalArgumentException(
               "not a node of an unnested logical plan: " + expression.getClass().getSimpleName());
     }

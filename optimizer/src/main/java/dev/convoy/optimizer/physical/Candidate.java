@@ -3,6 +3,7 @@ package dev.convoy.optimizer.physical;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Exchange;
@@ -37,6 +38,9 @@ public final class Candidate {
   /** The forms among which a Choice node chose its only input. */
   final @Nullable Supplier<OptimizedPlan.SubqueryAlternatives> alternatives;
 
+  /** The index that this node scans, if any. */
+  final IndexMatcher.@Nullable Match index;
+
   private final double cost;
 
   Candidate(
@@ -54,6 +58,7 @@ public final class Candidate {
         busiestFraction,
         ownCost,
         RuntimeFilterEffect.NONE,
+        null,
         null);
   }
 
@@ -65,8 +70,10 @@ public final class Candidate {
       double busiestFraction,
       double ownCost,
       RuntimeFilterEffect filterEffect,
-      @Nullable Supplier<OptimizedPlan.SubqueryAlternatives> alternatives) {
+      @Nullable Supplier<OptimizedPlan.SubqueryAlternatives> alternatives,
+      IndexMatcher.@Nullable Match index) {
     this.node = node;
+    this.index = index;
     this.inputs = inputs;
     this.distribution = distribution;
     this.estimate = estimate;
@@ -81,6 +88,36 @@ public final class Candidate {
     cost = total;
   }
 
+  static Candidate createIndexScan(
+      IndexMatcher.Match index,
+      Distribution distribution,
+      RelationEstimate estimate,
+      double busiestFraction,
+      double cost) {
+    return new Candidate(
+        index.scan(),
+        List.of(),
+        distribution,
+        estimate,
+        busiestFraction,
+        cost,
+        RuntimeFilterEffect.NONE,
+        null,
+        index);
+  }
+
+  /** Returns whether the rows come from an index, without an exchange. */
+  boolean readsIndex() {
+    return index != null
+        || (!(node instanceof Exchange) && !inputs.isEmpty() && inputs.getFirst().readsIndex());
+  }
+
+  /** Returns whether some rows are on several workers. */
+  boolean hasCopies() {
+    return distribution.isReplicated()
+        || (node instanceof Exchange exchange && exchange.routing().replicatesKeys());
+  }
+
   /** Returns the cost of the whole subplan, in nanoseconds. */
   public double getCost() {
     return cost;
@@ -91,15 +128,11 @@ public final class Candidate {
    * are.
    */
   double getCostOfWork(double work, CostModel model) {
-    boolean hasCopies =
-        distribution.isReplicated()
-            || (node instanceof Exchange exchange
-                && exchange.routing() instanceof Routing.SkewedHash skewed
-                && skewed.replicatesFrequent());
+
     return model.getCost(
         work,
         busiestFraction,
-        hasCopies ? busiestFraction * model.getWidth(distribution.placement()) : 1);
+        hasCopies() ? busiestFraction * model.getWidth(distribution.placement()) : 1);
   }
 
   /**

@@ -34,7 +34,8 @@ public final class ChoicePlanner {
                 candidate.busiestFraction,
                 0,
                 RuntimeFilterEffect.NONE,
-                () -> compareForms(choice, forms, chosen, distribution)));
+                () -> compareForms(choice, forms, chosen, distribution),
+                null));
       }
     }
   }

@@ -17,23 +17,35 @@ import org.jspecify.annotations.Nullable;
  *     on one worker
  * @param hashKeys the values whose hash selects a row's worker, each as a set of columns that hold
  *     it; empty if unknown
+ * @param spread the exceptions to the only hash key, on all workers; null if there are none
  */
-public record Distribution(Placement placement, boolean isReplicated, List<Set<Column>> hashKeys) {
+public record Distribution(
+    Placement placement,
+    boolean isReplicated,
+    List<Set<Column>> hashKeys,
+    @Nullable Spread spread) {
   static final Placement ALL_WORKERS = new Placement.AllWorkers();
   static final Placement ONE_WORKER = new Placement.SomeWorkers(1);
   public static final Distribution COORDINATOR = createArbitrary(new Placement.Coordinator());
 
   static Distribution createArbitrary(Placement placement) {
-    return new Distribution(placement, false, List.of());
+    return new Distribution(placement, false, List.of(), null);
   }
 
   static Distribution createReplicated(Placement placement) {
-    return new Distribution(placement, !isSingleton(placement), List.of());
+    return new Distribution(placement, !isSingleton(placement), List.of(), null);
   }
 
   static Distribution createHashed(Placement placement, List<Column> keys) {
     return new Distribution(
-        placement, false, isSingleton(placement) ? List.of() : keys.stream().map(Set::of).toList());
+        placement,
+        false,
+        isSingleton(placement) ? List.of() : keys.stream().map(Set::of).toList(),
+        null);
+  }
+
+  Distribution withSpread(@Nullable Spread newSpread) {
+    return new Distribution(placement, isReplicated, hashKeys, newSpread);
   }
 
   static boolean isSingleton(Placement placement) {
@@ -56,17 +68,35 @@ public record Distribution(Placement placement, boolean isReplicated, List<Set<C
         return false;
       }
     }
-    return true;
+    return required.hashKeys.isEmpty() || Spread.satisfies(spread, required.spread);
   }
 
   /** Returns whether a worker that has a row also has all rows with the same {@code keys}. */
   boolean colocates(List<Column> keys) {
-    return isSingleton() || isReplicated || findKeyIndexes(keys) != null;
+    return isSingleton()
+        || isReplicated
+        || findKeyIndexes(keys) != null
+        || (spread != null && spread.isCollected() && findShardKey(keys) != null);
   }
 
   /**
-   * Returns the index in {@code keys} of each hash key, or null unless there are hash keys and all
-   * occur.
+   * Returns the one of {@code keys} whose shard selects a row's worker unless the value is spread;
+   * null if there is none.
+   */
+  @Nullable Column findShardKey(List<Column> keys) {
+    if (hashKeys.size() == 1 && placement.equals(ALL_WORKERS)) {
+      for (Column key : keys) {
+        if (hashKeys.getFirst().contains(key)) {
+          return key;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the index in {@code keys} of each hash key, or null unless there are hash keys, all
+   * occur and no value is spread.
    */
   @Nullable List<Integer> findKeyIndexes(List<Column> keys) {
     List<Integer> indexes = new ArrayList<>();
@@ -80,7 +110,7 @@ public record Distribution(Placement placement, boolean isReplicated, List<Set<C
       }
       indexes.add(index);
     }
-    return indexes.isEmpty() ? null : indexes;
+    return indexes.isEmpty() || spread != null ? null : indexes;
   }
 
   /**
@@ -101,7 +131,7 @@ public record Distribution(Placement placement, boolean isReplicated, List<Set<C
       }
       renamedKeys.add(renamed);
     }
-    return new Distribution(placement, isReplicated, renamedKeys);
+    return new Distribution(placement, isReplicated, renamedKeys, spread);
   }
 
   /**
@@ -120,6 +150,6 @@ public record Distribution(Placement placement, boolean isReplicated, List<Set<C
       }
       extendedKeys.add(extended);
     }
-    return new Distribution(placement, isReplicated, extendedKeys);
+    return new Distribution(placement, isReplicated, extendedKeys, spread);
   }
 }

@@ -87,6 +87,9 @@ record JoinPlacement(Candidate left, Candidate right) {
         }
       }
     }
+    for (JoinKey key : keys) {
+      placements.addAll(RelayPlanner.listPlacements(kind, left, right, key, movement));
+    }
     if (left.model.isRandomized()) {
       List<JoinPlacement> partitioned =
           placements.stream()
@@ -159,7 +162,7 @@ record JoinPlacement(Candidate left, Candidate right) {
 
   /** Returns the input that decides on which worker an output row is. */
   Candidate getDriver() {
-    return left.distribution.isReplicated() ? right : left;
+    return left.hasCopies() ? right : left;
   }
 
   Distribution getOutputDistribution(JoinKind kind, List<JoinKey> keys) {

@@ -304,6 +304,7 @@ public final class JoinPlanner {
         driver.busiestFraction,
         cost,
         effect,
+        null,
         null);
   }
 }

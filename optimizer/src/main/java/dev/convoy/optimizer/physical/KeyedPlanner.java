@@ -32,6 +32,9 @@ public final class KeyedPlanner {
   private static final double MIN_UNREDUCED_ROW_COUNT = 100_000;
   private static final double MIN_UNREDUCED_FRACTION = 0.7;
 
+  /** The part of the sort of a range join that the order of an index saves. */
+  private static final double ORDERED_INPUT_SAVING = 0.6;
+
   private KeyedPlanner() {}
 
   public static void planAggregate(
@@ -64,7 +67,9 @@ public final class KeyedPlanner {
               addAggregate(
                   candidate.distribution.colocates(aggregate.keys()) ? complete : aggregate,
                   candidate,
-                  estimate,
+                  candidate.distribution.spread() == null
+                      ? estimate
+                      : estimatePartialAggregate(aggregate, candidate, model),
                   model));
         }
       }
@@ -96,13 +101,7 @@ public final class KeyedPlanner {
           input,
           candidate ->
               addAggregate(
-                  partial,
-                  candidate,
-                  CardinalityEstimator.estimateAggregate(
-                      partial,
-                      candidate.estimate,
-                      model.getWidth(candidate.distribution.placement())),
-                  model),
+                  partial, candidate, estimatePartialAggregate(partial, candidate, model), model),
           candidate -> addAggregate(merging, candidate, estimate, model),
           output);
     }
@@ -125,7 +124,15 @@ public final class KeyedPlanner {
     if (top.isPartial()) {
       input.getCandidates().stream()
           .filter(candidate -> !candidate.distribution.isReplicated())
-          .map(global)
+          .map(
+              candidate ->
+                  addTopN(
+                      top,
+                      candidate,
+                      candidate.distribution.spread() == null
+                          ? estimate
+                          : estimatePartialTop(top, candidate, model),
+                      model))
           .forEach(output::addCandidate);
       return;
     }
@@ -143,16 +150,7 @@ public final class KeyedPlanner {
     planTwoPhases(
         top.keys(),
         input,
-        candidate ->
-            addTopN(
-                top,
-                candidate,
-                CardinalityEstimator.estimateTop(
-                    candidate.estimate,
-                    top.keys(),
-                    (double) top.count(),
-                    model.getWidth(candidate.distribution.placement())),
-                model),
+        candidate -> addTopN(top, candidate, estimatePartialTop(top, candidate, model), model),
         global,
         output);
   }
@@ -174,18 +172,25 @@ public final class KeyedPlanner {
     for (Candidate candidate : input.getCandidates()) {
       if (!candidate.distribution.isReplicated()) {
         double rowCount = candidate.estimate.rowCount();
+        RelationEstimate sets =
+            candidate.distribution.spread() == null
+                ? estimate
+                : estimate.withRowCount(
+                    estimatePartialAggregate(
+                            new Aggregate(node.input(), node.keys(), List.of(), true),
+                            candidate,
+                            output.model)
+                        .rowCount());
         double work =
             CostModel.getLookupWork(
-                    rowCount,
-                    countWorkerRows(candidate, estimate, output.model),
-                    node.keys().size())
+                    rowCount, countWorkerRows(candidate, sets, output.model), node.keys().size())
                 + 2 * CostModel.getCopyWork(candidate.estimate)
-                + CostModel.getInsertWork(estimate);
+                + CostModel.getInsertWork(sets);
         output.addCandidate(
             candidate.addOperator(
                 node,
                 candidate.distribution.renameColumns(node.keys(), node.keys()),
-                estimate,
+                sets,
                 work,
                 output.model));
       }
@@ -195,18 +200,26 @@ public final class KeyedPlanner {
   public static void planSelfJoin(
       RangeSelfJoin join, PlanSet input, RelationEstimate estimate, PlanSet output) {
     List<Column> keys = join.keys().stream().map(JoinKey::left).toList();
-    RelationEstimate rows = input.getCheapest().estimate;
-    double work = CostModel.getRangeSortWork(rows, keys) + CostModel.getRangeSearchWork(estimate);
+
     UnaryOperator<Candidate> operator =
         candidate ->
             candidate.addOperator(
                 join,
                 candidate.distribution.renameColumns(join.columns(), join.columns()),
                 estimate,
-                work,
+                getSelfJoinWork(join, candidate, estimate),
                 output.model);
     planColocated(join, keys, input, operator, output);
     planAfterExchange(keys, input, operator, output);
+  }
+
+  static double getSelfJoinWork(RangeSelfJoin join, Candidate rows, RelationEstimate estimate) {
+    double orderedFraction =
+        SlicedJoinPlanner.estimateResidentFraction(rows, join.order().getFirst().column());
+    return CostModel.getRangeSortWork(
+                rows.estimate, join.keys().stream().map(JoinKey::left).toList())
+            * (1 - ORDERED_INPUT_SAVING * orderedFraction)
+        + CostModel.getRangeSearchWork(estimate);
   }
 
   /**
@@ -251,7 +264,10 @@ public final class KeyedPlanner {
     }
   }
 
-  /** Hashes on all keys and, because a later join may need it, on the key with the most values. */
+  /**
+   * Hashes on all keys and, because a later join may need it, on the key with the most values. An
+   * input that is sharded on a key only collects its spread keys.
+   */
   private static void planAfterExchange(
       List<Column> keys, PlanSet input, UnaryOperator<Candidate> operator, PlanSet output) {
     Set<Distribution> targets =
@@ -265,6 +281,37 @@ public final class KeyedPlanner {
     }
     targets.forEach(
         target -> output.addCandidate(operator.apply(input.enforceDistribution(target))));
+    for (Candidate candidate : input.getCandidates()) {
+      Spread spread = candidate.distribution.spread();
+      Column key = candidate.distribution.findShardKey(keys);
+      if (spread != null && !spread.isCollected() && key != null) {
+        output.addCandidate(
+            operator.apply(RelayPlanner.collectKeys(candidate, key, spread.keys(), output.model)));
+      }
+    }
+  }
+
+  private static RelationEstimate estimatePartialAggregate(
+      Aggregate aggregate, Candidate input, CostModel model) {
+    return SpreadEstimator.estimateReduction(
+        input,
+        aggregate.keys(),
+        1,
+        partitionCount ->
+            CardinalityEstimator.estimateAggregate(aggregate, input.estimate, partitionCount),
+        model);
+  }
+
+  private static RelationEstimate estimatePartialTop(
+      TopNPerKey top, Candidate input, CostModel model) {
+    return SpreadEstimator.estimateReduction(
+        input,
+        top.keys(),
+        top.count(),
+        partitionCount ->
+            CardinalityEstimator.estimateTop(
+                input.estimate, top.keys(), (double) top.count(), partitionCount),
+        model);
   }
 
   private static Candidate addAggregate(

@@ -4,6 +4,7 @@ import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
@@ -41,7 +42,11 @@ public final class LeafPlanner {
    * How many workers can read one shard, and the sources of the columns and estimates with which
    * that is planned.
    */
-  public record Storage(int shardReaderCount, IdAllocator ids, CardinalityEstimator estimator) {}
+  public record Storage(
+      int shardReaderCount,
+      IdAllocator ids,
+      CardinalityEstimator estimator,
+      IndexMatcher indexes) {}
 
   private LeafPlanner() {}
 
@@ -79,6 +84,16 @@ public final class LeafPlanner {
       case SHARDED -> addShardedScans(filtered, scanned, work, storage, scans);
       case REPLICATED -> addWorkerCopies(filtered, scanned, work, scans);
       case VIRTUAL -> addLeaf(filtered, Distribution.COORDINATOR, scanned, 1, work, scans);
+    }
+    for (IndexMatcher.Match match :
+        storage.indexes().findMatches(filtered, scanned.columns().keySet())) {
+      scans.addCandidate(
+          IndexScanPlanner.createCandidate(
+              match,
+              storage.indexes().getSpreadKeys(match.scan().table()),
+              table,
+              scanned,
+              output.model));
     }
     if (!kept.isEmpty()) {
       RowwisePlanner.planOperator(
@@ -178,7 +193,18 @@ public final class LeafPlanner {
         Expressions.getConjuncts(scan.filter()).stream()
             .filter(conjunct -> !skipsBlocks(conjunct, table))
             .toList();
-    double readRowCount = estimateReadRowCount(scan, table);
+    return getScanWork(evaluated, estimateReadRowCount(scan, table), table, scanned);
+  }
+
+  /**
+   * Returns the work of testing {@code readRowCount} rows with the conjuncts {@code evaluated}, and
+   * of decoding {@code scanned}.
+   */
+  static double getScanWork(
+      List<Expression> evaluated,
+      double readRowCount,
+      RelationEstimate table,
+      RelationEstimate scanned) {
     double work = CostModel.getDecodeWork(scanned.rowCount(), scanned.getRowByteCount());
     for (Expression conjunct : evaluated) {
       work += CostModel.getExpressionWork(conjunct, readRowCount);
@@ -202,7 +228,7 @@ public final class LeafPlanner {
                 .toList());
   }
 
-  private static boolean skipsBlocks(Expression conjunct, RelationEstimate table) {
+  static boolean skipsBlocks(Expression conjunct, RelationEstimate table) {
     Set<Column> columns = Expressions.getColumns(conjunct);
     return columns.size() == 1 && table.getColumn(columns.iterator().next()).isClustered();
   }

@@ -39,6 +39,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,7 @@ public final class PlanExtractor {
   public static OptimizedPlan extractPlan(
       Candidate root,
       List<Column> columns,
-      @Nullable List<Integer> shardIds,
+      Function<PlanNode, @Nullable List<Integer>> shardFinder,
       OptimizedPlan.SearchCounters counters,
       EvaluationContext context) {
     PlanExtractor extractor = new PlanExtractor(context);
@@ -80,7 +81,7 @@ public final class PlanExtractor {
     List<OptimizedPlan.NodeEstimate> estimates = new ArrayList<>();
     extractor.collectEstimates(plan, estimates);
     return new OptimizedPlan(
-        new PhysicalPlan(plan, shardIds),
+        new PhysicalPlan(plan, shardFinder.apply(plan)),
         estimates,
         root.getCost() / 1e6,
         List.copyOf(extractor.subqueries),

@@ -45,6 +45,35 @@ public final class PlanSet {
     return candidates.stream().anyMatch(candidate -> candidate.distribution.isReplicated());
   }
 
+  boolean hasSpreadCandidate(Column key) {
+    for (Candidate candidate : candidates) {
+      if (candidate.distribution.spread() != null
+          && candidate.distribution.findShardKey(List.of(key)) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the plans that have each row on the shard of its {@code key}, except for spread keys,
+   * cheapest first. There is at least one.
+   */
+  List<Candidate> listSharded(Column key) {
+    Candidate hashed =
+        enforceDistribution(Distribution.createHashed(Distribution.ALL_WORKERS, List.of(key)));
+    List<Candidate> sharded = new ArrayList<>();
+    for (Candidate candidate : candidates) {
+      if (candidate.distribution.findShardKey(List.of(key)) != null) {
+        sharded.add(candidate);
+      }
+    }
+    if (sharded.isEmpty() || hashed.getCost() < sharded.getFirst().getCost()) {
+      sharded.addFirst(hashed);
+    }
+    return sharded;
+  }
+
   /** Keeps {@code candidate} unless one that costs no more delivers its distribution. */
   void addCandidate(Candidate candidate) {
     int index = 0;

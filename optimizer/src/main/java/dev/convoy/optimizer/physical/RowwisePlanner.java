@@ -3,6 +3,7 @@ package dev.convoy.optimizer.physical;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.NodeExpressions;
@@ -67,6 +68,7 @@ public final class RowwisePlanner {
   public static void planUnion(
       UnionAll union, List<PlanSet> inputs, RelationEstimate estimate, PlanSet output) {
     planHashedUnions(union, inputs, estimate, output);
+    planSpreadUnions(union, inputs, estimate, output);
     boolean isReplicable = inputs.stream().allMatch(PlanSet::hasReplicatedCandidate);
     for (Placement placement : PlanSet.getTargetPlacements(output.model)) {
       List<Candidate> branches = new ArrayList<>();
@@ -119,6 +121,34 @@ public final class RowwisePlanner {
                           .enforceDistribution(hashOn.apply(union.inputColumns().get(index))))
               .toList();
       addUnion(union, branches, hashOn.apply(union.columns()), estimate, output);
+    }
+  }
+
+  /** Shards all branches on each column on which one of them has spread keys. */
+  private static void planSpreadUnions(
+      UnionAll union, List<PlanSet> inputs, RelationEstimate estimate, PlanSet output) {
+    for (int column = 0; column < union.columns().size(); column++) {
+      List<Column> keys = new ArrayList<>();
+      boolean isSpread = false;
+      for (int index = 0; index < inputs.size(); index++) {
+        keys.add(union.inputColumns().get(index).get(column));
+        isSpread |= inputs.get(index).hasSpreadCandidate(keys.getLast());
+      }
+      if (isSpread) {
+        List<Candidate> branches =
+            IntStream.range(0, inputs.size())
+                .mapToObj(index -> inputs.get(index).listSharded(keys.get(index)).getFirst())
+                .toList();
+        Set<Constant> spreadKeys = Spread.mergeKeys(branches);
+        addUnion(
+            union,
+            branches,
+            Distribution.createHashed(
+                    Distribution.ALL_WORKERS, List.of(union.columns().get(column)))
+                .withSpread(spreadKeys.isEmpty() ? null : new Spread(spreadKeys, false)),
+            estimate,
+            output);
+      }
     }
   }
 

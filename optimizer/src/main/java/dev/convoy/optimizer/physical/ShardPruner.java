@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.plan.catalog.SpreadKeyHashes;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -12,11 +14,13 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.vector.ShardFunction;
+import dev.convoy.types.vector.VectorHasher;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +29,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardPruner {
   private final int shardCount;
+  private final Function<TableDescriptor, Set<Constant>> spreadKeys;
   private final Set<PlanNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Integer> shardIds = new TreeSet<>();
 
-  private ShardPruner(int shardCount) {
+  private ShardPruner(int shardCount, Function<TableDescriptor, Set<Constant>> spreadKeys) {
+    this.spreadKeys = spreadKeys;
     this.shardCount = shardCount;
   }
 
   /**
    * Returns the shards that hold all rows that {@code plan} reads from sharded tables, or null for
-   * all shards.
+   * all shards. The rows of a table's {@code spreadKeys} may be on any shard.
    */
-  public static @Nullable List<Integer> findShards(PlanNode plan, int shardCount) {
-    ShardPruner pruner = new ShardPruner(shardCount);
+  public static @Nullable List<Integer> findShards(
+      PlanNode plan, int shardCount, Function<TableDescriptor, Set<Constant>> spreadKeys) {
+    ShardPruner pruner = new ShardPruner(shardCount, spreadKeys);
     return pruner.collectShards(plan) && !pruner.shardIds.isEmpty()
         ? List.copyOf(pruner.shardIds)
         : null;
@@ -63,7 +70,7 @@ public final class ShardPruner {
     }
     for (Expression conjunct : Expressions.getConjuncts(predicate)) {
       List<Constant> values = findKeyValues(conjunct, scan.columns().get(keyIndex));
-      if (!values.isEmpty()) {
+      if (!values.isEmpty() && !containsSpreadKey(scan, values)) {
         values.forEach(
             value ->
                 shardIds.add(
@@ -74,7 +81,15 @@ public final class ShardPruner {
     return false;
   }
 
-  private static List<Constant> findKeyValues(Expression conjunct, Column key) {
+  private boolean containsSpreadKey(Scan scan, List<Constant> values) {
+    SpreadKeyHashes hashes = new SpreadKeyHashes(List.copyOf(spreadKeys.apply(scan.table())));
+    return values.stream()
+        .anyMatch(
+            value -> hashes.containsHash(VectorHasher.hashValue(value.type(), value.value())));
+  }
+
+  /** Returns the values to which {@code conjunct} restricts {@code key}; none if it does not. */
+  static List<Constant> findKeyValues(Expression conjunct, Column key) {
     return switch (conjunct) {
       case Comparison(var operator, Column column, Constant value)
           when operator == ComparisonOperator.EQUAL && column.equals(key) ->

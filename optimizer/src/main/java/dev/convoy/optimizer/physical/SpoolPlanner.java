@@ -51,6 +51,15 @@ public final class SpoolPlanner {
     Candidate cheapest = producer.getCheapest();
     rescans = isDeterministic && isRescanCheaper(cheapest);
     sources.add(new Source(spool.spoolId(), cheapest));
+    // A second evaluation lets the readers use the partitioning of an index.
+    producer.getCandidates().stream()
+        .filter(
+            candidate ->
+                isDeterministic
+                    && !cheapest.distribution.satisfies(candidate.distribution)
+                    && candidate.readsIndex())
+        .findFirst()
+        .ifPresent(indexed -> sources.add(new Source(ids.allocateId(), indexed)));
     List<Column> columns = List.copyOf(cheapest.estimate.columns().keySet());
     Candidate copy =
         new Candidate(

@@ -25,6 +25,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -151,7 +152,7 @@ final class ColumnPruning {
       case Filter _, Sort _, Limit _, TopNPerKey _, Expand _, AsOfJoin _ ->
           pruneInputs(node, required);
       case RangeDeviations _ -> pruneInputs(node, Set.of());
-      case Choice _, RangeSelfJoin _, RangeCollapse _, HashJoin _, Exchange _ ->
+      case Choice _, RangeSelfJoin _, RangeCollapse _, RangeSlices _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

@@ -24,6 +24,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -119,6 +120,7 @@ final class DomainPushdown {
           AsOfJoin _,
           RangeSelfJoin _,
           RangeCollapse _,
+          RangeSlices _,
           RangeDeviations _,
           Choice _,
           HashJoin _,

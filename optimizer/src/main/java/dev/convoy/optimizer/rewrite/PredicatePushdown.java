@@ -28,6 +28,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -110,7 +111,7 @@ final class PredicatePushdown {
       }
       case Scan _, Values _, SpoolScan _, Filter _ -> createFilter(node, conjuncts);
       case RangeDeviations _ -> stopAt(node, conjuncts, scope);
-      case Choice _, RangeSelfJoin _, RangeCollapse _, HashJoin _, Exchange _ ->
+      case Choice _, RangeSelfJoin _, RangeCollapse _, RangeSlices _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };
   }

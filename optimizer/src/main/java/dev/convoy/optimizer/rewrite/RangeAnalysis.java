@@ -30,6 +30,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -298,6 +299,7 @@ final class RangeAnalysis {
           UnionAll _,
           RangeSelfJoin _,
           RangeCollapse _,
+          RangeSlices _,
           RangeDeviations _,
           Choice _,
           HashJoin _,

@@ -247,7 +247,7 @@ public final class RangeBuckets {
    * Returns what adding {@code constant} adds to a stored value of {@code type}, if that is always
    * the same and far from overflow.
    */
-  private static OptionalLong findShift(SqlType type, Constant constant) {
+  public static OptionalLong findShift(SqlType type, Constant constant) {
     if (constant.value() instanceof Interval(int months, int days, long microseconds)
         && months == 0
         && Math.abs((long) days) < 100_000

@@ -148,6 +148,7 @@ public final class NodeExpressions {
           RangeGroupJoin _,
           AsOfJoin _,
           RangeCollapse _,
+          RangeSlices _,
           RangeDeviations _,
           Exchange _ ->
           node;
@@ -308,6 +309,17 @@ public final class NodeExpressions {
                   define.apply(results.mean()),
                   define.apply(results.low()),
                   define.apply(results.high())));
+      case RangeSlices(var input, var step, var definition) ->
+          new RangeSlices(
+              input,
+              step,
+              new RangeSlices.Definition(
+                  mapAll(definition.keys(), read),
+                  definition.spreadKeys(),
+                  read.apply(definition.position()),
+                  read.apply(definition.role()),
+                  mapCalls(definition.merges(), read, read),
+                  define.apply(definition.receiver())));
       case Exchange exchange ->
           new Exchange(
               exchange.exchangeId(),
@@ -322,6 +334,10 @@ public final class NodeExpressions {
     if (routing instanceof Routing.SkewedHash skewed) {
       return new Routing.SkewedHash(
           mapper.apply(skewed.key()), skewed.frequentValues(), skewed.replicatesFrequent());
+    }
+    if (routing instanceof Routing.Relayed relayed) {
+      return new Routing.Relayed(
+          mapper.apply(relayed.key()), relayed.spreadKeys(), relayed.replicates());
     }
     if (routing instanceof Routing.Merge merge) {
       return new Routing.Merge(mapOrder(merge.order(), mapper));

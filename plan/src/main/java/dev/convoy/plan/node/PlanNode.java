@@ -29,6 +29,7 @@ public sealed interface PlanNode
         RangeSelfJoin,
         RangeCollapse,
         RangeDeviations,
+        RangeSlices,
         Exchange {
   /** Returns the output columns, in the order of the vectors in a batch. */
   List<Column> getOutputColumns();

@@ -170,6 +170,12 @@ public final class PlanPrinter {
               + format(deviations.value())
               + " by "
               + format(deviations.position());
+      case RangeSlices slices ->
+          slices.step()
+              + " "
+              + formatList(slices.definition().keys())
+              + " by "
+              + format(slices.definition().position());
       case Exchange exchange -> exchange.routing().getClass().getSimpleName();
     };
   }

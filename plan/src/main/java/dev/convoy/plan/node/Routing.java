@@ -11,7 +11,17 @@ public sealed interface Routing {
     return switch (this) {
       case Hash hash -> hash.keys();
       case SkewedHash skewed -> List.of(skewed.key());
+      case Relayed relayed -> List.of(relayed.key());
       case Broadcast _, Merge _ -> List.of();
+    };
+  }
+
+  /** Returns whether the rows of some keys, but not all rows, go to every receiver. */
+  default boolean replicatesKeys() {
+    return switch (this) {
+      case SkewedHash skewed -> skewed.replicatesFrequent();
+      case Relayed relayed -> relayed.replicates();
+      case Broadcast _, Merge _, Hash _ -> false;
     };
   }
 
@@ -34,4 +44,12 @@ public sealed interface Routing {
    */
   record SkewedHash(Column key, List<Constant> frequentValues, boolean replicatesFrequent)
       implements Routing {}
+
+  /**
+   * From all workers to all workers. A row stays on its worker unless its {@code key} is one of
+   * {@code spreadKeys}, which may include NULL. Those rows go to the <em>relay</em>, the worker of
+   * {@code SomeWorkers(1)}. If {@code replicates}, they must be on the relay already, and go to
+   * every worker.
+   */
+  record Relayed(Column key, List<Constant> spreadKeys, boolean replicates) implements Routing {}
 }

@@ -11,6 +11,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.PhysicalType;
@@ -51,6 +52,7 @@ public final class Determinism {
           AsOfJoin _,
           RangeSelfJoin _,
           RangeCollapse _,
+          RangeSlices _,
           RangeDeviations _,
           Window _ ->
           false;

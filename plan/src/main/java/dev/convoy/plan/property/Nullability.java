@@ -36,6 +36,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -194,6 +195,7 @@ public final class Nullability {
           AsOfJoin _,
           RangeSelfJoin _,
           RangeCollapse _,
+          RangeSlices _,
           RangeDeviations _,
           Exchange _ -> {}
     }

@@ -25,6 +25,7 @@ import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -95,6 +96,7 @@ final class UniqueKeys {
               Expand _,
               RangeSelfJoin _,
               RangeCollapse _,
+              RangeSlices _,
               RangeDeviations _,
               HashJoin _,
               Exchange _ ->

@@ -18,6 +18,7 @@ public enum Setting {
       "convoy.subquery_strategy", "auto", oneOf("auto", "unnest", "magic_set", "batched_apply")),
   QUERY_MEMORY_LIMIT("convoy.query_memory_limit", "0", Units.BYTES::normalize),
   ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
+  ENABLE_INDEXES("convoy.enable_indexes", "on", Setting::normalizeBoolean),
   MEMO_TASK_BUDGET(
       "convoy.memo_task_budget",
       Integer.toString(OptimizerSettings.DEFAULT_TASK_BUDGET),

@@ -2,6 +2,7 @@ package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -31,6 +32,11 @@ record FalsifiedCatalog(Catalog catalog, long maxDistinctCount) implements Catal
   @Override
   public List<ViewDescriptor> getViews() {
     return catalog.getViews();
+  }
+
+  @Override
+  public List<IndexDescriptor> getIndexes(long tableId) {
+    return catalog.getIndexes(tableId);
   }
 
   @Override

@@ -171,7 +171,8 @@ public record QueryRunner(StatementContext context) {
         nodeCount,
         snapshot.getReplicaNodeIds(0).size(),
         Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),
-        settings.getCount(Setting.COST_NOISE_SEED));
+        settings.getCount(Setting.COST_NOISE_SEED),
+        settings.isEnabled(Setting.ENABLE_INDEXES));
   }
 
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {

@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -74,6 +75,11 @@ public final class SystemCatalog implements Catalog {
   @Override
   public List<ViewDescriptor> getViews() {
     return userCatalog.getViews();
+  }
+
+  @Override
+  public List<IndexDescriptor> getIndexes(long tableId) {
+    return userCatalog.getIndexes(tableId);
   }
 
   @Override

@@ -1,0 +1,78 @@
+package dev.convoy.execution.range;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.operator.UnaryOperatorBase;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates the steps of {@link RangeSlices}. */
+public final class SliceOperators {
+  /** The role of a total of one slice, between the steps SUMMARIZE and DISTRIBUTE. */
+  static final long TOTAL_ROLE = 4;
+
+  private SliceOperators() {}
+
+  /** {@code shardWorkers} holds the worker of each shard, and {@code worker} runs the operator. */
+  public static BatchSource create(
+      RangeSlices node,
+      BatchSource input,
+      int[] shardWorkers,
+      int worker,
+      OperatorContext context) {
+    return switch (node.step()) {
+      case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
+      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
+      case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
+    };
+  }
+
+  private static BatchSource keepResidentRows(
+      RangeSlices node, BatchSource rows, int[] shardWorkers, int worker) {
+    SliceClassifier classifier = new SliceClassifier(node, shardWorkers);
+    RowSelector selector = new RowSelector(ColumnLayout.getTypes(node.getOutputColumns()));
+    int[] selected = new int[Batch.MAX_ROW_COUNT];
+    return new UnaryOperatorBase(rows) {
+      @Override
+      public @Nullable Batch readBatch() {
+        for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
+          classifier.classifyRows(batch);
+          int count = classifier.selectRows(batch.getRowCount(), worker, true, selected);
+          if (count > 0) {
+            return count == batch.getRowCount()
+                ? batch
+                : selector.selectRows(batch, selected, count);
+          }
+        }
+        return null;
+      }
+    };
+  }
+
+  /**
+   * Returns {@code rowCount} rows of {@code node} with {@code role}. A column without a vector is
+   * NULL.
+   */
+  static Batch createTotals(
+      RangeSlices node, Map<Column, Vector> vectors, long role, int rowCount) {
+    return new Batch(
+        rowCount,
+        node.getOutputColumns().stream()
+            .map(
+                column ->
+                    vectors.containsKey(column)
+                        ? vectors.get(column)
+                        : ConstantVector.of(
+                            column.type(),
+                            column.equals(node.definition().role()) ? Long.valueOf(role) : null,
+                            rowCount))
+            .toArray(Vector[]::new));
+  }
+}

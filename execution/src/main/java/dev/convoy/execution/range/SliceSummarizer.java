@@ -1,0 +1,140 @@
+package dev.convoy.execution.range;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.aggregate.CallAccumulator;
+import dev.convoy.execution.hash.GroupIdTable;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The step {@link RangeSlices.Step#SUMMARIZE}. A slice may get several totals, so it never spills.
+ */
+final class SliceSummarizer {
+  private static final int MAX_GROUP_COUNT = 4 * Batch.MAX_ROW_COUNT;
+
+  private final RangeSlices node;
+  private final RangeSlices.Definition definition;
+  private final BatchSource input;
+  private final int worker;
+  private final List<Column> layout;
+  private final SliceClassifier classifier;
+  private final RowSelector selector;
+  private final int[] rows = new int[Batch.MAX_ROW_COUNT];
+  private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
+  private final LongVector slices = new LongVector(SqlType.BIGINT);
+  private Totals totals;
+  private boolean isEnded;
+
+  /** The groups of keys and slice, with one position and the merged states of each. */
+  private record Totals(GroupIdTable groups, LongVector positions, List<CallAccumulator> states) {}
+
+  SliceSummarizer(RangeSlices node, BatchSource input, int[] shardWorkers, int worker) {
+    this.node = node;
+    this.input = input;
+    this.worker = worker;
+    definition = node.definition();
+    layout = node.getOutputColumns();
+    classifier = new SliceClassifier(node, shardWorkers);
+    selector = new RowSelector(ColumnLayout.getTypes(layout));
+    totals = createTotals();
+  }
+
+  BatchSource openOutput() {
+    return new Concatenation(this::readNextOutput, input::close);
+  }
+
+  private @Nullable BatchSource readNextOutput() {
+    while (!isEnded && totals.groups.getGroupCount() < MAX_GROUP_COUNT) {
+      Batch batch = input.readBatch();
+      if (batch == null) {
+        isEnded = true;
+        break;
+      }
+      classifier.classifyRows(batch);
+      addRightRows(batch);
+      int count = classifier.selectRows(batch.getRowCount(), worker, false, rows);
+      if (count > 0) {
+        return BatchSource.of(List.of(selector.selectRows(batch, rows, count)));
+      }
+    }
+    return totals.groups.getGroupCount() == 0 ? null : new BatchSlicer(removeTotals());
+  }
+
+  private Totals createTotals() {
+    List<SqlType> types = new ArrayList<>(ColumnLayout.getTypes(definition.keys()));
+    types.add(SqlType.BIGINT);
+    return new Totals(
+        new GroupIdTable(types),
+        new LongVector(definition.position().type()),
+        definition.merges().stream().map(call -> CallAccumulator.create(call, layout)).toList());
+  }
+
+  private void addRightRows(Batch batch) {
+    long[] roles = getLongs(batch, definition.role());
+    slices.reset(batch.getRowCount());
+    long[] sliceValues = slices.getValues();
+    int count = 0;
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (classifier.receivers[row] != SliceClassifier.NO_RECEIVER
+          && (roles[row] & RangeSelfJoin.RIGHT) != 0) {
+        sliceValues[count] = classifier.slices[row];
+        rows[count++] = row;
+      }
+    }
+    if (count == 0) {
+      return;
+    }
+    slices.reset(count);
+    Batch selected = count == batch.getRowCount() ? batch : selector.selectRows(batch, rows, count);
+    totals.groups.insertGroups(
+        selected
+            .selectColumns(ColumnLayout.getIndexes(layout, definition.keys()))
+            .appendColumns(new Batch(count, slices)),
+        groupIds);
+    long[] positions = getLongs(selected, definition.position());
+    for (int index = 0; totals.positions.getRowCount() < totals.groups.getGroupCount(); index++) {
+      totals.positions.appendLong(positions[totals.groups.getNewRows()[index]]);
+    }
+    for (CallAccumulator state : totals.states) {
+      state.ensureGroupCount(totals.groups.getGroupCount());
+      state.addRows(selected, groupIds);
+    }
+  }
+
+  private long[] getLongs(Batch batch, Column column) {
+    return ((LongVector) batch.getVector(ColumnLayout.getIndex(layout, column)).flatten())
+        .getValues();
+  }
+
+  private Batch removeTotals() {
+    int groupCount = totals.groups.getGroupCount();
+    Map<Column, Vector> vectors = new HashMap<>(Map.of(definition.position(), totals.positions));
+    Batch keys = totals.groups.getGroupKeys();
+    for (int index = 0; index < definition.keys().size(); index++) {
+      vectors.put(definition.keys().get(index), keys.getVector(index));
+    }
+    for (int index = 0; index < totals.states.size(); index++) {
+      Column state = definition.merges().get(index).output();
+      FlatVector results = FlatVector.create(state.type());
+      totals.states.get(index).appendResults(0, groupCount, results);
+      vectors.put(state, results);
+    }
+    totals = createTotals();
+    return SliceOperators.createTotals(node, vectors, SliceOperators.TOTAL_ROLE, groupCount);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.convoy.optimizer.index;
+
+import dev.convoy.optimizer.binder.Binder;
+import dev.convoy.optimizer.binder.SqlFunctionProvider;
+import dev.convoy.optimizer.cost.EstimateCorrections;
+import dev.convoy.optimizer.rewrite.Implication;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the indexes that hold all rows and columns of a scan, for one query. */
+public final class IndexMatcher {
+  /** A scan of {@code index} that returns the same rows as a scan of {@code table}. */
+  public record Match(TableDescriptor table, IndexDescriptor index, Scan scan) {
+    /**
+     * Returns the column of the index key at {@code ordinal}, or null if the scan does not read it.
+     */
+    public @Nullable Column findKeyColumn(int ordinal) {
+      int columnIndex = ordinal < index.keyColumnCount() ? scan.ordinals().indexOf(ordinal) : -1;
+      return columnIndex < 0 ? null : scan.columns().get(columnIndex);
+    }
+  }
+
+  private final Catalog catalog;
+  private final boolean isEnabled;
+  // The maps are keyed by the table id of an index's storage.
+  private final Map<Long, Filter> predicates = new HashMap<>();
+  private final Map<Long, Match> matched = new HashMap<>();
+  private final Map<Long, Set<Constant>> spreadKeys = new HashMap<>();
+
+  public IndexMatcher(Catalog catalog, boolean isEnabled) {
+    this.catalog = catalog;
+    this.isEnabled = isEnabled;
+  }
+
+  /** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
+  public List<Match> findMatches(Scan scan, Set<Column> usedColumns) {
+    if (!isEnabled || scan.table().distribution() == TableDistribution.VIRTUAL) {
+      return List.of();
+    }
+    List<Match> matches = new ArrayList<>();
+    for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
+      Scan replacement = index.isReady() ? replaceScan(scan, usedColumns, index) : null;
+      if (replacement != null) {
+        matches.add(new Match(scan.table(), index, replacement));
+        matched.put(index.storage().tableId(), matches.getLast());
+      }
+    }
+    return matches;
+  }
+
+  /** Returns the spread keys of {@code table}; none unless it stores an index that has matched. */
+  public Set<Constant> getSpreadKeys(TableDescriptor table) {
+    Match match = matched.get(table.tableId());
+    return match == null
+        ? Set.of()
+        : spreadKeys.computeIfAbsent(
+            table.tableId(),
+            _ ->
+                match.index().spreadKeys().stream()
+                    .map(value -> new Constant(table.columns().getFirst().type(), value))
+                    .collect(Collectors.toCollection(LinkedHashSet::new)));
+  }
+
+  /**
+   * Returns the table column that {@code scan} reads at {@code columnIndex}, perhaps from an index.
+   */
+  public EstimateCorrections.TableColumn getTableColumn(Scan scan, int columnIndex) {
+    Match match = matched.get(scan.table().tableId());
+    int ordinal = scan.ordinals().get(columnIndex);
+    return match == null
+        ? new EstimateCorrections.TableColumn(scan.table().tableId(), ordinal)
+        : new EstimateCorrections.TableColumn(
+            match.table().tableId(), match.index().tableOrdinals().get(ordinal));
+  }
+
+  private @Nullable Scan replaceScan(Scan scan, Set<Column> usedColumns, IndexDescriptor index) {
+    List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
+    if (index.predicateSql() != null) {
+      Expression predicate = bindPredicate(scan, index, index.predicateSql());
+      if (predicate == null || !Implication.isImplied(predicate, conjuncts)) {
+        return null;
+      }
+      conjuncts =
+          conjuncts.stream()
+              .filter(
+                  conjunct -> !Implication.isImplied(conjunct, Expressions.getConjuncts(predicate)))
+              .toList();
+    }
+    Expression filter = Expressions.createConjunction(conjuncts);
+    Set<Column> filterColumns = Expressions.getColumns(filter);
+    List<Column> columns =
+        scan.columns().stream()
+            .filter(column -> usedColumns.contains(column) || filterColumns.contains(column))
+            .toList();
+    List<Integer> ordinals =
+        columns.stream()
+            .map(
+                column ->
+                    index
+                        .tableOrdinals()
+                        .indexOf(scan.ordinals().get(scan.columns().indexOf(column))))
+            .toList();
+    return ordinals.contains(-1)
+        ? null
+        : new Scan(index.storage(), columns, ordinals, columns.size(), filter, List.of());
+  }
+
+  /**
+   * Returns the predicate of {@code index} over the columns of {@code scan}, or null if it reads
+   * others.
+   */
+  private @Nullable Expression bindPredicate(Scan scan, IndexDescriptor index, String sql) {
+    Filter bound =
+        predicates.computeIfAbsent(
+            index.storage().tableId(),
+            _ -> {
+              Filter filter =
+                  new Binder(catalog, EvaluationContext.DEFAULT, SqlFunctionProvider.NONE)
+                      .bindTableFilter(scan.table(), sql);
+              return new Filter(filter.input(), Implication.normalizePredicate(filter.predicate()));
+            });
+    Map<Column, Column> columns = new HashMap<>();
+    for (Column column : Expressions.getColumns(bound.predicate())) {
+      int ordinal = bound.input().getOutputColumns().indexOf(column);
+      if (ordinal < 0 || !scan.ordinals().contains(ordinal)) {
+        return null;
+      }
+      columns.put(column, scan.columns().get(scan.ordinals().indexOf(ordinal)));
+    }
+    return Expressions.substitute(bound.predicate(), columns);
+  }
+}

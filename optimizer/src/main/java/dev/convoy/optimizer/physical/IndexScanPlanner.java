@@ -1,0 +1,107 @@
+package dev.convoy.optimizer.physical;
+
+import dev.convoy.optimizer.cost.ColumnEstimate;
+import dev.convoy.optimizer.cost.CostModel;
+import dev.convoy.optimizer.cost.FilterEstimator;
+import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
+import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Costs the scan of an index, from the statistics of its table. */
+final class IndexScanPlanner {
+  /** At equal work the table is read, because more queries share its cached blocks. */
+  private static final double WORK_FACTOR = 1.05;
+
+  /** The rows of a shard that are clustered by key together, so that only the key can skip some. */
+  private static final double CLUSTER_ROW_COUNT = 65_536;
+
+  /** The fraction of such a cluster that is read for one key: a block. */
+  private static final double MIN_KEY_FRACTION = 1.0 / 32;
+
+  private IndexScanPlanner() {}
+
+  /**
+   * {@code table} estimates the whole table, and {@code scanned} the rows that the scan returns.
+   */
+  static Candidate createCandidate(
+      IndexMatcher.Match match,
+      Set<Constant> spreadKeys,
+      RelationEstimate table,
+      RelationEstimate scanned,
+      CostModel model) {
+    Column key = match.findKeyColumn(0);
+    List<Expression> keyConjuncts = new ArrayList<>();
+    List<Expression> clusteredConjuncts = new ArrayList<>();
+    List<Expression> evaluated = new ArrayList<>();
+    for (Expression conjunct : Expressions.getConjuncts(match.scan().filter())) {
+      boolean restrictsKey =
+          key != null
+              && (conjunct instanceof Comparison
+                  || conjunct instanceof InList
+                  || conjunct instanceof IsNull)
+              && conjunct.getOperands().stream()
+                  .allMatch(operand -> operand.equals(key) || operand instanceof Constant);
+      if (restrictsKey) {
+        keyConjuncts.add(conjunct);
+      }
+      (!restrictsKey && LeafPlanner.skipsBlocks(conjunct, table) ? clusteredConjuncts : evaluated)
+          .add(conjunct);
+    }
+    int workerCount = model.getWorkerCount();
+    double readRowCount =
+        Math.max(
+                table.rowCount() * FilterEstimator.estimateSelectivity(table, clusteredConjuncts),
+                Math.min(table.rowCount(), CLUSTER_ROW_COUNT * workerCount))
+            * Math.max(MIN_KEY_FRACTION, FilterEstimator.estimateSelectivity(table, keyConjuncts));
+    double work = WORK_FACTOR * LeafPlanner.getScanWork(evaluated, readRowCount, table, scanned);
+    double frequency =
+        key == null ? 0 : estimateMaxFrequency(key, keyConjuncts, spreadKeys, scanned);
+    double readFrequency = frequency * Math.min(1, scanned.rowCount() / readRowCount);
+    Distribution distribution =
+        key == null
+            ? Distribution.createArbitrary(Distribution.ALL_WORKERS)
+            : Distribution.createHashed(Distribution.ALL_WORKERS, List.of(key))
+                .withSpread(spreadKeys.isEmpty() ? null : new Spread(spreadKeys, false));
+    return Candidate.createIndexScan(
+        match,
+        distribution,
+        scanned,
+        frequency + (1 - frequency) / workerCount,
+        model.getCost(work, readFrequency + (1 - readFrequency) / workerCount, 1)
+            + model.getOperatorCost(Distribution.ALL_WORKERS));
+  }
+
+  /**
+   * Returns the fraction of {@code scanned} that holds the most frequent key that is not spread.
+   */
+  private static double estimateMaxFrequency(
+      Column key,
+      List<Expression> keyConjuncts,
+      Set<Constant> spreadKeys,
+      RelationEstimate scanned) {
+    if (keyConjuncts.stream()
+        .map(conjunct -> ShardPruner.findKeyValues(conjunct, key))
+        .anyMatch(values -> values.stream().anyMatch(spreadKeys::contains))) {
+      return 0;
+    }
+    ColumnEstimate column = scanned.getColumn(key);
+    double frequency =
+        spreadKeys.contains(new Constant(key.type(), null)) ? 0 : column.nullFraction();
+    for (ColumnStatistics.FrequentValue frequent : column.getFrequentValues(0)) {
+      if (!spreadKeys.contains(new Constant(key.type(), frequent.value()))) {
+        frequency = Math.max(frequency, frequent.fraction());
+      }
+    }
+    return Math.max(frequency, 1 / column.distinctCount());
+  }
+}

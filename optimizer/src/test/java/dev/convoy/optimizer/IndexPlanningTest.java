@@ -1,0 +1,131 @@
+package dev.convoy.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.ShardFunction;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class IndexPlanningTest {
+  private static final String LANE_COLUMNS = "lane_id, shipped_at, ship_date, cost";
+  private static final String AVERAGES =
+      "SELECT lane_id, avg(cost) FROM shipments WHERE %s GROUP BY 1";
+  private static final String ONE_DAY = "ship_date = DATE '2026-12-28'";
+
+  private final TestPlanner planner = TestPlanner.createForCluster();
+
+  @Test
+  void ignoresIndexesThatAreNotReadyOrLackAColumn() {
+    planner.catalog().addIndex("building", "shipments", LANE_COLUMNS, null, false);
+    planner.catalog().addIndex("narrow", "shipments", "lane_id, shipped_at, cost", null, true);
+    assertThat(planner.explainQuery(AVERAGES.formatted(ONE_DAY))).contains("Scan shipments [");
+  }
+
+  @Test
+  void ignoresIndexesIfTheyAreDisabled() {
+    planner.catalog().addIndex("by_lane", "shipments", LANE_COLUMNS, null, true);
+    TestPlanner disabled =
+        new TestPlanner(
+            planner.catalog(),
+            new OptimizerSettings(
+                SubqueryStrategy.AUTO,
+                64,
+                64,
+                64,
+                1,
+                OptimizerSettings.DEFAULT_TASK_BUDGET,
+                0,
+                false));
+    assertThat(planner.explainQuery(AVERAGES.formatted(ONE_DAY))).contains("Scan by_lane");
+    assertThat(disabled.explainQuery(AVERAGES.formatted(ONE_DAY))).doesNotContain("by_lane");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ship_date >= '2026-12-01'        | ship_date = '2026-12-28'                  | true
+          ship_date >= '2026-12-01'        | ship_date >= '2026-12-01'                 | true
+          ship_date >= '2026-12-01'        | ship_date >= '2026-11-30'                 | false
+          ship_date > '2026-12-01'         | ship_date >= '2026-12-01'                 | false
+          ship_date >= '2026-12-01'        | ship_date = '2026-12-28' OR cost > 5      | false
+          ship_date >= '2026-12-01'        | cost > 5                                  | false
+          status = 'delivered'             | status = 'delivered' AND cost > 5         | true
+          status = 'delivered'             | status <> 'cancelled'                     | false
+          status IN ('a', 'b')             | status = 'a'                              | false
+          cost IN (1, 2, 3) OR cost > 50   | cost > 60                                 | true
+          cost IS NOT NULL                 | cost > 5                                  | true
+          cost IS NOT NULL                 | cost IS DISTINCT FROM 5                   | false
+          delivered_at > promised_at       | delivered_at > promised_at                | true
+          cost > 5 AND status = 'a'        | cost > 5                                  | false
+          """)
+  void usesAPartialIndexOnlyForItsRows(String predicate, String condition, boolean isUsed) {
+    planner.catalog().addIndex("partial", "shipments", LANE_COLUMNS, predicate, true);
+    assertThat(planner.explainQuery(AVERAGES.formatted(condition)).contains("Scan partial"))
+        .isEqualTo(isUsed);
+  }
+
+  @Test
+  void readsOneShardForAKeyThatIsNotSpread() {
+    planner.catalog().addIndex("by_lane", "shipments", LANE_COLUMNS, null, true);
+    assertThat(planner.planQuery(AVERAGES.formatted("lane_id = 5000")).plan().shardIds())
+        .containsExactly(ShardFunction.getShardOfValue(SqlType.INTEGER, 5000L, 64));
+    assertThat(planner.explainQuery(AVERAGES.formatted("lane_id IN (20, 5000)")))
+        .contains("Scan by_lane")
+        .doesNotContain("Shards:");
+  }
+
+  @Test
+  void readsTheTableForOneValueOfItsShardKey() {
+    assertThat(
+            TestPlanner.createWithLaneIndex()
+                .explainQuery(AVERAGES.formatted("lane_id = 5000 AND shipment_id = 7")))
+        .contains("Scan shipments [", "Shards:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"q01", "q02", "q03", "q05", "q06", "q07", "q08", "q12"})
+  void exchangesOnlySpreadKeys(String template) throws IOException {
+    TestPlanner indexed = TestPlanner.createWithLaneIndex();
+    String sql = FreightTemplates.readQueries().get(template);
+    assertThat(indexed.countStreams(indexed.planQuery(sql))).isLessThanOrEqualTo(5 * 64);
+  }
+
+  @ParameterizedTest
+  @EnumSource(SubqueryStrategy.class)
+  void usesThePartitioningUnderEveryStrategy(SubqueryStrategy strategy) throws IOException {
+    TestPlanner indexed =
+        TestPlanner.createWithLaneIndex()
+            .withSearch(strategy, OptimizerSettings.DEFAULT_TASK_BUDGET, 0);
+    String sql = FreightTemplates.readQueries().get("q01");
+    assertThat(indexed.countStreams(indexed.planQuery(sql)))
+        .as(indexed.explainQuery(sql))
+        .isLessThanOrEqualTo(6 * 64);
+  }
+
+  @Test
+  void createsValidPlansUnderRandomCosts() throws IOException {
+    TestPlanner indexed = TestPlanner.createWithLaneIndex();
+    indexed
+        .catalog()
+        .addIndex(
+            "by_customer", "invoices", "customer_id, issued_on, status, shipment_id", null, true);
+    StringBuilder plans = new StringBuilder();
+    for (String sql : FreightTemplates.readQueries().values()) {
+      for (long seed = 1; seed <= 8; seed++) {
+        plans.append(
+            indexed
+                .withSearch(SubqueryStrategy.AUTO, OptimizerSettings.DEFAULT_TASK_BUDGET, seed)
+                .explainQuery(sql));
+      }
+    }
+    assertThat(plans).contains("by_customer", "gather 32 spread keys", "broadcast 32 spread keys");
+  }
+}
