@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.convoy</groupId>
+      <artifactId>convoy-optimizer</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.convoy</groupId>
       <artifactId>convoy-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +21,19 @@ public interface Cluster extends AutoCloseable {
   /** Recomputes the statistics of the tables, and returns once new snapshots have them. */
   void analyzeTables(List<TableDescriptor> tables);
 
+  /**
+   * Waits a fraction of a second for the build of a committed index, and returns whether it is
+   * ready. Throws the failure of a build, which has then dropped the index.
+   */
+  boolean awaitIndex(IndexDescriptor index);
+
   /** Returns a positive value that no other call on any node returns. */
   long allocateUniqueId();
 
   ClusterStatus getStatus();
+
+  /** Returns the sizes of the tables and indexes on the leader of each shard. */
+  List<ShardSize> measureTableBytes();
 
   /**
    * Starts moving all replicas off {@code nodeId}; the node leaves {@link #getStatus} afterwards.

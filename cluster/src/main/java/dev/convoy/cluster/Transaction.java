@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
@@ -28,8 +29,9 @@ public interface Transaction extends AutoCloseable {
 
   /**
    * Deletes rows that the current snapshot returned. Column 0 of {@code keys} holds the row ids
-   * and, if the table is sharded, column 1 the shard key. Each row may be named once per statement.
-   * An update is a delete followed by an insert.
+   * and, if the table is sharded, column 1 the shard key. The {@link
+   * IndexDescriptor#getRoutingOrdinals routing columns} of each index in the snapshot follow. Each
+   * row may be named once per statement. An update is a delete followed by an insert.
    */
   void deleteRows(TableDescriptor table, Batch keys);
 
@@ -52,6 +54,7 @@ public interface Transaction extends AutoCloseable {
   /** Returns {@code table} with its assigned id. Throws 42P07 if the name is in use. */
   TableDescriptor createTable(TableDescriptor table);
 
+  /** Also drops the indexes of {@code table}. */
   void dropTable(TableDescriptor table);
 
   /**
@@ -60,11 +63,20 @@ public interface Transaction extends AutoCloseable {
    */
   void dropUnchangedTable(TableDescriptor table);
 
-  /** Returns the empty table that replaces {@code table}. */
+  /** Returns the empty table that replaces {@code table}, with the same indexes. */
   TableDescriptor truncateTable(TableDescriptor table);
 
   /** Replaces the descriptor with the same id. Only names and column defaults may differ. */
   void alterTable(TableDescriptor table);
+
+  /**
+   * Returns {@code index} with its assigned id. Throws 42P07 if the name is in use. Unless this
+   * transaction has just created {@code table}, the index is built after the commit: see {@link
+   * Cluster#awaitIndex}.
+   */
+  IndexDescriptor createIndex(TableDescriptor table, IndexDescriptor index);
+
+  void dropIndex(IndexDescriptor index);
 
   /** Throws 42P07 if the name is in use, unless by a view and {@code isReplaceAllowed}. */
   void createView(ViewDescriptor view, boolean isReplaceAllowed);

@@ -148,7 +148,22 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
 
   @Override
   public Statement visitCreateIndex(PostgresParser.CreateIndexContext context) {
-    return new Statement.CreateIndex(Lexemes.getQualifiedName(context.qualifiedName()));
+    return new Statement.CreateIndex(
+        context.name == null ? null : Lexemes.getName(context.name),
+        context.ifNotExists() != null,
+        Lexemes.getQualifiedName(context.qualifiedName()),
+        context.method == null ? "btree" : Lexemes.getName(context.method),
+        context.indexKey().stream()
+            .map(key -> queries.getTermBuilder().buildTerm(key.expression()))
+            .toList(),
+        Lexemes.getNames(context.identifierList()),
+        context.expression() == null ? null : Lexemes.getSourceText(context.expression()));
+  }
+
+  @Override
+  public Statement visitDropIndex(PostgresParser.DropIndexContext context) {
+    return new Statement.DropIndex(
+        getQualifiedNames(context.qualifiedNames().qualifiedName()), context.ifExists() != null);
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes inserted rows once, on the gateway. A payload is a segment or a list of rows, then one
@@ -32,6 +33,9 @@ public final class PayloadEncoder {
   private static final int MIN_SEGMENT_ROW_COUNT = 512;
   private static final int MIN_SEGMENT_BYTES = 1 << 18;
 
+  private static final long MAX_ID_RANGE_LENGTH = 1 << 26;
+  private static final int MAX_ID_RANGE_COUNT = 32;
+
   private PayloadEncoder() {}
 
   /**
@@ -40,35 +44,74 @@ public final class PayloadEncoder {
    * primary key.
    */
   public static byte[] encodeRows(TableDescriptor table, Batch rows, long firstRowId) {
+    return encodeRows(table, rows, firstRowId, new LongVector(SqlType.BIGINT));
+  }
+
+  /**
+   * As {@link #encodeRows(TableDescriptor, Batch, long)}, and writes each row's id to {@code
+   * rowIds}.
+   */
+  public static byte[] encodeRows(
+      TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds) {
     int rowCount = rows.getRowCount();
-    if (rowCount == 0) {
-      return new byte[0];
-    }
     checkDistinctKeys(table, rows);
-    long decodedBytes = SegmentWriter.estimateDecodedBytes(rows);
-    boolean isSegment = rowCount >= MIN_SEGMENT_ROW_COUNT || decodedBytes >= MIN_SEGMENT_BYTES;
-    RowLayout layout = isSegment ? RowLayout.compute(table, rows, RowLayout.NONE) : null;
-    LongVector rowIds = new LongVector(SqlType.BIGINT);
+    RowLayout layout = chooseLayout(table, rows);
     rowIds.reset(rowCount);
     // Ids follow the stored order, so they take no space.
     for (int position = 0; position < rowCount; position++) {
       rowIds.getValues()[layout == null ? position : layout.rows()[position]] =
           firstRowId + position;
     }
-    ByteWriter output = new ByteWriter(Math.toIntExact(256 + decodedBytes / 4));
+    return writePayload(appendColumns(rows, rowIds), layout);
+  }
+
+  /** Encodes the rows of an index, whose last column holds their ids. */
+  public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows) {
+    return writePayload(rows, chooseLayout(storage, rows));
+  }
+
+  /** Returns null for rows that are too few for a segment. */
+  private static @Nullable RowLayout chooseLayout(TableDescriptor table, Batch rows) {
+    return rows.getRowCount() >= MIN_SEGMENT_ROW_COUNT
+            || SegmentWriter.estimateDecodedBytes(rows) >= MIN_SEGMENT_BYTES
+        ? RowLayout.compute(table, rows, RowLayout.NONE)
+        : null;
+  }
+
+  /** The last column of {@code rows} holds their ids. */
+  private static byte[] writePayload(Batch rows, @Nullable RowLayout layout) {
+    if (rows.getRowCount() == 0) {
+      return new byte[0];
+    }
+    ByteWriter output =
+        new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(rows) / 4));
     if (layout == null) {
-      writeRowList(appendColumns(rows, rowIds), output);
+      writeRowList(rows, output);
     } else {
       LongVector versions = new LongVector(SqlType.BIGINT);
-      versions.reset(rowCount);
+      versions.reset(rows.getRowCount());
+      LongVector rowIds = (LongVector) rows.getVector(rows.getColumnCount() - 1).flatten();
       SegmentWriter.writeSegment(
-          appendColumns(rows, rowIds, versions),
-          layout,
-          ValueSet.ofRange(firstRowId, firstRowId + rowCount - 1),
-          output);
+          appendColumns(rows, versions), layout, computeIdRanges(rowIds), output);
     }
-    output.writeByte(isSegment ? SEGMENT : ROWS);
+    output.writeByte(layout == null ? ROWS : SEGMENT);
     return output.toByteArray();
+  }
+
+  /**
+   * Returns a few ranges that contain {@code rowIds}. The ids of different gateways are far apart.
+   */
+  private static ValueSet computeIdRanges(LongVector rowIds) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    long[] ids = rowIds.getValues();
+    for (int row = 0; row < rowIds.getRowCount(); row++) {
+      minimum = Math.min(minimum, ids[row]);
+      maximum = Math.max(maximum, ids[row]);
+    }
+    return maximum - minimum < MAX_ID_RANGE_LENGTH
+        ? ValueSet.ofRange(minimum, maximum)
+        : ValueSet.ofValues(Arrays.copyOf(ids, rowIds.getRowCount())).coarsen(MAX_ID_RANGE_COUNT);
   }
 
   static Batch appendColumns(Batch rows, Vector... columns) {

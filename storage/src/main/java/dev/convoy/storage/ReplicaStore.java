@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,6 +103,19 @@ public final class ReplicaStore implements AutoCloseable {
   public long estimateRowCount(long tableId) {
     StoredTable table = state.tables.get(tableId);
     return table != null ? table.estimateRowCount() : 0;
+  }
+
+  /** Returns the size of each table's segment files, by table id. */
+  public Map<Long, Long> measureTableBytes() {
+    Map<Long, Long> byteCounts = new HashMap<>();
+    state.tables.forEach(
+        (tableId, table) ->
+            byteCounts.put(
+                tableId,
+                table.getSegments().stream()
+                    .mapToLong(stored -> stored.segment().getByteCount())
+                    .sum()));
+    return byteCounts;
   }
 
   /** Returns the size of all segment files. */

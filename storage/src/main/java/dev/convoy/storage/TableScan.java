@@ -51,6 +51,9 @@ final class TableScan implements SplittableScan {
     segments = contents.segments();
     this.task = task;
     scanner = new SegmentScanner(filter, visibility);
+    if (visibility.selectsDeletedRows()) {
+      scanner.selectDeletedRows();
+    }
     prefetcher = new ScanPrefetcher(filter, task);
     outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
   }

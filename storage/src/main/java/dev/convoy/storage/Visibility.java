@@ -1,19 +1,30 @@
 package dev.convoy.storage;
 
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which inserts and deletes a scan sees.
  *
  * @param version the newest visible version of rows in merged segments
+ * @param selectsDeletedRows whether the scan returns the rows whose delete it sees, instead of the
+ *     others
  */
 record Visibility(
-    long version, Predicate<WriteStamp> seesInsert, Predicate<WriteStamp> seesDelete) {
+    long version,
+    Predicate<WriteStamp> seesInsert,
+    Predicate<WriteStamp> seesDelete,
+    boolean selectsDeletedRows) {
   /** Sees the rows that exist if every pending transaction commits. */
   static final Visibility PROBABLE_ROWS =
       new Visibility(WriteStamp.PENDING, stamp -> !stamp.isAborted(), stamp -> !stamp.isAborted());
+
+  Visibility(long version, Predicate<WriteStamp> seesInsert, Predicate<WriteStamp> seesDelete) {
+    this(version, seesInsert, seesDelete, false);
+  }
 
   /**
    * {@code committed} holds the transactions in {@code snapshot} whose outcome the replica may
@@ -29,7 +40,24 @@ record Visibility(
               ? stamp.getStatementNumber() < snapshot.statementNumber()
               : committed.contains(stamp.getTransaction());
         };
-    return new Visibility(snapshot.version(), isVisible, isVisible);
+    return switch (snapshot.changes()) {
+      case null -> new Visibility(snapshot.version(), isVisible, isVisible);
+      case RowChanges.OwnInserts _ ->
+          new Visibility(
+              snapshot.version(),
+              isVisible.and(stamp -> stamp.getTransaction().equals(snapshot.transaction())),
+              isVisible);
+      case RowChanges.DeletesAfter(long baseVersion) -> {
+        Set<TransactionId> baseCommits =
+            snapshot.outcomes().stream()
+                .filter(outcome -> outcome.version() <= baseVersion)
+                .map(Outcome::transaction)
+                .collect(Collectors.toSet());
+        Visibility base = forSnapshot(new ReadSnapshot(baseVersion, List.of()), baseCommits);
+        yield new Visibility(
+            snapshot.version(), isVisible, isVisible.and(base.seesDelete.negate()), true);
+      }
+    };
   }
 
   /**
@@ -46,6 +74,7 @@ record Visibility(
   }
 
   boolean seesRow(WriteStamp insert, @Nullable WriteStamp delete) {
-    return seesInsert.test(insert) && (delete == null || !seesDelete.test(delete));
+    return seesInsert.test(insert)
+        && (delete != null && seesDelete.test(delete)) == selectsDeletedRows;
   }
 }

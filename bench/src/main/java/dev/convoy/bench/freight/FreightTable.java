@@ -19,9 +19,15 @@ enum FreightTable {
   /** Returns the CREATE TABLE statements; without {@code withOptions}, in standard SQL. */
   static List<String> readSchema(boolean withOptions) {
     String schema = QueryTemplate.readResource("schema.sql").orElseThrow();
-    return Arrays.stream(
-            (withOptions ? schema : schema.replaceAll("WITH \\(.*\\)", "")).split(";", -1))
-        .filter(sql -> !sql.isBlank())
-        .toList();
+    return splitStatements(withOptions ? schema : schema.replaceAll("WITH \\(.*\\)", ""));
+  }
+
+  /** Returns the CREATE INDEX statements. */
+  static List<String> readIndexes() {
+    return splitStatements(QueryTemplate.readResource("indexes.sql").orElseThrow());
+  }
+
+  private static List<String> splitStatements(String script) {
+    return Arrays.stream(script.split(";", -1)).filter(sql -> !sql.isBlank()).toList();
   }
 }

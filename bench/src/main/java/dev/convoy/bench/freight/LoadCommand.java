@@ -40,6 +40,7 @@ public final class LoadCommand implements Callable<Integer> {
   private enum Step {
     SCHEMA,
     DATA,
+    INDEXES,
     ANALYZE
   }
 
@@ -49,7 +50,8 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--steps",
       split = ",",
-      description = "Any of schema, data and analyze. Default: all, or only data with --part.")
+      description =
+          "Any of schema, data, indexes (build them after the data) and analyze. Default: all but indexes, or only data with --part.")
   private List<Step> steps = List.of();
 
   @Option(
@@ -73,6 +75,11 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Default: whole days, with at least a million shipments.")
   private @Nullable Long shipmentsPerCopy;
 
+  @Option(
+      names = "--indexes",
+      description = "Creates the indexes in the step schema, so that the load fills them.")
+  private boolean declaresIndexes;
+
   @Option(names = "--plain-ddl", description = "Omits the table options, for loading PostgreSQL.")
   private boolean usesPlainDdl;
 
@@ -93,10 +100,19 @@ public final class LoadCommand implements Callable<Integer> {
                       .map(table -> "DROP TABLE IF EXISTS " + table.getName()),
                   FreightTable.readSchema(!usesPlainDdl).stream())
               .toList());
+      if (declaresIndexes) {
+        executeStatements(FreightTable.readIndexes());
+      }
       RunLog.archiveLogs(dataOptions.getResultsDirectory());
     }
     if (selectedSteps.contains(Step.DATA)) {
       loadData(data);
+    }
+    if (selectedSteps.contains(Step.INDEXES)) {
+      long buildStartTime = System.nanoTime();
+      executeStatements(FreightTable.readIndexes());
+      System.out.printf(
+          Locale.ROOT, "built the indexes in %.1f s%n", (System.nanoTime() - buildStartTime) / 1e9);
     }
     if (selectedSteps.contains(Step.ANALYZE)) {
       executeStatements(List.of("ANALYZE"));
@@ -105,7 +121,7 @@ public final class LoadCommand implements Callable<Integer> {
   }
 
   private void executeStatements(List<String> statements) throws SQLException {
-    try (Connection connection = cluster.openConnection(0, SOCKET_TIMEOUT)) {
+    try (Connection connection = cluster.openConnection(0, Duration.ZERO)) {
       for (String sql : statements) {
         Sql.executeStatement(connection, sql);
       }

@@ -34,16 +34,27 @@ final class Batcher<T, R> {
   }
 
   CompletableFuture<R> submit(T item) {
+    CompletableFuture<R> result = enqueue(item);
+    startSending();
+    return result;
+  }
+
+  /** Adds {@code item} to the next batch without starting one. */
+  synchronized CompletableFuture<R> enqueue(T item) {
     Entry<T, R> entry = new Entry<>(item, new CompletableFuture<>());
+    queue.add(entry);
+    return entry.result();
+  }
+
+  /** Sends the queued items, unless a batch is in flight. */
+  void startSending() {
     synchronized (this) {
-      queue.add(entry);
       if (isSending) {
-        return entry.result();
+        return;
       }
       isSending = true;
     }
     sendNextBatch();
-    return entry.result();
   }
 
   /** Removes the item of {@code result}. Returns false if it has been sent. */

@@ -39,15 +39,17 @@ final class Committer {
 
   /**
    * Returns the commit version, and finishes the transaction once it can no longer commit. Throws
-   * 08007 if the outcome is unknown; after any other failure it has aborted.
+   * 08007 if the outcome is unknown; after any other failure it has not committed. A transaction
+   * that the log has rejected stays active, so that the caller can abort it or send it again.
    */
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
     CompletableFuture<MetadataReply> reply = batcher.submit(request);
-    // Until the log has answered, the commit may still arrive, so shards must keep the writes.
-    var _ = reply.thenRun(() -> lease.finishTransaction(transaction));
     return switch (awaitReply(reply, transaction)) {
-      case MetadataReply.Committed(long version) -> version;
+      case MetadataReply.Committed(long version) -> {
+        lease.finishTransaction(transaction);
+        yield version;
+      }
       case MetadataReply.Rejected rejected -> throw rejected.toException();
       default -> {
         lease.replaceEpoch(transaction.epoch());
@@ -70,6 +72,8 @@ final class Committer {
         lease.finishTransaction(transaction);
         throw Futures.createUnavailable("the transaction was rolled back: " + cause);
       }
+      // Until the log has answered, the commit may still arrive, so shards must keep the writes.
+      var _ = reply.thenRun(() -> lease.finishTransaction(transaction));
       throw createUnknownOutcome(cause, e);
     } catch (ExecutionException e) {
       throw createUnknownOutcome(SqlException.from(e).getMessage(), e);

@@ -4,6 +4,7 @@ import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.metadata.Heartbeat;
@@ -13,7 +14,11 @@ import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardClient;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import java.util.List;
@@ -25,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The snapshots and transactions of one node. */
 public final class Gateway {
@@ -33,6 +39,7 @@ public final class Gateway {
 
   private final MetadataClient metadata;
   private final ShardClient shards;
+  private final RemoteScanService scans;
   private final TopologyCache topology;
   private final Executor encodingExecutor;
   private final ViewReader views;
@@ -52,11 +59,13 @@ public final class Gateway {
       Transport transport,
       MetadataClient metadata,
       ShardClient shards,
+      RemoteScanService scans,
       TopologyCache topology,
       Executor encodingExecutor,
       long writeMemoryBytes) {
     this.metadata = metadata;
     this.shards = shards;
+    this.scans = scans;
     this.topology = topology;
     this.encodingExecutor = encodingExecutor;
     views = new ViewReader(metadata, topology);
@@ -71,7 +80,39 @@ public final class Gateway {
   }
 
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
+    return createTransaction(isolationLevel);
+  }
+
+  GatewayTransaction createTransaction(IsolationLevel isolationLevel) {
     return new GatewayTransaction(this, isolationLevel, writeMemory.openAccount());
+  }
+
+  /** Commits {@code change} in a transaction of its own. */
+  public void changeSchema(SchemaChange change) {
+    try (GatewayTransaction transaction = createTransaction(IsolationLevel.READ_COMMITTED)) {
+      transaction.changeSchema(change);
+      var _ = transaction.commit();
+    }
+  }
+
+  /** Adds spread keys to a committed index. See {@link WriteContext.KeySpreader}. */
+  public IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
+    changeSchema(new SchemaChange.SpreadKeys(index.getIndexId(), index.spreadKeys().size(), keys));
+    return readSchema().findIndex(index.getIndexId()).map(IndexState::descriptor).orElse(index);
+  }
+
+  /** Returns the schema after a linearizable read. */
+  public Schema readSchema() {
+    return Futures.await(readView()).catalog().schema();
+  }
+
+  /** Returns the newest schema that this node has read. */
+  Schema getLatestSchema() {
+    return views.getLatestView().catalog().schema();
+  }
+
+  RemoteScanService getScans() {
+    return scans;
   }
 
   /** Makes a linearizable read of the metadata, which also refreshes the topology. */

@@ -1,13 +1,16 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
@@ -19,10 +22,11 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction. It gets an id, and becomes known to the cluster, with its first write. */
@@ -36,9 +40,10 @@ final class GatewayTransaction implements Transaction {
   private final AtomicInteger lastWriteNumber = new AtomicInteger();
 
   /** The writers of the current statement, by table id. */
-  private final Map<Long, TableWriter> writers = new ConcurrentHashMap<>();
+  private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
 
   private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
+  private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private @Nullable ClusterView view;
@@ -71,55 +76,137 @@ final class GatewayTransaction implements Transaction {
         repeatableView == null ? views.readPinned() : views.pin(repeatableView.view());
     view = pinned.view();
     try {
-      return new ViewSnapshot(gateway, pinned, describeOwnWrites());
+      return new ViewSnapshot(gateway, pinned, describeOwnWrites(pinned.view()));
     } catch (SqlException e) {
       pinned.pin().close();
       throw e;
     }
   }
 
-  private ViewSnapshot.@Nullable OwnWrites describeOwnWrites() {
+  private ViewSnapshot.@Nullable OwnWrites describeOwnWrites(ClusterView statementView) {
     Participants current = participants;
     if (current == null) {
       return null;
     }
     return new ViewSnapshot.OwnWrites(
-        current.getTransaction(),
-        statementNumber,
         -gateway.allocateIds(1),
-        current.describePrepared(),
+        Maps.toMap(
+            listPreparedShardIds(),
+            shardId -> current.createReadToken(statementView, shardId, statementNumber)),
         Set.copyOf(tableChanges.keySet()),
-        List.copyOf(schemaChanges));
+        List.copyOf(schemaChanges),
+        maintainedIndexes.listUnusableIds(
+            statementView.catalog().schema(), gateway.getLatestSchema()));
+  }
+
+  private List<Integer> listPreparedShardIds() {
+    return getParticipants().listPrepared().stream()
+        .map(CommitRequest.Participant::shardId)
+        .toList();
   }
 
   @Override
   public void insertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      awaitWriter(table).insertRows(rows, true);
+      getWriter(table).insertRows(rows, table.shardKey(), true);
     }
   }
 
   @Override
   public void reinsertRows(TableDescriptor table, Batch rows) {
     if (rows.getRowCount() > 0) {
-      awaitWriter(table).insertRows(rows, false);
+      getWriter(table).insertRows(rows, table.shardKey(), false);
     }
   }
 
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
     if (keys.getRowCount() > 0) {
-      awaitWriter(table).deleteRows(keys);
+      getWriter(table).deleteRows(keys);
     }
   }
 
-  /** Waits until the transaction has memory for more rows. */
-  private TableWriter awaitWriter(TableDescriptor table) {
-    Participants current = getParticipants();
-    await(current, memory.getCapacity());
+  private IndexedTableWriter getWriter(TableDescriptor table) {
+    requireOpen();
     return writers.computeIfAbsent(
         table.tableId(),
-        _ -> new TableWriter(gateway, current, memory, lastWriteNumber, table, statementNumber));
+        tableId -> {
+          List<IndexState> indexes = getSchema().listIndexes(tableId);
+          maintainedIndexes.recordWrite(tableId, indexes);
+          return new IndexedTableWriter(
+              createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
+        });
+  }
+
+  private WriteContext createWriteContext() {
+    return new WriteContext(
+        gateway,
+        getParticipants(),
+        memory,
+        lastWriteNumber,
+        statementNumber,
+        getView(),
+        this::spreadKeys);
+  }
+
+  private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {
+    if (getView().catalog().schema().findIndex(index.getIndexId()).isPresent()) {
+      return gateway.spreadKeys(index, keys);
+    }
+    // This transaction has created the index. The writers of several indexes may call at once.
+    synchronized (this) {
+      changeSchema(
+          new SchemaChange.SpreadKeys(index.getIndexId(), index.spreadKeys().size(), keys));
+      return getSchema().findIndex(index.getIndexId()).orElseThrow().descriptor();
+    }
+  }
+
+  /**
+   * Runs a statement that writes to one index alone, at the latest version whatever the isolation
+   * level. Does nothing if the index has been dropped.
+   */
+  void writeIndex(long indexId, Consumer<IndexWriter> statement) {
+    flush();
+    statementNumber++;
+    ViewReader.PinnedView pinned = gateway.getViews().readPinned();
+    try (var _ = pinned.pin()) {
+      view = pinned.view();
+      Schema schema = getSchema();
+      IndexState index = schema.findIndex(indexId).orElse(null);
+      if (index != null) {
+        IndexWriter writer =
+            new IndexWriter(
+                createWriteContext(),
+                schema.findTable(index.descriptor().tableId()).orElseThrow(),
+                index);
+        statement.accept(writer);
+        recordChange(writer.finish());
+        flush();
+      }
+    }
+  }
+
+  private void recordChange(CommitRequest.TableChange change) {
+    tableChanges.merge(change.tableId(), change, CommitRequest.TableChange::add);
+  }
+
+  /**
+   * Adapts the writes to the indexes that were created, copied or dropped since they were made.
+   * Returns whether there were any.
+   */
+  private boolean reconcileIndexes(Schema committedSchema) {
+    Schema schema = committedSchema.applyChanges(schemaChanges);
+    List<Long> droppedIds = maintainedIndexes.removeDroppedIndexes(schema);
+    droppedIds.forEach(tableChanges::remove);
+    List<IndexState> staleIndexes = maintainedIndexes.listStaleIndexes(schema);
+    for (IndexState index : staleIndexes) {
+      boolean lacksInserts = !maintainedIndexes.containsIndex(index);
+      writeIndex(
+          index.descriptor().getIndexId(),
+          writer -> writer.copyOwnWrites(listPreparedShardIds(), lacksInserts));
+      maintainedIndexes.addIndex(index);
+    }
+    return !droppedIds.isEmpty() || !staleIndexes.isEmpty();
   }
 
   @Override
@@ -128,25 +215,11 @@ final class GatewayTransaction implements Transaction {
     Participants current = participants;
     if (current != null) {
       current.checkFailure();
-      writers.values().stream()
-          .map(TableWriter::finish)
-          .forEach(
-              change ->
-                  tableChanges.merge(change.tableId(), change, CommitRequest.TableChange::add));
+      writers.values().forEach(writer -> writer.finish().forEach(this::recordChange));
       writers.clear();
-      await(current, current.drain());
+      current.await(current.drain());
       memory.releaseShare();
     }
-  }
-
-  /** Waits for writes. A cancellation stops them, and fails the transaction until a rollback. */
-  private static void await(Participants current, CompletableFuture<Void> future) {
-    try {
-      Futures.await(future);
-    } catch (SqlException e) {
-      current.fail(e);
-    }
-    current.checkFailure();
   }
 
   @Override
@@ -166,18 +239,43 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void dropTable(TableDescriptor table) {
-    changeSchema(new SchemaChange.DropTable(table, Long.MAX_VALUE));
+    dropWithIndexes(table, Long.MAX_VALUE);
   }
 
   @Override
   public void dropUnchangedTable(TableDescriptor table) {
-    changeSchema(new SchemaChange.DropTable(table, getView().version()));
+    dropWithIndexes(table, getView().version());
+  }
+
+  private void dropWithIndexes(TableDescriptor table, long maxVersion) {
+    getSchema().listIndexes(table.tableId()).forEach(index -> dropIndex(index.descriptor()));
+    changeSchema(new SchemaChange.DropTable(table, maxVersion));
   }
 
   @Override
   public TableDescriptor truncateTable(TableDescriptor table) {
+    List<IndexState> indexes = getSchema().listIndexes(table.tableId());
     dropTable(table);
-    return createTable(table);
+    TableDescriptor created = createTable(table);
+    indexes.forEach(index -> createIndex(created, index.descriptor()));
+    return created;
+  }
+
+  @Override
+  public IndexDescriptor createIndex(TableDescriptor table, IndexDescriptor index) {
+    flush();
+    boolean isTableNew = getView().catalog().schema().findTable(table.tableId()).isEmpty();
+    IndexDescriptor created =
+        index
+            .withStorage(table.tableId(), index.storage().withTableId(gateway.allocateTableId()))
+            .withReadiness(isTableNew && !tableChanges.containsKey(table.tableId()));
+    changeSchema(new SchemaChange.CreateIndex(table, created));
+    return created;
+  }
+
+  @Override
+  public void dropIndex(IndexDescriptor index) {
+    changeSchema(new SchemaChange.DropIndex(index.getIndexId()));
   }
 
   @Override
@@ -208,7 +306,7 @@ final class GatewayTransaction implements Transaction {
     changeSchema(new SchemaChange.SetProperty(key, value));
   }
 
-  private void changeSchema(SchemaChange change) {
+  void changeSchema(SchemaChange change) {
     getParticipants().checkFailure();
     var _ = getSchema().applyChanges(List.of(change));
     schemaChanges.add(change);
@@ -273,7 +371,17 @@ final class GatewayTransaction implements Transaction {
       if (current == null || (tableChanges.isEmpty() && schemaChanges.isEmpty())) {
         return OptionalLong.empty();
       }
-      return OptionalLong.of(sendCommit(current));
+      var _ = reconcileIndexes(gateway.getLatestSchema());
+      while (true) {
+        try {
+          return OptionalLong.of(sendCommit(current));
+        } catch (SqlException e) {
+          if (e.getState() != SqlState.SERIALIZATION_FAILURE
+              || !reconcileIndexes(gateway.readSchema())) {
+            throw e;
+          }
+        }
+      }
     } finally {
       close();
     }
@@ -285,7 +393,8 @@ final class GatewayTransaction implements Transaction {
             current.getTransaction(),
             current.listPrepared(),
             List.copyOf(tableChanges.values()),
-            List.copyOf(schemaChanges));
+            Stream.concat(maintainedIndexes.listPreconditions().stream(), schemaChanges.stream())
+                .toList());
     isCommitSent = true;
     try {
       return gateway.commit(request);

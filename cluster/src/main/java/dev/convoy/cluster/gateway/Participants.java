@@ -1,8 +1,10 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ReadSnapshot;
@@ -12,9 +14,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,8 +28,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The shards that one transaction writes to. The writes to a shard are prepared in order, and
- * shards proceed in parallel. The first failure stops all of them.
+ * The shards that one transaction writes to. The writes to one table on a shard are prepared in
+ * order, and all others proceed in parallel. The first failure stops all of them.
  *
  * <p>A write that meets a lock is sent again until the holder has finished.
  */
@@ -40,8 +45,13 @@ final class Participants {
 
   private volatile boolean isDeadlockVictim;
 
+  /**
+   * The channels that hold back this transaction's prepares; null outside {@link #combineWrites}.
+   */
+  private @Nullable Set<ShardChannel> deferringChannels;
+
   private static final class Shard {
-    CompletableFuture<?> lastWrite = CompletableFuture.allOf();
+    final Map<Long, CompletableFuture<?>> lastWritesByTable = new HashMap<>();
     LogPosition position = LogPosition.START;
 
     /** The fingerprint of the accepted writes through each statement that has some. */
@@ -52,6 +62,11 @@ final class Participants {
 
     long getFingerprint() {
       return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
+    }
+
+    CompletableFuture<Void> whenIdle() {
+      return CompletableFuture.allOf(
+          lastWritesByTable.values().toArray(CompletableFuture<?>[]::new));
     }
 
     void advanceTo(ShardReply.Applied entry) {
@@ -71,14 +86,15 @@ final class Participants {
 
   /** Queues {@code write} for a shard; the result completes with it once it is prepared. */
   CompletableFuture<EncodedWrite> enqueue(
-      int shardId, int statementNumber, CompletableFuture<EncodedWrite> write) {
+      int shardId, long tableId, int statementNumber, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<Void> done = new CompletableFuture<>();
     CompletableFuture<?> previous;
     Shard shard;
     synchronized (this) {
       shard = shards.computeIfAbsent(shardId, _ -> new Shard());
-      previous = shard.lastWrite;
-      shard.lastWrite = done;
+      previous =
+          Objects.requireNonNullElseGet(
+              shard.lastWritesByTable.put(tableId, done), CompletableFuture::allOf);
       shard.lastSentStatement = statementNumber;
     }
     return previous
@@ -91,6 +107,45 @@ final class Participants {
               }
               done.complete(null);
             });
+  }
+
+  /**
+   * Runs {@code action}, and sends the small prepares that it queues for a shard in one log entry.
+   */
+  void combineWrites(Runnable action) {
+    Set<ShardChannel> channels = new HashSet<>();
+    setDeferringChannels(channels);
+    try {
+      action.run();
+    } finally {
+      setDeferringChannels(null);
+      channels.forEach(ShardChannel::sendDeferred);
+    }
+  }
+
+  private synchronized void setDeferringChannels(@Nullable Set<ShardChannel> channels) {
+    deferringChannels = channels;
+  }
+
+  private CompletableFuture<ShardChannel.Result> sendPrepare(
+      ShardChannel channel, ShardCommand prepare) {
+    synchronized (this) {
+      if (deferringChannels != null && ShardChannel.isSmall(prepare)) {
+        deferringChannels.add(channel);
+        return channel.defer(prepare);
+      }
+    }
+    return channel.send(prepare);
+  }
+
+  /** Waits for writes. A cancellation stops them, and fails the transaction until a rollback. */
+  void await(CompletableFuture<Void> future) {
+    try {
+      Futures.await(future);
+    } catch (SqlException e) {
+      fail(e);
+    }
+    checkFailure();
   }
 
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
@@ -107,10 +162,11 @@ final class Participants {
 
   /** Returns a future that completes normally once no write is in flight. */
   synchronized CompletableFuture<Void> drain() {
-    return CompletableFuture.allOf(
-        shards.values().stream()
-            .map(shard -> shard.lastWrite)
-            .toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> idle =
+        CompletableFuture.allOf(
+            shards.values().stream().map(Shard::whenIdle).toArray(CompletableFuture<?>[]::new));
+    // The encoding of a table's rows may queue writes to its indexes.
+    return idle.isDone() ? idle : idle.thenCompose(_ -> drain());
   }
 
   /** Returns the shards that hold writes. Call after {@link #drain}. */
@@ -124,19 +180,22 @@ final class Participants {
         .toList();
   }
 
-  /** The writes on one shard, as a reader must find them. */
-  record PreparedWrites(LogPosition position, long fingerprint) {}
-
-  /** Returns the writes by shard id. Call after {@link #drain}. */
-  synchronized Map<Integer, PreparedWrites> describePrepared() {
-    Map<Integer, PreparedWrites> writes = new HashMap<>();
-    shards.forEach(
-        (shardId, shard) -> {
-          if (!shard.fingerprints.isEmpty()) {
-            writes.put(shardId, new PreparedWrites(shard.position, shard.getFingerprint()));
-          }
-        });
-    return writes;
+  /**
+   * Returns the token for {@code view} and the writes of the statements before {@code
+   * statementNumber}.
+   */
+  synchronized ReadToken createReadToken(ClusterView view, int shardId, int statementNumber) {
+    Shard shard = shards.get(shardId);
+    Map.Entry<Integer, Long> fingerprint =
+        shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
+    return shard == null || fingerprint == null
+        ? new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0)
+        : new ReadToken(
+            view.getPosition(shardId).max(shard.position),
+            view.getResolution(shardId),
+            transaction,
+            statementNumber,
+            fingerprint.getValue());
   }
 
   /** Discards the writes of the statements in the inclusive range, and clears the failure. */
@@ -168,11 +227,13 @@ final class Participants {
         copyShards().entrySet().stream()
             .map(
                 entry ->
-                    entry
-                        .getValue()
-                        .lastWrite
+                    whenIdle(entry.getValue())
                         .thenCompose(_ -> gateway.getChannel(entry.getKey()).abort(transaction)));
     return CompletableFuture.allOf(aborts.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private synchronized CompletableFuture<Void> whenIdle(Shard shard) {
+    return shard.whenIdle();
   }
 
   private void cancelWrites() {
@@ -254,8 +315,7 @@ final class Participants {
         return;
       }
       var _ =
-          channel
-              .send(write.createPrepare(transaction))
+          sendPrepare(channel, write.createPrepare(transaction))
               .thenAccept(this::handleReply)
               .exceptionally(
                   rejection -> {

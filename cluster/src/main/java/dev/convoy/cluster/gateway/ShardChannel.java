@@ -37,10 +37,23 @@ final class ShardChannel {
   }
 
   CompletableFuture<Result> send(ShardCommand command) {
-    if (estimateBytes(command) > ShardClient.MAX_CONTROL_BYTES / 2) {
+    if (!isSmall(command)) {
       return append(List.of(command)).thenApply(List::getFirst);
     }
     return batcher.submit(command);
+  }
+
+  static boolean isSmall(ShardCommand command) {
+    return estimateBytes(command) <= ShardClient.MAX_CONTROL_BYTES / 2;
+  }
+
+  /** Queues a small command for the next entry. The caller then calls {@link #sendDeferred}. */
+  CompletableFuture<Result> defer(ShardCommand command) {
+    return batcher.enqueue(command);
+  }
+
+  void sendDeferred() {
+    batcher.startSending();
   }
 
   /** Discards the writes of {@code transaction}, which will never commit on this shard. */

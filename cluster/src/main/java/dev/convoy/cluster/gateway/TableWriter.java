@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -13,13 +15,17 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -48,6 +54,10 @@ final class TableWriter {
   private final TableDescriptor table;
   private final int statementNumber;
   private final int shardCount;
+  private final List<SqlType> rowTypes;
+  private final ObjIntConsumer<Batch> rowListener;
+  private final AtomicReference<CompletableFuture<Void>> encodings =
+      new AtomicReference<>(CompletableFuture.allOf());
 
   /** By shard id; a replicated table uses only 0. */
   private final Map<Integer, Buffer> buffers = new ConcurrentHashMap<>();
@@ -55,44 +65,67 @@ final class TableWriter {
   private final LongAdder insertedRowCount = new LongAdder();
   private final LongAdder deletedRowCount = new LongAdder();
 
-  TableWriter(
-      Gateway gateway,
-      Participants participants,
-      WriteMemory.Account memory,
-      AtomicInteger lastWriteNumber,
-      TableDescriptor table,
-      int statementNumber) {
-    this.gateway = gateway;
-    this.participants = participants;
-    this.memory = memory;
-    this.lastWriteNumber = lastWriteNumber;
+  /**
+   * @param table if it is the storage of an index, the inserted rows end with their ids
+   * @param rowListener gets the inserted rows of a shard, followed by the ids that they were given
+   */
+  TableWriter(WriteContext context, TableDescriptor table, ObjIntConsumer<Batch> rowListener) {
+    gateway = context.gateway();
+    participants = context.participants();
+    memory = context.memory();
+    lastWriteNumber = context.lastWriteNumber();
+    statementNumber = context.statementNumber();
+    shardCount = context.getShardCount();
     this.table = table;
-    this.statementNumber = statementNumber;
-    shardCount = gateway.getTopology().getShardCount();
+    this.rowListener = rowListener;
+    rowTypes = new ArrayList<>(table.getColumnTypes());
+    if (table.isIndexStorage()) {
+      rowTypes.add(SqlType.BIGINT);
+    }
+  }
+
+  /** Returns the shard of each row of {@code batch}: 0 in a replicated table. */
+  int[] computeShardIds(Batch batch, int shardKeyIndex) {
+    return isReplicated()
+        ? new int[batch.getRowCount()]
+        : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardCount);
   }
 
   /** {@code areKeysNew} is false if this statement has deleted rows with the same primary keys. */
-  void insertRows(Batch rows, boolean areKeysNew) {
+  void insertRows(Batch rows, int[] shardIds, boolean areKeysNew) {
     routeRows(
-        rows,
-        table.shardKey(),
+        shardIds,
         (buffer, indexes, offset, count) ->
             buffer.addRows(rows, indexes, offset, count, areKeysNew));
     insertedRowCount.add(rows.getRowCount());
   }
 
-  void deleteRows(Batch keys) {
+  void deleteRows(Vector rowIds, int[] shardIds) {
     routeRows(
-        keys,
-        1,
-        (buffer, indexes, offset, count) ->
-            buffer.addDeletes(keys.getVector(0), indexes, offset, count));
-    deletedRowCount.add(keys.getRowCount());
+        shardIds,
+        (buffer, indexes, offset, count) -> buffer.addDeletes(rowIds, indexes, offset, count));
+    deletedRowCount.add(shardIds.length);
+  }
+
+  void deleteRows(int shardId, Vector rowIds) {
+    int[] shardIds = new int[rowIds.getRowCount()];
+    Arrays.fill(shardIds, shardId);
+    deleteRows(rowIds, shardIds);
+  }
+
+  /** Queues everything that is buffered. */
+  void sendBuffers() {
+    buffers.values().forEach(Buffer::send);
+  }
+
+  /** Returns a future that is done once the listener has all rows that were queued so far. */
+  CompletableFuture<Void> whenEncoded() {
+    return requireNonNull(encodings.get());
   }
 
   /** Queues everything that is buffered, and returns the totals. */
   CommitRequest.TableChange finish() {
-    buffers.values().forEach(Buffer::send);
+    sendBuffers();
     return new CommitRequest.TableChange(
         table.tableId(), insertedRowCount.sum(), deletedRowCount.sum());
   }
@@ -101,13 +134,9 @@ final class TableWriter {
     void accept(Buffer buffer, int[] indexes, int offset, int count);
   }
 
-  private void routeRows(Batch batch, int shardKeyIndex, RowConsumer consumer) {
-    int[] shardIds =
-        isReplicated()
-            ? new int[batch.getRowCount()]
-            : ShardFunction.getShards(batch.getVector(shardKeyIndex), shardCount);
+  private void routeRows(int[] shardIds, RowConsumer consumer) {
     RowPartitioner partitioner = new RowPartitioner(shardCount);
-    partitioner.partitionRows(shardIds, batch.getRowCount());
+    partitioner.partitionRows(shardIds, shardIds.length);
     for (int shardId = 0; shardId < shardCount; shardId++) {
       int end = partitioner.getOffset(shardId) + partitioner.getRowCount(shardId);
       for (int offset = partitioner.getOffset(shardId);
@@ -128,7 +157,7 @@ final class TableWriter {
 
   private CompletableFuture<?> enqueue(int shardId, CompletableFuture<EncodedWrite> write) {
     CompletableFuture<EncodedWrite> prepared =
-        participants.enqueue(shardId, statementNumber, write);
+        participants.enqueue(shardId, table.tableId(), statementNumber, write);
     if (!isReplicated()) {
       return prepared;
     }
@@ -137,14 +166,16 @@ final class TableWriter {
         IntStream.range(0, shardCount)
             .mapToObj(
                 other ->
-                    other == 0 ? prepared : participants.enqueue(other, statementNumber, prepared))
+                    other == 0
+                        ? prepared
+                        : participants.enqueue(other, table.tableId(), statementNumber, prepared))
             .toList());
   }
 
   /** The unsent writes to one shard. */
   private final class Buffer {
     private final int shardId;
-    private BatchBuilder rows = new BatchBuilder(table.getColumnTypes());
+    private BatchBuilder rows = new BatchBuilder(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
     private boolean hasNewKeys;
@@ -212,6 +243,17 @@ final class TableWriter {
       }
     }
 
+    private byte[] encodeRows(Batch batch) {
+      if (table.isIndexStorage()) {
+        return PayloadEncoder.encodeIndexRows(table, batch);
+      }
+      LongVector rowIds = new LongVector(SqlType.BIGINT);
+      byte[] payload =
+          PayloadEncoder.encodeRows(table, batch, gateway.allocateIds(batch.getRowCount()), rowIds);
+      rowListener.accept(batch.appendColumns(new Batch(batch.getRowCount(), rowIds)), shardId);
+      return payload;
+    }
+
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
     synchronized void send() {
       if (rows.getRowCount() == 0 && deletedRowIds.getRowCount() == 0) {
@@ -219,7 +261,7 @@ final class TableWriter {
       }
       Batch batch = rows.toBatch();
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
-      long firstRowId = gateway.allocateIds(batch.getRowCount());
+
       int writeNumber = lastWriteNumber.incrementAndGet();
       boolean isReinserted = !hasNewKeys && batch.getRowCount() > 0;
       AtomicLong heldBytes = new AtomicLong(byteCount);
@@ -228,10 +270,7 @@ final class TableWriter {
       Supplier<EncodedWrite> encoder =
           () -> {
             participants.checkFailure();
-            byte[] payload =
-                batch.getRowCount() == 0
-                    ? new byte[0]
-                    : PayloadEncoder.encodeRows(table, batch, firstRowId);
+            byte[] payload = batch.getRowCount() == 0 ? new byte[0] : encodeRows(batch);
             if (isReinserted) {
               PayloadEncoder.markReinserted(payload);
             }
@@ -246,10 +285,11 @@ final class TableWriter {
           CompletableFuture.supplyAsync(
               encoder,
               byteCount <= MAX_INLINE_BYTES ? Runnable::run : gateway.getEncodingExecutor());
+      var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       var _ =
           CompletableFuture.allOf(write, enqueue(shardId, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
-      rows = new BatchBuilder(table.getColumnTypes());
+      rows = new BatchBuilder(rowTypes);
       deletedRowIds.clear();
       hasNewKeys = false;
       byteCount = 0;

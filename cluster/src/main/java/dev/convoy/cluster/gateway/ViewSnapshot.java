@@ -2,12 +2,10 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.ClusterView;
-import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.storage.TransactionId;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
 import java.util.Map;
@@ -26,17 +24,17 @@ final class ViewSnapshot implements Snapshot {
   private final @Nullable OwnWrites ownWrites;
 
   /**
-   * The writes of the statements before {@code statementNumber}.
+   * The writes of the earlier statements.
    *
    * @param privateVersion negative and unique, so that no cache confuses this state with another
+   * @param readTokens by id, for the shards that hold writes
    */
   record OwnWrites(
-      TransactionId transaction,
-      int statementNumber,
       long privateVersion,
-      Map<Integer, Participants.PreparedWrites> shards,
+      Map<Integer, ReadToken> readTokens,
       Set<Long> tableIds,
-      List<SchemaChange> schemaChanges) {}
+      List<SchemaChange> schemaChanges,
+      Set<Long> unusableIndexIds) {}
 
   /** Takes ownership of the pin, unless it throws because the schema changes no longer apply. */
   ViewSnapshot(Gateway gateway, ViewReader.PinnedView pinned, @Nullable OwnWrites ownWrites) {
@@ -44,13 +42,17 @@ final class ViewSnapshot implements Snapshot {
     this.pinned = pinned;
     this.view = pinned.view();
     this.ownWrites = ownWrites;
-    if (ownWrites == null || ownWrites.schemaChanges().isEmpty()) {
+    if (ownWrites == null
+        || (ownWrites.schemaChanges().isEmpty() && ownWrites.unusableIndexIds().isEmpty())) {
       catalog = view.catalog();
       catalogVersion = view.catalogVersion();
     } else {
       catalog =
           new SchemaCatalog(
-              view.catalog().schema().applyChanges(ownWrites.schemaChanges()),
+              view.catalog()
+                  .schema()
+                  .applyChanges(ownWrites.schemaChanges())
+                  .withUnreadyIndexes(ownWrites.unusableIndexIds()),
               view.catalog().statistics());
       catalogVersion = ownWrites.privateVersion();
     }
@@ -84,18 +86,11 @@ final class ViewSnapshot implements Snapshot {
 
   @Override
   public byte[] getReadToken(int shardId) {
-    LogPosition position = view.getPosition(shardId);
-    Participants.PreparedWrites prepared =
-        ownWrites == null ? null : ownWrites.shards().get(shardId);
+    ReadToken token = ownWrites == null ? null : ownWrites.readTokens().get(shardId);
     return RecordCodec.encode(
-        ownWrites == null || prepared == null
-            ? new ReadToken(position, view.getResolution(shardId), null, 0, 0)
-            : new ReadToken(
-                position.max(prepared.position()),
-                view.getResolution(shardId),
-                ownWrites.transaction(),
-                ownWrites.statementNumber(),
-                prepared.fingerprint()));
+        token != null
+            ? token
+            : new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0));
   }
 
   @Override

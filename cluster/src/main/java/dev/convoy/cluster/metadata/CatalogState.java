@@ -1,7 +1,10 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.schema.IndexBuild;
+import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -9,8 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * The schema, and the state of each table. An index is that of the metadata entry being applied.
@@ -23,18 +29,23 @@ final class CatalogState {
   private long lastTableId;
 
   record Image(
-      Schema schema,
+      StoredSchema schema,
       long schemaIndex,
       long catalogIndex,
       long lastTableId,
       Map<Long, TableState> tables) {}
 
   Image capture() {
-    return new Image(schema, schemaIndex, catalogIndex, lastTableId, new TreeMap<>(tables));
+    return new Image(
+        new StoredSchema.IndexedSchema(schema),
+        schemaIndex,
+        catalogIndex,
+        lastTableId,
+        new TreeMap<>(tables));
   }
 
   void restore(Image image) {
-    schema = image.schema();
+    schema = image.schema().toSchema();
     schemaIndex = image.schemaIndex();
     catalogIndex = image.catalogIndex();
     lastTableId = image.lastTableId();
@@ -52,12 +63,17 @@ final class CatalogState {
 
   /** Returns the ids of the tables that {@code request} drops. Changes nothing if it throws. */
   List<Long> commit(CommitRequest request, long version, long index) {
-    Schema newSchema = schema.applyChanges(request.schemaChanges());
+    Schema newSchema = schema.applyChanges(request.schemaChanges(), version);
+    requireIndexChanges(request, newSchema);
     List<Long> createdIds = new ArrayList<>();
     List<Long> droppedIds = new ArrayList<>();
     for (SchemaChange change : request.schemaChanges()) {
       if (change instanceof SchemaChange.CreateTable(TableDescriptor table)) {
         createdIds.add(table.tableId());
+      } else if (change instanceof SchemaChange.CreateIndex create) {
+        createdIds.add(create.index().getIndexId());
+      } else if (change instanceof SchemaChange.DropIndex(long indexId)) {
+        droppedIds.add(indexId);
       } else if (change instanceof SchemaChange.DropTable(TableDescriptor table, long maxVersion)) {
         if (tables.getOrDefault(table.tableId(), TableState.EMPTY).version() > maxVersion) {
           throw new SqlException(
@@ -74,7 +90,7 @@ final class CatalogState {
             "could not serialize access due to a concurrent DROP TABLE or TRUNCATE");
       }
     }
-    if (!request.schemaChanges().isEmpty()) {
+    if (!request.schemaChanges().stream().allMatch(SchemaChange.RequireCopying.class::isInstance)) {
       schema = newSchema;
       schemaIndex = index;
       catalogIndex = index;
@@ -87,6 +103,35 @@ final class CatalogState {
                 updateTable(change.tableId(), table -> table.withChange(change, version, index)));
     droppedIds.forEach(tables::remove);
     return droppedIds;
+  }
+
+  /** Rejects a transaction that wrote to a table without knowing one of its indexes. */
+  private void requireIndexChanges(CommitRequest request, Schema newSchema) {
+    Set<Long> changedIds =
+        request.tableChanges().stream()
+            .map(CommitRequest.TableChange::tableId)
+            .collect(Collectors.toSet());
+    schema
+        .indexes()
+        .forEach(
+            (indexId, state) -> {
+              if (changedIds.contains(state.descriptor().tableId())
+                  && !changedIds.contains(indexId)
+                  && newSchema.indexes().containsKey(indexId)) {
+                throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent CREATE INDEX");
+              }
+            });
+  }
+
+  /** Lowers {@code horizon} to the oldest version that an index build reads. */
+  long limitHorizon(long horizon) {
+    return schema.indexes().values().stream()
+        .map(IndexState::build)
+        .filter(Objects::nonNull)
+        .mapToLong(IndexBuild::startVersion)
+        .reduce(horizon, Math::min);
   }
 
   void setStatistics(MetadataCommand.SetStatistics command, long index) {

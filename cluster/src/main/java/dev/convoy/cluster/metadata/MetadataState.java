@@ -83,7 +83,11 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
-      case MetadataCommand.RecordProgress progress -> commitLog.recordProgress(progress, index);
+      case MetadataCommand.RecordProgress progress ->
+          commitLog.recordProgress(
+              new MetadataCommand.RecordProgress(
+                  catalog.limitHorizon(progress.horizon()), progress.shards()),
+              index);
       case MetadataCommand.SetStatistics statistics -> catalog.setStatistics(statistics, index);
       case MetadataCommand.ReplaceTopology(long expectedVersion, Topology replacement) -> {
         if (getTopology().version() == expectedVersion) {

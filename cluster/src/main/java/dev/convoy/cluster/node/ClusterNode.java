@@ -5,10 +5,12 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
@@ -22,6 +24,7 @@ import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.ReplicaStore;
@@ -39,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** One running node: its gateway, its replicas and its background work. */
 public final class ClusterNode implements Cluster {
@@ -64,6 +68,8 @@ public final class ClusterNode implements Cluster {
   private final Gateway gateway;
   private final PeerDirectory peers;
   private final StatisticsCollector statistics;
+  private final RemoteScanService scans;
+  private final IndexBuilder indexBuilder;
 
   private ClusterNode(ClusterConfig config, Transport transport, NodeResources resources)
       throws IOException {
@@ -93,12 +99,14 @@ public final class ClusterNode implements Cluster {
             transport, shards, config.replacementDelay(), () -> createInitialTopology(config));
     shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor);
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
+    scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =
         new Gateway(
             config.localNode(),
             transport,
             metadata,
             shards,
+            scans,
             topology,
             encodingExecutor,
             Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
@@ -106,6 +114,14 @@ public final class ClusterNode implements Cluster {
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     peers = new PeerDirectory(transport, topology);
     statistics = new StatisticsCollector(gateway, topology, metadata, shards);
+    indexBuilder =
+        new IndexBuilder(
+            transport,
+            gateway,
+            topology,
+            leaders,
+            statistics,
+            () -> metadataService.findLeadingReplica().isPresent());
   }
 
   /** Starts a node, which recovers in the background. The caller closes {@code transport} later. */
@@ -185,6 +201,13 @@ public final class ClusterNode implements Cluster {
         new OrphanSweeper(shardService, metadata, shards, gateway)::sweep);
     threads.repeat("compaction-planning", COMPACTION_INTERVAL, shardService::proposeCompactions);
     threads.repeat(
+        "index",
+        COMPACTION_INTERVAL,
+        () -> {
+          scans.expireCursors();
+          indexBuilder.resumeBuilds();
+        });
+    threads.repeat(
         "statistics",
         STATISTICS_INTERVAL,
         () ->
@@ -245,6 +268,20 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public boolean awaitIndex(IndexDescriptor index) {
+    return indexBuilder.awaitIndex(index);
+  }
+
+  @Override
+  public List<ShardSize> measureTableBytes() {
+    return Futures.await(
+        Futures.collectAll(
+            IntStream.range(0, topology.getTopology().getShardCount())
+                .mapToObj(shards::measureShard)
+                .toList()));
+  }
+
+  @Override
   public long allocateUniqueId() {
     return gateway.allocateIds(1);
   }
@@ -293,6 +330,7 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public void close() {
+    indexBuilder.close();
     leaders.close();
     threads.stopLoops();
     host.close();

@@ -2,6 +2,7 @@ package dev.convoy.cluster.node;
 
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.index.KeySample;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.EncodedStatistics;
 import dev.convoy.cluster.metadata.MetadataClient;
@@ -10,6 +11,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Collects table statistics from the shards: on request, and on the metadata leader when stale. */
 final class StatisticsCollector {
@@ -66,8 +69,14 @@ final class StatisticsCollector {
         IntStream.range(0, shardCount)
             .mapToObj(shardId -> summarizeTable(view, shardId, table))
             .toList();
-    TableStatistics statistics =
-        TableSummary.merge(table, Futures.await(Futures.collectAll(summaries)));
+    List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
+    for (IndexDescriptor index : view.catalog().getIndexes(tableId)) {
+      List<@Nullable Object> keys = KeySample.findFrequentKeys(table, index, results);
+      if (!keys.isEmpty()) {
+        var _ = gateway.spreadKeys(index, keys);
+      }
+    }
+    TableStatistics statistics = TableSummary.merge(table, results);
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(

@@ -1,24 +1,35 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The user's objects. Immutable; the maps keep the order of creation. */
+/**
+ * The user's objects. Immutable; the maps keep the order of creation. {@code indexes} is keyed by
+ * index id.
+ */
 public record Schema(
     Map<Name, TableDescriptor> tables,
     Map<Name, ViewDescriptor> views,
-    Map<String, String> properties) {
-  public static final Schema EMPTY = new Schema(Map.of(), Map.of(), Map.of());
+    Map<String, String> properties,
+    Map<Long, IndexState> indexes) {
+  public static final Schema EMPTY = new Schema(Map.of(), Map.of(), Map.of(), Map.of());
 
-  /** Tables and views share one name space. */
+  /** Tables, views and indexes share one name space. */
   public record Name(String schema, String name) {
     static Name of(TableDescriptor table) {
       return new Name(table.schema(), table.name());
@@ -29,18 +40,57 @@ public record Schema(
     }
   }
 
+  /** Returns the table, or the storage of an index, that has the id. */
   public Optional<TableDescriptor> findTable(long tableId) {
-    return tables.values().stream().filter(table -> table.tableId() == tableId).findFirst();
+    return findIndex(tableId)
+        .map(index -> index.descriptor().storage())
+        .or(() -> tables.values().stream().filter(table -> table.tableId() == tableId).findFirst());
   }
 
+  /** Includes the ids of indexes. */
   public Set<Long> listTableIds() {
-    return tables.values().stream().map(TableDescriptor::tableId).collect(Collectors.toSet());
+    return Stream.concat(
+            tables.values().stream().map(TableDescriptor::tableId), indexes.keySet().stream())
+        .collect(Collectors.toSet());
+  }
+
+  public Optional<IndexState> findIndex(long indexId) {
+    return Optional.ofNullable(indexes.get(indexId));
+  }
+
+  Optional<IndexDescriptor> findIndex(String name) {
+    return indexes.values().stream()
+        .map(IndexState::descriptor)
+        .filter(index -> index.storage().name().equals(name))
+        .findFirst();
+  }
+
+  public List<IndexState> listIndexes(long tableId) {
+    return indexes.values().stream()
+        .filter(index -> index.descriptor().tableId() == tableId)
+        .toList();
+  }
+
+  /** Returns this schema for a reader that must not use the indexes with the ids. */
+  public Schema withUnreadyIndexes(Set<Long> indexIds) {
+    Map<Long, IndexState> newIndexes = new LinkedHashMap<>(indexes);
+    indexIds.forEach(
+        indexId ->
+            newIndexes.computeIfPresent(
+                indexId,
+                (_, index) -> index.withDescriptor(index.descriptor().withReadiness(false))));
+    return new Schema(tables, views, properties, newIndexes);
+  }
+
+  /** Applies changes that are not committed. See {@link #applyChanges(List, long)}. */
+  public Schema applyChanges(List<SchemaChange> changes) {
+    return applyChanges(changes, 0);
   }
 
   /**
    * Throws 42P07 for a name in use, and 40001 for an object that another transaction has changed.
    */
-  public Schema applyChanges(List<SchemaChange> changes) {
+  public Schema applyChanges(List<SchemaChange> changes, long commitVersion) {
     if (changes.isEmpty()) {
       return this;
     }
@@ -48,18 +98,23 @@ public record Schema(
         new Schema(
             new LinkedHashMap<>(tables),
             new LinkedHashMap<>(views),
-            new LinkedHashMap<>(properties));
-    changes.forEach(copy::applyInPlace);
+            new LinkedHashMap<>(properties),
+            new LinkedHashMap<>(indexes));
+    changes.forEach(change -> copy.applyInPlace(change, commitVersion));
     return copy;
   }
 
-  private void applyInPlace(SchemaChange change) {
+  private void applyInPlace(SchemaChange change, long commitVersion) {
     switch (change) {
       case SchemaChange.CreateTable(TableDescriptor table) -> addTable(table);
-      case SchemaChange.DropTable(TableDescriptor table, _) -> removeTable(table);
+      case SchemaChange.DropTable(TableDescriptor table, _) -> {
+        requireUnchanged(listIndexes(table.tableId()).isEmpty(), table.name());
+        removeTable(table);
+      }
       case SchemaChange.AlterTable(TableDescriptor previous, TableDescriptor table) -> {
         removeTable(previous);
         addTable(table);
+        listIndexes(table.tableId()).forEach(index -> alterIndex(index, previous, table));
       }
       case SchemaChange.CreateView(ViewDescriptor view, boolean isReplaceAllowed) -> {
         if (!isReplaceAllowed || !views.containsKey(Name.of(view))) {
@@ -74,6 +129,107 @@ public record Schema(
       }
       case SchemaChange.SetProperty(String key, String value) ->
           properties.compute(key, (_, _) -> value);
+      case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
+        requireUnchanged(table.equals(tables.get(Name.of(table))), table.name());
+        requireUnused(new Name(table.schema(), index.storage().name()));
+        putIndex(
+            new IndexState(
+                index, index.isReady() ? null : new IndexBuild(commitVersion, null, new long[0])));
+      }
+      case SchemaChange.DropIndex(long indexId) ->
+          indexes.remove(getIndex(indexId).descriptor().getIndexId());
+      case SchemaChange.SpreadKeys spread ->
+          findIndex(spread.indexId()).ifPresent(index -> spreadKeys(index, spread));
+      case SchemaChange.PlanIndexBuild(long indexId, IndexBuild.Units units) ->
+          updateBuild(
+              indexId,
+              build -> build.units() == null,
+              build -> new IndexBuild(build.startVersion(), units, new long[0]));
+      case SchemaChange.FinishBuildUnit(long indexId, int unit) ->
+          updateBuild(
+              indexId, build -> !build.isUnitCopied(unit), build -> build.withCopiedUnit(unit));
+      case SchemaChange.FinishIndexBuild(long indexId) ->
+          putIndex(new IndexState(getIndex(indexId).descriptor().withReadiness(true), null));
+      case SchemaChange.RequireCopying(long indexId) ->
+          updateBuild(indexId, build -> !build.isCopied(), build -> build);
+    }
+  }
+
+  private IndexState getIndex(long indexId) {
+    return findIndex(indexId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent DROP INDEX"));
+  }
+
+  private void putIndex(IndexState index) {
+    indexes.put(index.descriptor().getIndexId(), index);
+  }
+
+  private void spreadKeys(IndexState index, SchemaChange.SpreadKeys spread) {
+    List<@Nullable Object> keys = new ArrayList<>(index.descriptor().spreadKeys());
+    if (keys.size() == spread.expectedCount()) {
+      keys.addAll(spread.keys());
+      putIndex(index.withDescriptor(index.descriptor().withSpreadKeys(keys)));
+    }
+  }
+
+  private void updateBuild(
+      long indexId, Predicate<IndexBuild> precondition, UnaryOperator<IndexBuild> update) {
+    IndexState index = getIndex(indexId);
+    IndexBuild build = index.build();
+    if (build == null || !precondition.test(build)) {
+      throw createConcurrentChangeFailure(index.descriptor().storage().name());
+    }
+    putIndex(new IndexState(index.descriptor(), update.apply(build)));
+  }
+
+  /**
+   * Gives the storage the new names and nullability. A predicate is text, so its names must stay.
+   */
+  private void alterIndex(IndexState state, TableDescriptor previous, TableDescriptor table) {
+    IndexDescriptor index = state.descriptor();
+    rejectRenaming(index, previous.name(), table.name());
+    for (int ordinal = 0; ordinal < previous.columns().size(); ordinal++) {
+      rejectRenaming(
+          index, previous.columns().get(ordinal).name(), table.columns().get(ordinal).name());
+    }
+    TableDescriptor storage = index.storage();
+    putIndex(
+        state.withDescriptor(
+            index.withStorage(
+                table.tableId(),
+                new TableDescriptor(
+                    storage.tableId(),
+                    storage.schema(),
+                    storage.name(),
+                    index.tableOrdinals().stream().map(table.columns()::get).toList(),
+                    storage.distribution(),
+                    storage.shardKey(),
+                    storage.primaryKey(),
+                    storage.sortKey()))));
+  }
+
+  private static void rejectRenaming(IndexDescriptor index, String oldName, String newName) {
+    String predicateSql = index.predicateSql();
+    if (predicateSql != null
+        && !oldName.equals(newName)
+        && Pattern.compile(
+                "(?i)(?<!\\w)" + Pattern.quote(oldName.replace("\"", "\"\"")) + "(?!\\w)")
+            .matcher(predicateSql)
+            .find()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "renaming \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"
+              .formatted(oldName, index.storage().name()));
+    }
+  }
+
+  private static void requireUnchanged(boolean isUnchanged, String name) {
+    if (!isUnchanged) {
+      throw createConcurrentChangeFailure(name);
     }
   }
 
@@ -83,13 +239,11 @@ public record Schema(
   }
 
   private void removeTable(TableDescriptor table) {
-    if (!tables.remove(Name.of(table), table)) {
-      throw createConcurrentChangeFailure(table.name());
-    }
+    requireUnchanged(tables.remove(Name.of(table), table), table.name());
   }
 
   private void requireUnused(Name name) {
-    if (tables.containsKey(name) || views.containsKey(name)) {
+    if (tables.containsKey(name) || views.containsKey(name) || findIndex(name.name()).isPresent()) {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
     }

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.schema;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -14,6 +15,9 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
     implements Catalog {
   @Override
   public Optional<TableDescriptor> findTable(String schemaName, String name) {
+    if (schemaName.equals(IndexDescriptor.STORAGE_SCHEMA)) {
+      return schema.findIndex(name).map(SchemaCatalog::describeContents);
+    }
     return Optional.ofNullable(schema.tables().get(new Schema.Name(schemaName, name)));
   }
 
@@ -33,7 +37,28 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
   }
 
   @Override
+  public List<IndexDescriptor> getIndexes(long tableId) {
+    return schema.listIndexes(tableId).stream().map(IndexState::descriptor).toList();
+  }
+
+  @Override
   public TableStatistics getStatistics(long tableId) {
     return statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
+  }
+
+  /**
+   * Returns the table by which SQL names the rows of an index. Spread keys leave it no shard key.
+   */
+  private static TableDescriptor describeContents(IndexDescriptor index) {
+    TableDescriptor storage = index.storage();
+    return new TableDescriptor(
+        storage.tableId(),
+        storage.schema(),
+        storage.name(),
+        storage.columns(),
+        storage.distribution(),
+        -1,
+        List.of(),
+        storage.sortKey());
   }
 }

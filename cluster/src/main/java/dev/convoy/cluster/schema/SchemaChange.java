@@ -1,7 +1,9 @@
 package dev.convoy.cluster.schema;
 
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A gateway applies it to its snapshot, and the commit log applies it again. */
@@ -19,4 +21,34 @@ public sealed interface SchemaChange {
   record DropView(ViewDescriptor view) implements SchemaChange {}
 
   record SetProperty(String key, @Nullable String value) implements SchemaChange {}
+
+  /**
+   * {@code table} detects a concurrent change. An index that is not ready is built after the
+   * commit.
+   */
+  record CreateIndex(TableDescriptor table, IndexDescriptor index) implements SchemaChange {}
+
+  record DropIndex(long indexId) implements SchemaChange {}
+
+  /**
+   * Appends to the spread keys of an index, unless it is gone or their count is not {@code
+   * expectedCount}.
+   */
+  record SpreadKeys(long indexId, int expectedCount, List<@Nullable Object> keys)
+      implements SchemaChange {}
+
+  /** Fails if the build already has units. */
+  record PlanIndexBuild(long indexId, IndexBuild.Units units) implements SchemaChange {}
+
+  /** Commits with the rows of {@code unit}. Fails if the unit is already copied. */
+  record FinishBuildUnit(long indexId, int unit) implements SchemaChange {}
+
+  /** Makes the index ready. */
+  record FinishIndexBuild(long indexId) implements SchemaChange {}
+
+  /**
+   * Changes nothing, and fails unless the index is still being copied. A transaction whose deletes
+   * may have missed rows that were not yet copied relies on the build to remove them.
+   */
+  record RequireCopying(long indexId) implements SchemaChange {}
 }

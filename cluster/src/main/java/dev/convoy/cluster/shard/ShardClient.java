@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
@@ -33,6 +34,7 @@ public final class ShardClient {
         ShardProtocol.APPEND,
         ShardProtocol.RESERVE,
         ShardProtocol.BULK_APPEND,
+        ShardProtocol.MEASURE,
         ShardProtocol.SUMMARIZE);
   }
 
@@ -90,6 +92,14 @@ public final class ShardClient {
                 ShardProtocol.SUMMARIZE,
                 new ShardProtocol.Summarize(shardId, table),
                 QUEUE_TIMEOUT));
+  }
+
+  public CompletableFuture<ShardSize> measureShard(int shardId) {
+    return leaders.callQueued(
+        shardId,
+        TIMEOUT,
+        attempt ->
+            attempt.send(ShardProtocol.MEASURE, new ShardProtocol.Measure(shardId), REPLY_TIMEOUT));
   }
 
   /** Returns the size of the encoded rows that {@code command} inserts. */

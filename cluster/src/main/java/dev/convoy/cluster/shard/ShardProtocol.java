@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.TableSummary;
 import dev.convoy.transport.Endpoint;
@@ -17,6 +18,9 @@ final class ShardProtocol {
   static final Endpoint<Reserve, Reserved> RESERVE =
       new Endpoint<>("shard.reserve", TrafficClass.BULK, Reserve.class, Reserved.class);
 
+  static final Endpoint<Measure, ShardSize> MEASURE =
+      new Endpoint<>("shard.measure", TrafficClass.BULK, Measure.class, ShardSize.class);
+
   private ShardProtocol() {}
 
   /**
@@ -28,6 +32,8 @@ final class ShardProtocol {
   record Reserve(int shardId, long ticketId, int byteCount) {}
 
   record Reserved() {}
+
+  record Measure(int shardId) {}
 
   record Summarize(int shardId, TableDescriptor table) {}
 }

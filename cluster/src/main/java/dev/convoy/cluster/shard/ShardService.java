@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -48,6 +49,13 @@ public final class ShardService {
     transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
     transport.registerHandler(ShardProtocol.RESERVE, (_, request) -> reserve(request));
     transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
+    transport.registerHandler(
+        ShardProtocol.MEASURE,
+        (_, request) -> {
+          ReplicaStore store = getLeader(request.shardId()).getState().getStore();
+          return CompletableFuture.supplyAsync(
+              () -> new ShardSize(request.shardId(), store.measureTableBytes()), summaryExecutor);
+        });
     transport.registerHandler(
         ShardProtocol.SUMMARIZE,
         (_, request) -> {
@@ -130,9 +138,24 @@ public final class ShardService {
 
   /** Measures the free space. Call several times a second. */
   public void checkDiskSpace() {
-    spareBytes =
-        directory.toFile().getUsableSpace()
-            - Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
+    spareBytes = directory.toFile().getUsableSpace() - getReserveBytes();
+  }
+
+  /** Raises 53100 while there is still room for writes, which an index build must not take. */
+  public void requireBuildSpace() {
+    long spareLimit = getReserveBytes();
+    if (spareBytes < spareLimit) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "less than "
+              + ((2 * spareLimit) >> 20)
+              + " MiB are free on the disk of node "
+              + localNodeId);
+    }
+  }
+
+  private long getReserveBytes() {
+    return Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
   }
 
   public void setFullPeers(List<Integer> nodeIds) {

@@ -76,7 +76,8 @@ public final class ShardState implements ReplicatedState {
             resolution.outcomes(),
             token.transaction(),
             token.statementNumber(),
-            token.writeFingerprint()));
+            token.writeFingerprint(),
+            token.changes()));
   }
 
   static SqlException createLossFailure(int shardId) {

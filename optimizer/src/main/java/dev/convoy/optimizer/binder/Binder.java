@@ -132,12 +132,8 @@ public final class Binder {
       case Statement.CreateTableAs create ->
           new DefinitionBinder(context).bindCreateTableAs(create);
       case Statement.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
-      case Statement.CreateIndex create ->
-          new BoundStatement.Skipped(
-              "CREATE INDEX",
-              "no index was created: scans of \""
-                  + context.getUserTable(create.table()).name()
-                  + "\" use its shard_key and sort_key instead");
+      case Statement.CreateIndex create -> new IndexBinder(context).bindCreateIndex(create);
+      case Statement.DropIndex drop -> new IndexBinder(context).bindDropIndex(drop);
       case Statement.Drop drop -> new DefinitionBinder(context).bindDrop(drop);
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(

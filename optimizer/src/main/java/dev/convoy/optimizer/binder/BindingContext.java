@@ -128,7 +128,7 @@ final class BindingContext {
                         ? new SqlException(
                             SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is a view, not a table")
                         : createUndefinedRelation(name));
-    if (table.distribution() == TableDistribution.VIRTUAL) {
+    if (table.distribution() == TableDistribution.VIRTUAL || table.isIndexStorage()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"" + name + "\" is a system table");
     }

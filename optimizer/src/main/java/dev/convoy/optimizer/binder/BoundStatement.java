@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.syntax.Option;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Expression;
@@ -20,6 +21,8 @@ public sealed interface BoundStatement
         BoundStatement.CopyTo,
         BoundStatement.CreateTable,
         BoundStatement.CreateView,
+        BoundStatement.CreateIndex,
+        BoundStatement.DropIndex,
         BoundStatement.Drop,
         BoundStatement.Truncate,
         BoundStatement.Analyze,
@@ -37,7 +40,8 @@ public sealed interface BoundStatement
    *
    * <ol>
    *   <li>if {@code deletesRows}: the id of the row to delete (NULL: none) and its shard-key value
-   *       (NULL in a replicated table);
+   *       (NULL in a replicated table), then its {@link IndexDescriptor#getRoutingOrdinals routing
+   *       columns} for each index of the table;
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
    *   <li>the RETURNING values, one per element of {@code returningNames}.
@@ -57,6 +61,13 @@ public sealed interface BoundStatement
       boolean hasConflictClause,
       boolean keepsPrimaryKey)
       implements BoundStatement {
+    /** Returns the number of columns that identify the row to delete. */
+    public int getAddressColumnCount() {
+      return query.getColumnTypes().size()
+          - returningNames.size()
+          - (kind == WriteKind.DELETE ? 0 : table.columns().size());
+    }
+
     public List<SqlType> getReturningTypes() {
       List<SqlType> types = query.getColumnTypes();
       return types.subList(types.size() - returningNames.size(), types.size());
@@ -85,6 +96,12 @@ public sealed interface BoundStatement
 
   /** CREATE VIEW. */
   record CreateView(ViewDescriptor view, boolean orReplace) implements BoundStatement {}
+
+  /** CREATE INDEX. */
+  record CreateIndex(TableDescriptor table, IndexDescriptor index) implements BoundStatement {}
+
+  /** DROP INDEX. */
+  record DropIndex(List<IndexDescriptor> indexes, List<String> notices) implements BoundStatement {}
 
   /** DROP. {@code views} includes those that CASCADE reaches. */
   record Drop(

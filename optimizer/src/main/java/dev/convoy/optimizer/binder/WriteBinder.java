@@ -6,6 +6,7 @@ import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Column;
@@ -307,7 +308,7 @@ final class WriteBinder {
       builder.setPlan(
           new TopNPerKey(
               builder.getPlan(),
-              getRowAddress(scan).stream()
+              getRowKey(scan).stream()
                   .filter(Column.class::isInstance)
                   .map(Column.class::cast)
                   .toList(),
@@ -321,8 +322,17 @@ final class WriteBinder {
     return scan.columns().subList(0, target.getColumnCount());
   }
 
-  /** Returns the row id and the shard-key value. */
+  /** Returns the values that locate a row in the table and in each of its indexes. */
   private List<Expression> getRowAddress(Scan scan) {
+    List<Expression> address = new ArrayList<>(getRowKey(scan));
+    for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
+      index.getRoutingOrdinals().forEach(ordinal -> address.add(scan.columns().get(ordinal)));
+    }
+    return address;
+  }
+
+  /** Returns the row id and the shard-key value. */
+  private List<Expression> getRowKey(Scan scan) {
     return List.of(
         scan.columns().getLast(),
         table.shardKey() < 0

@@ -109,6 +109,17 @@ public final class LeafPlanner {
       Scan scan, RelationEstimate scanned, double work, Storage storage, PlanSet output) {
     int workerCount = output.model.getWorkerCount();
     int shardKey = scan.table().shardKey();
+    if (shardKey < 0) {
+      // The contents of an index, read by name.
+      addLeaf(
+          scan,
+          Distribution.createArbitrary(Distribution.ALL_WORKERS),
+          scanned,
+          1.0 / workerCount,
+          work,
+          output);
+      return;
+    }
     int keyIndex = scan.ordinals().indexOf(shardKey);
     Column key =
         keyIndex >= 0

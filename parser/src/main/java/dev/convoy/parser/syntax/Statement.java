@@ -82,8 +82,23 @@ public sealed interface Statement {
       QualifiedName name, boolean orReplace, List<String> columnNames, Query query, String querySql)
       implements Bindable {}
 
-  /** CREATE INDEX without UNIQUE. */
-  record CreateIndex(QualifiedName table) implements Bindable {}
+  /**
+   * CREATE INDEX without UNIQUE.
+   *
+   * @param method the name after USING, or {@code btree}
+   */
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      QualifiedName table,
+      String method,
+      List<Term> keys,
+      List<String> includedNames,
+      @Nullable String predicateSql)
+      implements Bindable {}
+
+  /** DROP INDEX. */
+  record DropIndex(List<QualifiedName> names, boolean ifExists) implements Bindable {}
 
   /** DROP TABLE or DROP VIEW. */
   record Drop(boolean isView, List<QualifiedName> names, boolean ifExists, boolean isCascade)

@@ -18,6 +18,13 @@ public interface Catalog {
     return List.of();
   }
 
+  default Optional<IndexDescriptor> findIndex(String name) {
+    return getTables().stream()
+        .flatMap(table -> getIndexes(table.tableId()).stream())
+        .filter(index -> index.storage().name().equals(name))
+        .findFirst();
+  }
+
   /** Returns estimates for the whole table. They may be stale, so no answer may depend on them. */
   TableStatistics getStatistics(long tableId);
 }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableId the indexed table
  * @param storage the hidden sharded table that holds the copy. It has the name of the index, and
- *     its shard key is column 0. Columns after those of {@code tableOrdinals} are internal.
+ *     its shard key is column 0. Its sort key is its time column, or else column 0. Each row has
+ *     the id of its table row.
  * @param tableOrdinals the table column of each storage column: the key columns, then the included
  * @param predicateSql the WHERE clause of a partial index, over the table's column names
  * @param spreadKeys the values of the first column, possibly with NULL, whose rows may be on any
@@ -23,4 +24,31 @@ public record IndexDescriptor(
     int keyColumnCount,
     @Nullable String predicateSql,
     List<@Nullable Object> spreadKeys,
-    boolean isReady) {}
+    boolean isReady) {
+  /** The schema of all storage tables. */
+  public static final String STORAGE_SCHEMA = "convoy_index";
+
+  public long getIndexId() {
+    return storage.tableId();
+  }
+
+  /** Returns the table columns that decide the shard of an index row: the key and the sort key. */
+  public List<Integer> getRoutingOrdinals() {
+    return List.of(tableOrdinals.getFirst(), tableOrdinals.get(storage.sortKey().getFirst()));
+  }
+
+  public IndexDescriptor withStorage(long newTableId, TableDescriptor newStorage) {
+    return new IndexDescriptor(
+        newTableId, newStorage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReady);
+  }
+
+  public IndexDescriptor withSpreadKeys(List<@Nullable Object> newSpreadKeys) {
+    return new IndexDescriptor(
+        tableId, storage, tableOrdinals, keyColumnCount, predicateSql, newSpreadKeys, isReady);
+  }
+
+  public IndexDescriptor withReadiness(boolean isReadyNow) {
+    return new IndexDescriptor(
+        tableId, storage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReadyNow);
+  }
+}

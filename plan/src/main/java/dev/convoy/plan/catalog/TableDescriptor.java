@@ -28,4 +28,8 @@ public record TableDescriptor(
     return new TableDescriptor(
         newTableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey);
   }
+
+  public boolean isIndexStorage() {
+    return schema.equals(IndexDescriptor.STORAGE_SCHEMA);
+  }
 }

@@ -5,6 +5,7 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
@@ -45,6 +46,8 @@ final class DataStatementRunner {
   private final TransactionState transactions;
   // The context of a run of pipelined INSERT statements, whose rows are not flushed yet.
   private @Nullable StatementContext batchContext;
+  // The index that the current statement has created.
+  private @Nullable IndexDescriptor createdIndex;
 
   DataStatementRunner(
       NodeServices node,
@@ -110,14 +113,21 @@ final class DataStatementRunner {
         return result;
       }
     }
-    return runWrite(
-        statement,
-        trace,
-        successor,
-        context -> {
-          checkWritePrivilege(context);
-          return runBound(context.bindStatement(statement, parameters), context);
-        });
+    createdIndex = null;
+    StatementResult result =
+        runWrite(
+            statement,
+            trace,
+            successor,
+            context -> {
+              checkWritePrivilege(context);
+              return runBound(context.bindStatement(statement, parameters), context);
+            });
+    if (createdIndex != null) {
+      new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)
+          .awaitAfterCommit(transactions, client);
+    }
+    return result;
   }
 
   /**
@@ -231,6 +241,11 @@ final class DataStatementRunner {
       case BoundStatement.CopyFrom copy -> new RowWriter(context).runCopy(copy);
       case BoundStatement.CreateTable create -> new SchemaWriter(context).createTable(create);
       case BoundStatement.CreateView create -> new SchemaWriter(context).createView(create);
+      case BoundStatement.CreateIndex create -> {
+        createdIndex = new SchemaWriter(context).createIndex(create);
+        yield new StatementResult.Command("CREATE INDEX");
+      }
+      case BoundStatement.DropIndex drop -> new SchemaWriter(context).dropIndexes(drop);
       case BoundStatement.Drop drop -> new SchemaWriter(context).dropRelations(drop);
       case BoundStatement.Truncate truncate -> new SchemaWriter(context).truncateTables(truncate);
       case BoundStatement.AlterTable alter -> new SchemaWriter(context).alterTable(alter);

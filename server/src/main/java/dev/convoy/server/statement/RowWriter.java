@@ -24,7 +24,8 @@ public record RowWriter(StatementContext context) {
 
   public StatementResult runWrite(BoundStatement.Write write) {
     TableDescriptor table = write.table();
-    int keyCount = write.deletesRows() ? 2 : 0;
+    int keyCount = write.getAddressColumnCount();
+    int[] keyColumns = IntStream.range(0, keyCount).toArray();
     int rowEnd =
         keyCount + (write.kind() == BoundStatement.WriteKind.DELETE ? 0 : table.columns().size());
     int[] rowColumns = IntStream.range(keyCount, rowEnd).toArray();
@@ -36,9 +37,7 @@ public record RowWriter(StatementContext context) {
             write.query(),
             batch -> {
               if (write.deletesRows()) {
-                deleteRows(
-                    table,
-                    batch.selectColumns(table.shardKey() < 0 ? new int[] {0} : new int[] {0, 1}));
+                deleteRows(table, batch.selectColumns(keyColumns));
               }
               if (write.keepsPrimaryKey()) {
                 reinsertRows(table, batch.selectColumns(rowColumns));

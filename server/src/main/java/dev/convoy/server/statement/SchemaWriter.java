@@ -3,7 +3,9 @@ package dev.convoy.server.statement;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 
 /** Runs the statements that change tables and views. */
@@ -28,6 +30,17 @@ public record SchemaWriter(StatementContext context) {
     return new StatementResult.Command("CREATE VIEW");
   }
 
+  /** Returns the index, which is built after the transaction has committed. */
+  public IndexDescriptor createIndex(BoundStatement.CreateIndex create) {
+    return context.transaction().createIndex(create.table(), create.index());
+  }
+
+  public StatementResult dropIndexes(BoundStatement.DropIndex drop) {
+    drop.notices().forEach(context::sendNotice);
+    drop.indexes().forEach(context.transaction()::dropIndex);
+    return new StatementResult.Command("DROP INDEX");
+  }
+
   public StatementResult dropRelations(BoundStatement.Drop drop) {
     drop.notices().forEach(context::sendNotice);
     drop.views().forEach(context.transaction()::dropView);
@@ -49,7 +62,14 @@ public record SchemaWriter(StatementContext context) {
       // The snapshot still holds the old table. A concurrent write to it fails one of the two
       // transactions.
       transaction.dropUnchangedTable(alter.oldTable());
-      var _ = new RowWriter(context).insertQuery(transaction.createTable(alter.newTable()), rows);
+      TableDescriptor table = transaction.createTable(alter.newTable());
+      for (IndexDescriptor index : context.getCatalog().getIndexes(alter.oldTable().tableId())) {
+        IndexBinder.rebindIndex(index, table)
+            .ifPresentOrElse(
+                rebound -> transaction.createIndex(table, rebound),
+                () -> context.sendNotice("drop cascades to index " + index.storage().name()));
+      }
+      var _ = new RowWriter(context).insertQuery(table, rows);
     }
     return new StatementResult.Command("ALTER TABLE");
   }

@@ -7,6 +7,7 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -23,11 +24,12 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table, a view, or the index that stands for a primary key.
+ * A table, a view, an index, or the index that stands for a primary key.
  *
  * @param kind the value of {@code pg_class.relkind}
  * @param table the table itself, or the one that an index belongs to; null for a view
  * @param tableOid the OID of {@code table}
+ * @param index null unless CREATE INDEX has created the relation
  */
 record CatalogRelation(
     long oid,
@@ -38,8 +40,22 @@ record CatalogRelation(
     long tableOid,
     Supplier<List<ColumnDescriptor>> columns,
     @Nullable String definition,
-    double rowCount) {
+    double rowCount,
+    @Nullable IndexDescriptor index) {
   private static final int FIRST_USER_OID = 16_384;
+
+  CatalogRelation(
+      long oid,
+      String schema,
+      String name,
+      String kind,
+      @Nullable TableDescriptor table,
+      long tableOid,
+      Supplier<List<ColumnDescriptor>> columns,
+      @Nullable String definition,
+      double rowCount) {
+    this(oid, schema, name, kind, table, tableOid, columns, definition, rowCount, null);
+  }
 
   /** Returns the user's relations and the system's. The columns of system views are left out. */
   static List<CatalogRelation> listAll(SystemContext context) {
@@ -62,6 +78,21 @@ record CatalogRelation(
               table::columns,
               null,
               isStored ? catalog.getStatistics(table.tableId()).rowCount() : -1));
+      for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
+        String name = index.storage().name();
+        relations.add(
+            new CatalogRelation(
+                allocateOid(table.schema() + "." + name, usedOids),
+                table.schema(),
+                name,
+                "i",
+                table,
+                oid,
+                index.storage()::columns,
+                SchemaFormatter.formatCreateIndex(table, index),
+                catalog.getStatistics(index.getIndexId()).rowCount(),
+                index));
+      }
       if (!table.primaryKey().isEmpty()) {
         String name = table.name() + "_pkey";
         String definition =

@@ -41,6 +41,8 @@ final class ConvoyTables {
                     .filter(trace -> context.canMonitor(trace.getUserName()))
                     .toList()),
         createNodeTable(),
+        StorageTables.createIndexTable(),
+        StorageTables.createSizeTable(),
         new VirtualTable<>(SCHEMA, "shards", context -> context.cluster().getStatus().shards())
             .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
             .addColumn(

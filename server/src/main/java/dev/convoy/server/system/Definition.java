@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Role;
@@ -21,6 +22,14 @@ record Definition(int creationOrder, String kind, String name, String sql) {
       definitions.add(
           new Definition(
               definitions.size(), "table", table.name(), SchemaFormatter.formatCreateTable(table)));
+      for (IndexDescriptor index : catalog.getIndexes(table.tableId())) {
+        definitions.add(
+            new Definition(
+                definitions.size(),
+                "index",
+                index.storage().name(),
+                SchemaFormatter.formatCreateIndex(table, index)));
+      }
     }
     Set<ViewDescriptor> views = new LinkedHashSet<>();
     catalog.getViews().forEach(view -> addAfterDependencies(view, catalog, views));

@@ -83,12 +83,8 @@ final class PostgresTables {
         .addColumn("relkind", TEXT, CatalogRelation::kind)
         .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
         .addColumn("reltuples", REAL, relation -> (double) (float) relation.rowCount())
-        .addColumn(
-            "relhasindex",
-            BOOLEAN,
-            relation ->
-                relation.kind().equals("r")
-                    && !requireNonNull(relation.table()).primaryKey().isEmpty())
+        // As in PostgreSQL, true only means that pg_index may have a row for the table.
+        .addColumn("relhasindex", BOOLEAN, relation -> relation.kind().equals("r"))
         .addColumn(
             "reloptions",
             TEXT_ARRAY,
@@ -155,9 +151,17 @@ final class PostgresTables {
 
   private static VirtualTable<CatalogRelation> createIndexTable() {
     Function<CatalogRelation, List<Integer>> key =
-        index -> requireNonNull(index.table()).primaryKey();
+        relation ->
+            relation.index() != null
+                ? relation.index().tableOrdinals()
+                : requireNonNull(relation.table()).primaryKey();
+    Function<CatalogRelation, Integer> keyCount =
+        relation ->
+            relation.index() != null
+                ? relation.index().keyColumnCount()
+                : key.apply(relation).size();
     Function<CatalogRelation, @Nullable Object> zeros =
-        index -> Collections.nCopies(key.apply(index).size(), 0);
+        index -> Collections.nCopies(keyCount.apply(index), 0);
     return new VirtualTable<>(
             SCHEMA,
             "pg_index",
@@ -168,7 +172,7 @@ final class PostgresTables {
         .addColumn("indexrelid", OID, CatalogRelation::oid)
         .addColumn("indrelid", OID, CatalogRelation::tableOid)
         .addColumn("indnatts", SMALLINT, index -> key.apply(index).size())
-        .addColumn("indnkeyatts", SMALLINT, index -> key.apply(index).size())
+        .addColumn("indnkeyatts", SMALLINT, keyCount::apply)
         .addColumn(
             "indkey",
             SMALLINT_ARRAY,
@@ -176,13 +180,18 @@ final class PostgresTables {
         .addColumn("indoption", SMALLINT_ARRAY, zeros)
         .addColumn("indclass", SqlType.createArray(OID), zeros)
         .addColumn("indcollation", SqlType.createArray(OID), zeros)
-        .addConstants(
-            "indisunique indisprimary indimmediate indisvalid indisready indislive", BOOLEAN, true)
+        .addColumn("indisunique", BOOLEAN, relation -> relation.index() == null)
+        .addColumn("indisprimary", BOOLEAN, relation -> relation.index() == null)
+        .addConstants("indimmediate indisvalid indisready indislive", BOOLEAN, true)
         .addConstants(
             "indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident",
             BOOLEAN,
             false)
-        .addConstants("indexprs indpred", TEXT, null);
+        .addConstants("indexprs", TEXT, null)
+        .addColumn(
+            "indpred",
+            TEXT,
+            relation -> relation.index() != null ? relation.index().predicateSql() : null);
   }
 
   private static VirtualTable<TypeRow> createTypeTable() {

@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Role;
@@ -41,6 +42,23 @@ public final class SchemaFormatter {
             .collect(Collectors.joining(", "));
     return "CREATE TABLE %s (%s) WITH (%s)"
         .formatted(quoteName(table.name()), String.join(", ", elements), options);
+  }
+
+  static String formatCreateIndex(TableDescriptor table, IndexDescriptor index) {
+    List<Integer> ordinals = index.tableOrdinals();
+    int keyCount = index.keyColumnCount();
+    return "CREATE INDEX %s ON %s.%s USING btree (%s)"
+            .formatted(
+                quoteName(index.storage().name()),
+                table.schema(),
+                quoteName(table.name()),
+                joinColumnNames(table, ordinals.subList(0, keyCount)))
+        + (keyCount == ordinals.size()
+            ? ""
+            : " INCLUDE ("
+                + joinColumnNames(table, ordinals.subList(keyCount, ordinals.size()))
+                + ")")
+        + (index.predicateSql() == null ? "" : " WHERE " + index.predicateSql());
   }
 
   static String formatCreateView(ViewDescriptor view) {

@@ -73,8 +73,15 @@ CREATE FUNCTION pg_get_statisticsobjdef_columns(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_function_result(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_function_arguments(oid) RETURN NULL::text;
 CREATE FUNCTION pg_relation_is_publishable(oid) RETURN false;
-CREATE FUNCTION pg_table_size(oid) RETURN NULL::bigint;
-CREATE FUNCTION pg_database_size(text) RETURN NULL::bigint;
+
+-- Sizes count the segments of one replica of each shard. A relation may be given by name or by OID.
+CREATE FUNCTION pg_relation_size(text) RETURN
+  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE oid = regclassin($1));
+CREATE FUNCTION pg_table_size(text) RETURN pg_relation_size($1);
+CREATE FUNCTION pg_indexes_size(text) RETURN
+  (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes WHERE table_oid = regclassin($1) AND oid <> table_oid);
+CREATE FUNCTION pg_total_relation_size(text) RETURN pg_relation_size($1) + pg_indexes_size($1);
+CREATE FUNCTION pg_database_size(text) RETURN (SELECT coalesce(sum(stored_bytes), 0)::bigint FROM convoy.relation_sizes);
 CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
   WHEN abs($1) < 10240 THEN $1::text || ' bytes'
   WHEN abs($1) < 10485248 THEN round($1 / 1024.0)::text || ' kB'

@@ -31,7 +31,7 @@ SELECT c.oid, c.relname AS conname, c.relnamespace AS connamespace, 'p' AS conty
   0::oid AS conparentid, 0::oid AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, ' ' AS confmatchtype,
   true AS conislocal, 0 AS coninhcount, true AS connoinherit, i.indkey AS conkey, NULL::int2[] AS confkey,
   NULL::text AS conbin
-FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid;
+FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid WHERE i.indisprimary;
 
 CREATE VIEW pg_catalog.pg_auth_members AS
 SELECT 6182::oid AS roleid, oid AS member, 10::oid AS grantor, false AS admin_option
@@ -44,7 +44,7 @@ FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT n.nspname AS schemaname, c.relname AS tablename, 'convoy' AS tableowner, NULL::text AS tablespace,
-  c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+  c.oid IN (SELECT indrelid FROM pg_catalog.pg_index) AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
@@ -101,7 +101,7 @@ CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, schemaname AS constraint_schema, indexname AS constraint_name,
   current_database() AS table_catalog, schemaname AS table_schema, tablename AS table_name,
   'PRIMARY KEY' AS constraint_type, 'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
-FROM pg_catalog.pg_indexes;
+FROM pg_catalog.pg_indexes WHERE indexdef LIKE 'CREATE UNIQUE %';
 
 CREATE VIEW information_schema.key_column_usage AS
 SELECT current_database() AS constraint_catalog, 'public' AS constraint_schema, k.conname AS constraint_name,

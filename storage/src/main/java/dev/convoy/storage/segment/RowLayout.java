@@ -5,6 +5,7 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
  * date or timestamp, each day with enough rows gets blocks of its own, and is <em>clustered</em>:
  * sorted by an integer key first. Days then prune exactly, and an aggregation by that key sees
  * runs. A table with no sort key is treated as if its most concentrated date or timestamp column
- * were one.
+ * were one. The storage of an index is always clustered by its key, whatever the size of a day.
  *
  * @param rows the input row at each position of the segment
  * @param orderOrdinal the column that rows are sorted by first, or {@link #NONE}
@@ -45,6 +46,9 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
     List<Integer> keys =
         new ArrayList<>(table.sortKey().isEmpty() ? inferSortKey(table, batch) : table.sortKey());
     boolean hasDays = keys.size() == 1 && isTemporal(batch.getVector(keys.getFirst()).getType());
+    if (table.isIndexStorage()) {
+      return computeForIndex(batch, rows, keys.getFirst());
+    }
     if (!table.primaryKey().isEmpty()) {
       keys.add(table.primaryKey().getFirst());
     }
@@ -54,7 +58,8 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
     IntStream.Builder blockEnds = IntStream.builder();
     List<int[]> days =
         hasDays
-            ? findLargeDays((LongVector) batch.getVector(keys.getFirst()).flatten(), rows)
+            ? findDays(
+                (LongVector) batch.getVector(keys.getFirst()).flatten(), rows, MIN_DAY_ROW_COUNT)
             : List.of();
     int clusteringOrdinal =
         days.isEmpty()
@@ -86,6 +91,28 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
         clusteringOrdinal);
   }
 
+  /** {@code sortOrdinal} is a date or timestamp column, or else the key, which is column 0. */
+  private static RowLayout computeForIndex(Batch batch, int[] rows, int sortOrdinal) {
+    FlatVector sortValues = batch.getVector(sortOrdinal).flatten();
+    RowSorter.sortRows(sortValues, rows, 0, rows.length);
+    IntStream.Builder blockEnds = IntStream.builder();
+    int position = 0;
+    if (sortOrdinal != 0) {
+      FlatVector keys = batch.getVector(0).flatten();
+      for (int[] day : findDays((LongVector) sortValues, rows, 1)) {
+        RowSorter.sortRows(keys, rows, day[0], day[1]);
+        if (day[1] - day[0] >= MIN_DAY_ROW_COUNT) {
+          addBlocks(position, day[0], blockEnds);
+          addBlocks(day[0], day[1], blockEnds);
+          position = day[1];
+        }
+      }
+    }
+    addBlocks(position, rows.length, blockEnds);
+    return new RowLayout(
+        rows, blockEnds.build().toArray(), sortOrdinal, sortOrdinal == 0 ? NONE : 0);
+  }
+
   private static void addBlocks(int start, int end, IntStream.Builder blockEnds) {
     for (int position = start; position < end; position += Batch.MAX_ROW_COUNT) {
       blockEnds.add(Math.min(end, position + Batch.MAX_ROW_COUNT));
@@ -108,7 +135,7 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
   }
 
   /** Returns the start and end in the sorted {@code rows} of each day with enough rows. */
-  private static List<int[]> findLargeDays(LongVector times, int[] rows) {
+  private static List<int[]> findDays(LongVector times, int[] rows, int minRowCount) {
     List<int[]> days = new ArrayList<>();
     for (int start = 0, end; start < rows.length; start = end) {
       long day = getDay(times, rows[start]);
@@ -116,7 +143,7 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
       while (end < rows.length && getDay(times, rows[end]) == day) {
         end++;
       }
-      if (end - start >= MIN_DAY_ROW_COUNT) {
+      if (end - start >= minRowCount) {
         days.add(new int[] {start, end});
       }
     }

@@ -1,0 +1,10 @@
+package dev.convoy.cluster;
+
+import java.util.Map;
+
+/**
+ * The disk use of one replica of a shard.
+ *
+ * @param byteCounts the size of the segments of each table and index, by its id
+ */
+public record ShardSize(int shardId, Map<Long, Long> byteCounts) {}

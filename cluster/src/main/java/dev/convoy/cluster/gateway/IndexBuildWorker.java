@@ -1,0 +1,102 @@
+package dev.convoy.cluster.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.index.BuildPlanner;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.IndexBuild;
+import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Runs the steps of index builds on this node. Each is one transaction, and may be repeated. */
+public final class IndexBuildWorker {
+  private static final Endpoint<Step, Step> RUN =
+      new Endpoint<>("index.runStep", TrafficClass.CONTROL, Step.class, Step.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
+
+  private final Transport transport;
+  private final Gateway gateway;
+
+  /** A part of a build; see {@link IndexBuild}. */
+  public sealed interface Step {
+    long indexId();
+  }
+
+  /** Copies the rows of one unit, unless they are copied. */
+  public record CopyUnit(long indexId, int unit) implements Step {}
+
+  /** Removes the copies of the rows that one shard has deleted since the start of the build. */
+  public record RemoveDeletedRows(long indexId, int shardId) implements Step {}
+
+  public IndexBuildWorker(Transport transport, Gateway gateway) {
+    this.transport = transport;
+    this.gateway = gateway;
+    transport.registerHandler(
+        RUN,
+        (_, step) ->
+            CompletableFuture.runAsync(() -> runStep(step), Thread::startVirtualThread)
+                .thenApply(_ -> step));
+  }
+
+  /** Runs {@code step} on a node, and waits for its commit. A node that falls silent fails it. */
+  public void runStepOn(int nodeId, Step step) {
+    CompletableFuture<Step> reply = transport.call(nodeId, RUN, step, STEP_TIMEOUT);
+    while (!Futures.await(
+        reply
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))) {
+      transport.probe(nodeId);
+    }
+  }
+
+  private void runStep(Step step) {
+    Schema schema = gateway.readSchema();
+    IndexState index = schema.findIndex(step.indexId()).orElse(null);
+    IndexBuild build = index == null ? null : index.build();
+    if (index == null || build == null) {
+      return;
+    }
+    try (GatewayTransaction transaction =
+        gateway.createTransaction(IsolationLevel.READ_COMMITTED)) {
+      switch (step) {
+        case CopyUnit(long indexId, int unit) -> {
+          if (!build.isUnitCopied(unit)) {
+            IndexBuild.Units units = requireNonNull(build.units());
+            Expression filter =
+                BuildPlanner.createFilter(
+                    schema.findTable(index.descriptor().tableId()).orElseThrow(), units, unit);
+            transaction.changeSchema(new SchemaChange.FinishBuildUnit(indexId, unit));
+            transaction.writeIndex(
+                indexId,
+                writer ->
+                    writer.copyVersion(listShardIds(units, unit), build.startVersion(), filter));
+          }
+        }
+        case RemoveDeletedRows(long indexId, int shardId) ->
+            transaction.writeIndex(
+                indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
+      }
+      var _ = transaction.commit();
+    }
+  }
+
+  /** Each unit starts with another shard, so that concurrent units do not queue on one leader. */
+  private List<Integer> listShardIds(IndexBuild.Units units, int unit) {
+    int shardCount = gateway.getTopology().getShardCount();
+    return IntStream.range(0, units instanceof IndexBuild.ShardUnits ? 1 : shardCount)
+        .mapToObj(offset -> (unit + offset) % shardCount)
+        .toList();
+  }
+}

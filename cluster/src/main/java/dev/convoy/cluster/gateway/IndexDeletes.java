@@ -1,0 +1,146 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.index.IndexRouter;
+import dev.convoy.cluster.index.RemoteScan;
+import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+
+/**
+ * Collects the rows to delete from an index, and finds their shards. A row that may be on several
+ * shards, or on none, is looked up: a read is cheaper than a prepare on each of them.
+ */
+final class IndexDeletes {
+  private static final int MAX_ROW_COUNT = 1 << 19;
+  private static final int MAX_HINTED_KEY_COUNT = 16;
+
+  private final WriteContext context;
+  private final TableDescriptor storage;
+  private final Map<Integer, Lookup> lookups = new TreeMap<>();
+  private Map<Integer, LongVector> locatedIds = new TreeMap<>();
+  private boolean isEveryRowPresent;
+  private int rowCount;
+
+  /** {@code isEveryRowPresent} says that the index has a row for each deleted table row. */
+  IndexDeletes(WriteContext context, TableDescriptor storage, boolean isEveryRowPresent) {
+    this.context = context;
+    this.storage = storage;
+    this.isEveryRowPresent = isEveryRowPresent;
+  }
+
+  void expectMissingRows() {
+    isEveryRowPresent = false;
+  }
+
+  /** {@code addresses} has the row id, the key and the sort key of each row. */
+  void addRows(IndexRouter router, Batch addresses, IntUnaryOperator tableShardOfRow) {
+    long[] rowIds = ((LongVector) addresses.getVector(0).flatten()).getValues();
+    FlatVector keys = addresses.getVector(1).flatten();
+    FlatVector times = addresses.getVector(2).flatten();
+    for (int row = 0; row < addresses.getRowCount(); row++) {
+      int[] shardIds =
+          router.listCandidateShards(keys, times, row, tableShardOfRow.applyAsInt(row));
+      for (int shardId : shardIds) {
+        if (isEveryRowPresent && shardIds.length == 1) {
+          getRowIds(locatedIds, shardId).appendLong(rowIds[row]);
+        } else {
+          lookups.computeIfAbsent(shardId, _ -> new Lookup()).addRow(rowIds[row], keys, times, row);
+        }
+      }
+    }
+    rowCount += addresses.getRowCount();
+  }
+
+  boolean isFull() {
+    return rowCount >= MAX_ROW_COUNT;
+  }
+
+  /** Empties this buffer. The result waits for the lookups, and returns the row ids by shard id. */
+  Supplier<Map<Integer, LongVector>> startLookups() {
+    Map<Integer, LongVector> result = locatedIds;
+    Map<Integer, RemoteScanService.Reader> readers = new TreeMap<>();
+    lookups.forEach(
+        (shardId, lookup) ->
+            readers.put(
+                shardId, context.gateway().getScans().startScan(lookup.createScan(shardId))));
+    lookups.clear();
+    locatedIds = new TreeMap<>();
+    int expectedRowCount = isEveryRowPresent ? rowCount : 0;
+    rowCount = 0;
+    return () -> {
+      readers.forEach(
+          (shardId, reader) ->
+              reader.readRows(found -> getRowIds(result, shardId).appendAll(found.getVector(0))));
+      if (result.values().stream().mapToInt(LongVector::getRowCount).sum() < expectedRowCount) {
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "index \""
+                + storage.name()
+                + "\" lacks rows of its table; drop it and create it again");
+      }
+      return result;
+    };
+  }
+
+  private static LongVector getRowIds(Map<Integer, LongVector> rowIdsByShard, int shardId) {
+    return rowIdsByShard.computeIfAbsent(shardId, _ -> new LongVector(SqlType.BIGINT));
+  }
+
+  /** The rows to search for on one shard. Their keys and times let the scan skip blocks. */
+  private final class Lookup {
+    private final LongVector rowIds = new LongVector(SqlType.BIGINT);
+    private final List<Constant> firstKeys = new ArrayList<>();
+    private long minTime = Long.MAX_VALUE;
+    private long maxTime = Long.MIN_VALUE;
+    private boolean hasTimeRange = true;
+
+    void addRow(long rowId, FlatVector keys, FlatVector times, int row) {
+      rowIds.appendLong(rowId);
+      if (firstKeys.size() < MAX_HINTED_KEY_COUNT) {
+        firstKeys.add(new Constant(keys.getType(), keys.getValue(row)));
+      }
+      if (times instanceof LongVector longs && !times.isNull(row)) {
+        minTime = Math.min(minTime, longs.getValues()[row]);
+        maxTime = Math.max(maxTime, longs.getValues()[row]);
+      } else {
+        hasTimeRange = false;
+      }
+    }
+
+    RemoteScan createScan(int shardId) {
+      List<Expression> hints = new ArrayList<>();
+      if (firstKeys.size() == rowIds.getRowCount()) {
+        hints.add(Expressions.createMembership(RemoteScan.createColumn(storage, 0), firstKeys));
+      }
+      if (hasTimeRange) {
+        Column time = RemoteScan.createColumn(storage, storage.sortKey().getFirst());
+        hints.add(RemoteScan.createComparison(time, ComparisonOperator.GREATER_OR_EQUAL, minTime));
+        hints.add(RemoteScan.createComparison(time, ComparisonOperator.LESS_OR_EQUAL, maxTime));
+      }
+      return new RemoteScan(
+          shardId,
+          context.createReadToken(shardId),
+          storage,
+          List.of(TableDescriptor.ROW_ID_ORDINAL),
+          Expressions.createConjunction(hints),
+          Arrays.copyOf(rowIds.getValues(), rowIds.getRowCount()));
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.index.IndexProjection;
+import dev.convoy.cluster.index.IndexRouter;
+import dev.convoy.cluster.index.KeySample;
+import dev.convoy.cluster.index.RemoteScan;
+import dev.convoy.cluster.index.RemoteScanService;
+import dev.convoy.cluster.metadata.CommitRequest;
+import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.RowChanges;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One statement's writes to one index. Thread-safe. */
+final class IndexWriter {
+  /** The first rows are held back, so that they are routed after their frequent keys are known. */
+  private static final int HELD_ROW_COUNT = 1 << 16;
+
+  /** After the held rows, one row in this many is sampled. */
+  private static final int SAMPLING_STRIDE = 251;
+
+  /** The number of rows between two evaluations of the sample. */
+  private static final int SAMPLING_PERIOD = 1 << 19;
+
+  private final WriteContext context;
+  private final IndexProjection projection;
+  private final TableWriter storage;
+  private final IndexDeletes deletes;
+  private final double storedRowCount;
+  private final List<ShardRows> heldRows = new ArrayList<>();
+  private final @Nullable KeySample sample;
+  private volatile IndexRouter router;
+  private long rowCount;
+
+  private record ShardRows(Batch rows, int tableShardId) {}
+
+  IndexWriter(WriteContext context, TableDescriptor table, IndexState state) {
+    this.context = context;
+    IndexDescriptor index = state.descriptor();
+    projection = new IndexProjection(table, index);
+    storage = new TableWriter(context, index.storage(), (_, _) -> {});
+    // The newest spread keys cover the rows that this transaction wrote under an older snapshot.
+    router =
+        new IndexRouter(
+            context
+                .gateway()
+                .getLatestSchema()
+                .findIndex(index.getIndexId())
+                .orElse(state)
+                .descriptor(),
+            context.getShardCount());
+    deletes =
+        new IndexDeletes(context, index.storage(), index.predicateSql() == null && index.isReady());
+    sample = KeySample.canSpread(table, router) ? new KeySample() : null;
+    storedRowCount =
+        context.view().tableVersions().containsKey(table.tableId())
+            ? context.view().catalog().getStatistics(table.tableId()).rowCount()
+            : 0;
+  }
+
+  /** Takes ownership of {@code tableRows}, which has the table's columns and the row ids. */
+  void insertTableRows(Batch tableRows, int tableShardId) {
+    ShardRows rows = new ShardRows(projection.projectRows(tableRows), tableShardId);
+    sampleRows(rows).forEach(this::routeRows);
+  }
+
+  /**
+   * Deletes the index rows of table rows, once {@link #sendDeletes} is called.
+   *
+   * @param addresses the row ids, then the {@link IndexDescriptor#getRoutingOrdinals routing
+   *     columns}
+   */
+  synchronized void deleteRows(Batch addresses, IntUnaryOperator tableShardOfRow) {
+
+    deletes.addRows(router, addresses, tableShardOfRow);
+  }
+
+  synchronized boolean isDeleteBufferFull() {
+    return deletes.isFull();
+  }
+
+  /** Queues the buffered deletes. {@code lockWait} runs while their rows are being located. */
+  void sendDeletes(Runnable lockWait) {
+    Supplier<Map<Integer, LongVector>> located;
+    synchronized (this) {
+      located = deletes.startLookups();
+    }
+    lockWait.run();
+    located.get().forEach(storage::deleteRows);
+  }
+
+  /** Inserts the table rows on {@code shardIds} that satisfy {@code filter} at {@code version}. */
+  void copyVersion(List<Integer> shardIds, long version, Expression filter) {
+    copyRows(shardIds, shardId -> context.createReadToken(shardId).withVersion(version), filter);
+  }
+
+  /**
+   * Repeats the deletes of the transaction's earlier statements, and their inserts if {@code
+   * includesInserts}.
+   */
+  void copyOwnWrites(List<Integer> shardIds, boolean includesInserts) {
+    copyDeletes(shardIds, context.view().version());
+    if (includesInserts) {
+      copyRows(
+          shardIds,
+          shardId -> context.createReadToken(shardId).withChanges(new RowChanges.OwnInserts()),
+          Constant.TRUE);
+    }
+  }
+
+  private void copyRows(List<Integer> shardIds, IntFunction<ReadToken> tokens, Expression filter) {
+    List<Integer> ordinals = new ArrayList<>(projection.index().tableOrdinals());
+    ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
+    scanTable(
+        shardIds,
+        tokens,
+        ordinals,
+        Expressions.createConjunction(List.of(filter, projection.getPredicate())),
+        (rows, shardId) -> routeRows(new ShardRows(rows, shardId)));
+  }
+
+  /** Deletes the index rows, if there are any, of the table rows deleted after {@code version}. */
+  void copyDeletes(List<Integer> shardIds, long version) {
+    List<Integer> ordinals = new ArrayList<>(projection.index().getRoutingOrdinals());
+    ordinals.addFirst(TableDescriptor.ROW_ID_ORDINAL);
+    deletes.expectMissingRows();
+    scanTable(
+        shardIds,
+        shardId ->
+            context.createReadToken(shardId).withChanges(new RowChanges.DeletesAfter(version)),
+        ordinals,
+        Constant.TRUE,
+        (addresses, shardId) -> {
+          deleteRows(addresses, _ -> shardId);
+          if (isDeleteBufferFull()) {
+            sendDeletes(() -> {});
+          }
+        });
+    sendDeletes(() -> {});
+  }
+
+  /** Queues the buffered inserts and located deletes, and returns the totals. */
+  synchronized CommitRequest.TableChange finish() {
+    releaseHeldRows().forEach(this::routeRows);
+    return storage.finish();
+  }
+
+  /**
+   * Reads the shards in turn, and requests the first page of each while it reads the one before.
+   */
+  private void scanTable(
+      List<Integer> shardIds,
+      IntFunction<ReadToken> tokens,
+      List<Integer> ordinals,
+      Expression filter,
+      ObjIntConsumer<Batch> consumer) {
+    Runnable previousRead = () -> {};
+    for (int shardId : shardIds) {
+      RemoteScanService.Reader reader =
+          context
+              .gateway()
+              .getScans()
+              .startScan(
+                  new RemoteScan(
+                      shardId, tokens.apply(shardId), projection.table(), ordinals, filter, null));
+      previousRead.run();
+      previousRead =
+          () ->
+              reader.readRows(
+                  batch -> {
+                    context.awaitMemory();
+                    consumer.accept(batch, shardId);
+                  });
+    }
+    previousRead.run();
+  }
+
+  /** Returns the rows that can be routed now. */
+  private synchronized List<ShardRows> sampleRows(ShardRows rows) {
+    long previousRowCount = rowCount;
+    rowCount += rows.rows().getRowCount();
+    if (previousRowCount < HELD_ROW_COUNT) {
+      heldRows.add(rows);
+      return rowCount < HELD_ROW_COUNT ? List.of() : releaseHeldRows();
+    }
+    if (sample != null) {
+      sample.addKeys(router, rows.rows().getVector(0).flatten(), SAMPLING_STRIDE, SAMPLING_STRIDE);
+      if (rowCount / SAMPLING_PERIOD > previousRowCount / SAMPLING_PERIOD) {
+        spreadFrequentKeys(sample);
+      }
+    }
+    return List.of(rows);
+  }
+
+  private List<ShardRows> releaseHeldRows() {
+    List<ShardRows> released = List.copyOf(heldRows);
+    heldRows.clear();
+    if (sample != null && !released.isEmpty() && rowCount >= KeySample.MIN_ROW_COUNT) {
+      int stride = router.getIndex().spreadKeys().isEmpty() ? 1 : SAMPLING_STRIDE;
+      for (ShardRows rows : released) {
+        sample.addKeys(router, rows.rows().getVector(0).flatten(), stride, stride);
+      }
+      spreadFrequentKeys(sample);
+    }
+    return released;
+  }
+
+  private void spreadFrequentKeys(KeySample keySample) {
+    List<@Nullable Object> keys =
+        keySample.takeFrequentKeys(router, storedRowCount + (double) rowCount);
+    if (!keys.isEmpty()) {
+      router =
+          new IndexRouter(
+              context.keySpreader().spreadKeys(router.getIndex(), keys), context.getShardCount());
+    }
+  }
+
+  private void routeRows(ShardRows rows) {
+    storage.insertRows(rows.rows(), router.routeRows(rows.rows(), rows.tableShardId()), true);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.metadata.ClusterView;
+import dev.convoy.cluster.shard.ReadToken;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the writers of one statement share.
+ *
+ * @param view the statement's snapshot
+ */
+record WriteContext(
+    Gateway gateway,
+    Participants participants,
+    WriteMemory.Account memory,
+    AtomicInteger lastWriteNumber,
+    int statementNumber,
+    ClusterView view,
+    KeySpreader keySpreader) {
+  /** Makes keys spread for every snapshot that can see the rows which are written afterwards. */
+  interface KeySpreader {
+    /** Returns the index with its new spread keys. A concurrent call may have chosen others. */
+    IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys);
+  }
+
+  int getShardCount() {
+    return gateway.getTopology().getShardCount();
+  }
+
+  /** Returns the token for what the statement reads: its snapshot and the earlier statements. */
+  ReadToken createReadToken(int shardId) {
+    return participants.createReadToken(view, shardId, statementNumber);
+  }
+
+  /** Waits until the transaction has memory for more rows. */
+  void awaitMemory() {
+    participants.await(memory.getCapacity());
+  }
+}

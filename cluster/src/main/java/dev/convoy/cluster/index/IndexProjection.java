@@ -1,0 +1,79 @@
+package dev.convoy.cluster.index;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.evaluation.CompiledFilter;
+import dev.convoy.plan.evaluation.ExpressionCompiler;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Derives the rows of {@code index} from those of {@code table}. Thread-safe. */
+public record IndexProjection(TableDescriptor table, IndexDescriptor index) {
+  private record PredicateKey(TableDescriptor table, String sql) {}
+
+  private static final Cache<PredicateKey, Expression> PREDICATES =
+      CacheBuilder.newBuilder().maximumSize(1024).build();
+
+  /** Returns the predicate over the {@link RemoteScan#createColumn columns} of the table. */
+  public Expression getPredicate() {
+    String sql = index.predicateSql();
+    return sql == null
+        ? Constant.TRUE
+        : PREDICATES
+            .asMap()
+            .computeIfAbsent(
+                new PredicateKey(table, sql),
+                _ -> IndexBinder.bindPredicate(table, sql, listColumns()));
+  }
+
+  /**
+   * Returns the storage columns of the rows that satisfy the predicate. Any columns of {@code rows}
+   * after those of the table stay at the end.
+   */
+  public Batch projectRows(Batch rows) {
+    Batch projected =
+        rows.selectColumns(
+            IntStream.concat(
+                    index.tableOrdinals().stream().mapToInt(Integer::intValue),
+                    IntStream.range(table.columns().size(), rows.getColumnCount()))
+                .toArray());
+    if (index.predicateSql() == null) {
+      return projected;
+    }
+    Expression predicate = getPredicate();
+    List<Column> inputColumns = List.copyOf(Expressions.getColumns(predicate));
+    CompiledFilter filter =
+        ExpressionCompiler.compileFilter(predicate, inputColumns, EvaluationContext.DEFAULT);
+    Batch input =
+        rows.selectColumns(inputColumns.stream().mapToInt(listColumns()::indexOf).toArray());
+    BatchBuilder slice = new BatchBuilder(input.getTypes());
+    BatchBuilder selected = new BatchBuilder(projected.getTypes());
+    int[] matches = new int[Math.min(rows.getRowCount(), Batch.MAX_ROW_COUNT)];
+    for (int offset = 0; offset < rows.getRowCount(); offset += matches.length) {
+      slice.clear();
+      slice.appendRange(input, offset, Math.min(matches.length, rows.getRowCount() - offset));
+      int count = filter.selectRows(slice.toBatch(), matches);
+      for (int i = 0; i < count; i++) {
+        matches[i] += offset;
+      }
+      selected.appendSelected(projected, matches, 0, count);
+    }
+    return selected.toBatch();
+  }
+
+  private List<Column> listColumns() {
+    return IntStream.range(0, table.columns().size())
+        .mapToObj(ordinal -> RemoteScan.createColumn(table, ordinal))
+        .toList();
+  }
+}

@@ -1,0 +1,272 @@
+package dev.convoy.cluster.node;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.gateway.IndexBuildWorker;
+import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.index.BuildPlanner;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.LeaderClient;
+import dev.convoy.cluster.schema.IndexBuild;
+import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.SchemaCatalog;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Directs the builds of indexes while this node leads the metadata group. Their progress is in the
+ * catalog, so the next leader resumes them. The data nodes do the work, one step at a time each.
+ */
+final class IndexBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexBuilder.class);
+  private static final Endpoint<AwaitRequest, AwaitReply> AWAIT =
+      new Endpoint<>("index.await", TrafficClass.CONTROL, AwaitRequest.class, AwaitReply.class);
+  private static final Duration AWAIT_DURATION = Duration.ofMillis(250);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** Failures that the loss of a node or a conflict causes. Any other ends the build. */
+  private static final Set<SqlState> TRANSIENT_STATES =
+      Set.of(
+          SqlState.CONNECTION_FAILURE,
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.ADMIN_SHUTDOWN,
+          SqlState.QUERY_CANCELED);
+
+  private final Gateway gateway;
+  private final TopologyCache topology;
+  private final LeaderClient leaders;
+  private final StatisticsCollector statistics;
+  private final IndexBuildWorker workers;
+  private final BooleanSupplier isLeader;
+  private final Map<Long, CompletableFuture<Void>> runningBuilds = new ConcurrentHashMap<>();
+
+  /** Why each recent build failed, by index id, for the session that waits for it. */
+  private final Cache<Long, SqlException> failures =
+      CacheBuilder.newBuilder().maximumSize(256).build();
+
+  private volatile boolean isClosed;
+
+  record AwaitRequest(long indexId, String name) {}
+
+  record AwaitReply(boolean isReady) {}
+
+  IndexBuilder(
+      Transport transport,
+      Gateway gateway,
+      TopologyCache topology,
+      LeaderClient leaders,
+      StatisticsCollector statistics,
+      BooleanSupplier isLeader) {
+    this.gateway = gateway;
+    this.topology = topology;
+    this.leaders = leaders;
+    this.statistics = statistics;
+    this.isLeader = isLeader;
+    workers = new IndexBuildWorker(transport, gateway);
+    leaders.relayEndpoints(AWAIT);
+    transport.registerHandler(
+        AWAIT,
+        (_, request) ->
+            CompletableFuture.supplyAsync(() -> serveWaiter(request), Thread::startVirtualThread));
+  }
+
+  /** See {@link Cluster#awaitIndex}. */
+  boolean awaitIndex(IndexDescriptor index) {
+    AwaitRequest request = new AwaitRequest(index.getIndexId(), index.storage().name());
+    return Futures.await(
+            leaders.callQueued(
+                Topology.METADATA_GROUP_ID,
+                MetadataClient.TIMEOUT,
+                attempt -> attempt.send(AWAIT, request, MetadataClient.TIMEOUT)))
+        .isReady();
+  }
+
+  /** Starts the builds that are not running. Call about once a second. */
+  void resumeBuilds() {
+    if (isLeader.getAsBoolean()) {
+      gateway
+          .readSchema()
+          .indexes()
+          .forEach(
+              (indexId, index) -> {
+                if (index.build() != null) {
+                  var _ = startBuild(indexId);
+                }
+              });
+    }
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private AwaitReply serveWaiter(AwaitRequest request) {
+    requireLeadership();
+    Futures.await(
+        startBuild(request.indexId())
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, AWAIT_DURATION.toMillis(), TimeUnit.MILLISECONDS));
+    IndexState index = gateway.readSchema().findIndex(request.indexId()).orElse(null);
+    if (index != null) {
+      return new AwaitReply(index.descriptor().isReady());
+    }
+    SqlException failure = failures.getIfPresent(request.indexId());
+    throw failure == null
+        ? new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "index \"" + request.name() + "\" was dropped during its build")
+        : new SqlException(
+            failure.getState(),
+            "could not build index \"" + request.name() + "\": " + failure.getMessage());
+  }
+
+  private CompletableFuture<Void> startBuild(long indexId) {
+    runningBuilds.values().removeIf(CompletableFuture::isDone);
+    return runningBuilds.computeIfAbsent(
+        indexId,
+        _ -> CompletableFuture.runAsync(() -> runBuild(indexId), Thread::startVirtualThread));
+  }
+
+  /** Returns when the index is ready or dropped, or after a failure that a later call retries. */
+  private void runBuild(long indexId) {
+    try {
+      while (advanceBuild(indexId)) {
+        requireLeadership();
+      }
+    } catch (RuntimeException e) {
+      SqlException failure = SqlException.from(e);
+      if (TRANSIENT_STATES.contains(failure.getState())) {
+        LOG.warn("The build of index {} will be resumed: {}", indexId, failure.getMessage());
+        Futures.await(Futures.delay(RETRY_DELAY.toMillis()));
+      } else {
+        LOG.warn("The build of index {} failed", indexId, failure);
+        failures.put(indexId, failure);
+      }
+    }
+  }
+
+  /** Runs the next phase. Returns false if none was left. */
+  private boolean advanceBuild(long indexId) {
+    IndexState index = gateway.readSchema().findIndex(indexId).orElse(null);
+    IndexBuild build = index == null ? null : index.build();
+    if (index == null || build == null) {
+      return false;
+    }
+    IndexBuild.Units units = build.units();
+    if (failures.getIfPresent(indexId) != null) {
+      gateway.changeSchema(new SchemaChange.DropIndex(indexId));
+    } else if (units == null) {
+      planBuild(index.descriptor());
+    } else if (index.isCopying()) {
+      runSteps(
+          IntStream.range(0, units.getUnitCount())
+              .filter(unit -> !build.isUnitCopied(unit))
+              .mapToObj(unit -> new IndexBuildWorker.CopyUnit(indexId, unit))
+              .toList());
+    } else {
+      runSteps(
+          IntStream.range(0, topology.getTopology().getShardCount())
+              .mapToObj(shardId -> new IndexBuildWorker.RemoveDeletedRows(indexId, shardId))
+              .toList());
+      statistics.analyzeTable(indexId);
+      gateway.changeSchema(new SchemaChange.FinishIndexBuild(indexId));
+    }
+    return true;
+  }
+
+  /** The analysis also spreads the frequent keys, before any of their rows is copied. */
+  private void planBuild(IndexDescriptor index) {
+    statistics.analyzeTable(index.tableId());
+    SchemaCatalog catalog = Futures.await(gateway.readView()).catalog();
+    catalog
+        .schema()
+        .findTable(index.tableId())
+        .map(
+            table ->
+                BuildPlanner.planUnits(
+                    table,
+                    index,
+                    catalog.getStatistics(index.tableId()),
+                    topology.getTopology().getShardCount()))
+        .ifPresent(
+            units ->
+                gateway.changeSchema(new SchemaChange.PlanIndexBuild(index.getIndexId(), units)));
+  }
+
+  /**
+   * Runs all steps. A node on which one fails takes no more, and another node repeats that step.
+   */
+  private void runSteps(List<? extends IndexBuildWorker.Step> steps) {
+    Deque<IndexBuildWorker.Step> remaining =
+        new java.util.concurrent.ConcurrentLinkedDeque<>(steps);
+    Topology current = topology.getTopology();
+    Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
+    IntStream.range(0, current.getShardCount())
+        .forEach(shardId -> nodeIds.addAll(current.getGroup(shardId).nodeIds()));
+    while (!remaining.isEmpty()) {
+      if (nodeIds.isEmpty()) {
+        throw Futures.createUnavailable("a step has failed on every data node");
+      }
+      Futures.await(
+          Futures.collectAll(
+              List.copyOf(nodeIds).stream()
+                  .map(
+                      nodeId ->
+                          CompletableFuture.runAsync(
+                              () -> {
+                                if (!runStepsOn(nodeId, remaining)) {
+                                  nodeIds.remove(nodeId);
+                                }
+                              },
+                              Thread::startVirtualThread))
+                  .toList()));
+    }
+  }
+
+  /** Returns false after a transient failure. */
+  private boolean runStepsOn(int nodeId, Deque<IndexBuildWorker.Step> remaining) {
+    for (IndexBuildWorker.Step step = remaining.poll(); step != null; step = remaining.poll()) {
+      requireLeadership();
+      try {
+        workers.runStepOn(nodeId, step);
+      } catch (SqlException failure) {
+        if (!TRANSIENT_STATES.contains(failure.getState())) {
+          remaining.clear();
+          throw failure;
+        }
+        LOG.info("{} failed on node {}: {}", step, nodeId, failure.getMessage());
+        remaining.addFirst(step);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void requireLeadership() {
+    if (isClosed || !isLeader.getAsBoolean()) {
+      throw Futures.createUnavailable("this node does not lead the metadata group");
+    }
+  }
+}

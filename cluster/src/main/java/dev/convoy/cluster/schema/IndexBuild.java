@@ -1,0 +1,55 @@
+package dev.convoy.cluster.schema;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable progress of an index build. Every commit after {@code startVersion} maintains the
+ * index. The build copies the rows of that version in <em>units</em>, each of which is one
+ * transaction, and then removes the copies of rows that were deleted before they were copied.
+ *
+ * @param startVersion the commit that created the index, or 0 before it. The horizon stays at or
+ *     below it until the build ends.
+ * @param units null until they are planned
+ * @param copiedUnitWords the numbers of the committed units, as the words of a bit set
+ */
+public record IndexBuild(long startVersion, @Nullable Units units, long[] copiedUnitWords) {
+  /** A division of the table's rows. */
+  public sealed interface Units {
+    int getUnitCount();
+  }
+
+  /** One unit for each shard of the table. */
+  public record ShardUnits(int shardCount) implements Units {
+    @Override
+    public int getUnitCount() {
+      return shardCount;
+    }
+  }
+
+  /**
+   * Unit i has the rows of all shards whose column {@code ordinal} is at least {@code bounds[i -
+   * 1]} and below {@code bounds[i]}. The first and the last range are open, and the last includes
+   * NULL.
+   */
+  public record RangeUnits(int ordinal, long[] bounds) implements Units {
+    @Override
+    public int getUnitCount() {
+      return bounds.length + 1;
+    }
+  }
+
+  public boolean isUnitCopied(int unit) {
+    return BitSet.valueOf(copiedUnitWords).get(unit);
+  }
+
+  boolean isCopied() {
+    return units != null && BitSet.valueOf(copiedUnitWords).cardinality() == units.getUnitCount();
+  }
+
+  IndexBuild withCopiedUnit(int unit) {
+    BitSet copiedUnits = BitSet.valueOf(copiedUnitWords);
+    copiedUnits.set(unit);
+    return new IndexBuild(startVersion, units, copiedUnits.toLongArray());
+  }
+}

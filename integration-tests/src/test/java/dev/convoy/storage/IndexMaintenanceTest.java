@@ -1,0 +1,252 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An index has exactly the rows of its table, whatever is written and when. */
+class IndexMaintenanceTest {
+  private static final String CREATE_INDEXES =
+      """
+      CREATE INDEX events_by_kind ON indexed_events (kind, at) INCLUDE (id, amount);
+      CREATE INDEX events_by_label ON indexed_events (label) INCLUDE (amount) WHERE amount % 3 = 0""";
+
+  private static final String COUNT_DIFFERENCES =
+      """
+      SELECT count(*) FROM (
+        SELECT FROM (SELECT kind, at, id, amount, 1 AS sign FROM indexed_events UNION ALL SELECT *, -1 FROM convoy_index.events_by_kind) t
+          GROUP BY kind, at, id, amount HAVING sum(sign) <> 0
+        UNION ALL
+        SELECT FROM (SELECT label, amount, 1 AS sign FROM indexed_events WHERE amount % 3 = 0 UNION ALL SELECT *, -1 FROM convoy_index.events_by_label) t
+          GROUP BY label, amount HAVING sum(sign) <> 0) differences""";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  private SqlClient other;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    client = connect(1);
+    other = connect(2);
+    client.execute(
+        "CREATE TABLE indexed_events (id bigint PRIMARY KEY, kind integer, at timestamp, label text, amount bigint)");
+  }
+
+  @AfterEach
+  void dropTable() throws SQLException {
+    client.close();
+    other.execute("DROP TABLE indexed_events");
+    other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followsEveryKindOfWrite(boolean isCreatedFirst) throws SQLException {
+    List<String> statements =
+        new ArrayList<>(List.of(createInsert(1, 200), createInsert(201, 90_000)));
+    statements.add(isCreatedFirst ? 0 : 2, CREATE_INDEXES);
+    for (String sql : statements) {
+      client.execute(sql);
+    }
+    for (String sql :
+        List.of(
+            createInsert(-20, -1),
+            "UPDATE indexed_events SET amount = amount + 1 WHERE id = 10",
+            "DELETE FROM indexed_events WHERE id < 100",
+            "UPDATE indexed_events SET kind = id % 7, at = at + interval '5 hours', label = NULL WHERE id % 4 = 1",
+            "UPDATE indexed_events SET id = -id WHERE id % 11 = 0",
+            "DELETE FROM indexed_events e USING generate_series(1, 900) g WHERE e.id = 2 * (g / 2)",
+            createInsert(89_000, 92_000)
+                + " ON CONFLICT (id) DO UPDATE SET amount = 3, kind = NULL",
+            "BEGIN",
+            createInsert(100_000, 103_000),
+            "SAVEPOINT before_changes; UPDATE indexed_events SET amount = 6 WHERE id > 80000",
+            "ROLLBACK TO before_changes",
+            "DELETE FROM indexed_events WHERE id % 100 = 0",
+            "COMMIT",
+            "ALTER TABLE indexed_events ADD COLUMN note text",
+            "ALTER TABLE indexed_events ALTER amount SET NOT NULL",
+            "ALTER TABLE indexed_events DROP COLUMN note",
+            "DELETE FROM indexed_events WHERE id % 2 = 0",
+            "BEGIN; TRUNCATE indexed_events; " + createInsert(1, 5000),
+            "DELETE FROM indexed_events WHERE id % 3 = 0; COMMIT",
+            "DELETE FROM indexed_events")) {
+      client.execute(sql);
+      assertThat(client.queryValue(COUNT_DIFFERENCES)).as(sql).isEqualTo("0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void commitsATransactionThatIsOlderThanTheIndex(String isolationLevel) throws SQLException {
+    client.execute(createInsert(1, 20_000));
+    other.execute("CREATE INDEX events_dropped ON indexed_events (amount)");
+    client.execute("BEGIN ISOLATION LEVEL " + isolationLevel);
+    client.execute(createInsert(30_000, 40_000));
+    client.execute("UPDATE indexed_events SET amount = amount + 1 WHERE id % 50 = 0");
+    other.execute(CREATE_INDEXES + "; DROP INDEX events_dropped");
+    other.execute("DELETE FROM indexed_events WHERE id % 50 = 2");
+    client.execute("DELETE FROM indexed_events WHERE id % 50 = 1");
+    client.execute(
+        "SAVEPOINT discarded; DELETE FROM indexed_events WHERE id % 50 = 3; ROLLBACK TO discarded");
+    client.execute("COMMIT");
+    assertThat(other.queryValue("SELECT count(*) FROM indexed_events")).isEqualTo("29001");
+    assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @Test
+  void buildsAnIndexAfterTheTransactionThatCreatesIt() throws SQLException {
+    client.execute(createInsert(1, 3000));
+    client.execute("BEGIN; " + createInsert(4000, 5000) + "; " + CREATE_INDEXES);
+    client.execute("DELETE FROM indexed_events WHERE id % 9 = 0; COMMIT");
+    assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @Test
+  void buildsIndexesWithoutFailingConcurrentWrites() throws Exception {
+    client.execute(createInsert(1, 60_000));
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Integer>> writers =
+          IntStream.range(0, 3)
+              .mapToObj(writerIndex -> executor.submit(() -> writeUntil(isDone, writerIndex)))
+              .toList();
+      try {
+        for (int round = 0; round < 4; round++) {
+          client.execute(CREATE_INDEXES);
+          assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+          assertThat(other.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+          client.execute("DROP INDEX events_by_kind, events_by_label");
+        }
+      } finally {
+        isDone.set(true);
+      }
+      for (Future<Integer> writer : writers) {
+        assertThat(writer.get()).isPositive();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spreadsFrequentKeysOverTheShards(boolean isCreatedFirst) throws SQLException {
+    client.execute(isCreatedFirst ? CREATE_INDEXES : createInsert(1, 100_000));
+    client.execute(isCreatedFirst ? createInsert(1, 100_000) : CREATE_INDEXES);
+    assertThat(
+            Double.parseDouble(
+                client.queryValue(
+                    "SELECT max(stored_bytes) / avg(stored_bytes) FROM convoy.relation_sizes WHERE name = 'events_by_kind'")))
+        .isLessThan(1.3);
+    assertThat(
+            client.queryRows(
+                "SELECT name, spread_key_count FROM convoy.indexes WHERE table_name = 'indexed_events' AND is_ready ORDER BY 1"))
+        .containsExactly("events_by_kind|2", "events_by_label|1");
+  }
+
+  @Test
+  void describesIndexesInThePostgresCatalog() throws SQLException {
+    client.execute(createInsert(1, 30_000) + "; " + CREATE_INDEXES);
+    client.execute("ALTER TABLE indexed_events RENAME label TO title");
+    assertThat(
+            client.queryValue(
+                "SELECT indexdef FROM pg_indexes WHERE indexname = 'events_by_label'"))
+        .isEqualTo(
+            "CREATE INDEX \"events_by_label\" ON public.\"indexed_events\" USING btree (\"title\") INCLUDE (\"amount\") WHERE amount % 3 = 0");
+    assertThat(
+            client.queryRows(
+                "SELECT conname FROM pg_constraint WHERE conrelid = 'indexed_events'::regclass"))
+        .containsExactly("indexed_events_pkey");
+    assertThat(
+            client.queryValue(
+                "SELECT pg_total_relation_size('indexed_events') - pg_table_size(oid) FROM pg_class WHERE relname = 'indexed_events'"))
+        .isNotEqualTo("0")
+        .isEqualTo(
+            client.queryValue(
+                "SELECT sum(stored_bytes) FROM convoy.indexes WHERE table_name = 'indexed_events'"));
+  }
+
+  @Test
+  void acceptsTheStatementsOfDumpsAndObjectMappers() throws SQLException {
+    client.execute(
+        """
+        CREATE INDEX ON indexed_events (kind); CREATE INDEX ON public.indexed_events USING btree (kind DESC NULLS LAST) WITH (fillfactor = '70');
+        CREATE INDEX events_like ON indexed_events (label varchar_pattern_ops); CREATE INDEX IF NOT EXISTS events_like ON indexed_events (id);
+        CREATE INDEX ON indexed_events (lower(label)); CREATE INDEX ON indexed_events USING gin (label)""");
+    client.execute(
+        "DROP INDEX indexed_events_kind_idx, public.indexed_events_kind_idx1; DROP INDEX IF EXISTS events_missing");
+    client.assertFails("42P07", "CREATE TABLE events_like (id integer)");
+    client.execute("ALTER TABLE indexed_events DROP COLUMN label");
+    client.assertFails("42704", "DROP INDEX events_like");
+  }
+
+  @Test
+  void rejectsInvalidDefinitions() throws SQLException {
+    client.execute(CREATE_INDEXES);
+    client.assertFails("42P07", "CREATE INDEX events_by_kind ON indexed_events (id)");
+    client.assertFails("42703", "CREATE INDEX ON indexed_events (kind) INCLUDE (missing)");
+    for (String predicate :
+        List.of(
+            "at > now()",
+            "at > current_date",
+            "at > 'today'",
+            "random() < 0.5",
+            "at::timestamptz > '2026-01-01 00:00Z'")) {
+      client.assertFails("42P17", "CREATE INDEX ON indexed_events (kind) WHERE " + predicate);
+    }
+    client.assertFails(
+        "0A000",
+        "CREATE INDEX ON indexed_events (kind) WHERE id IN (SELECT id FROM indexed_events)");
+    client.assertFails("0A000", "ALTER TABLE indexed_events RENAME amount TO total");
+    client.assertFails("42809", "DROP INDEX indexed_events");
+    client.assertFails("42501", "DELETE FROM convoy_index.events_by_kind");
+  }
+
+  /** Returns the number of transactions. Each writer has rows of its own. */
+  private int writeUntil(AtomicBoolean isDone, int writerIndex) throws SQLException {
+    int count = 0;
+    try (SqlClient writer = connect(1 + writerIndex)) {
+      for (; !isDone.get(); count++) {
+        int id = 20_000 * writerIndex + 20 * (count % 1000);
+        int newId = 1_000_000 * (writerIndex + 1) + 10 * count;
+        writer.execute("BEGIN; " + createInsert(newId, newId + 9));
+        writer.execute(
+            "UPDATE indexed_events SET amount = amount + 1, kind = kind + 1 WHERE id BETWEEN %d AND %d"
+                .formatted(id, id + 9));
+        writer.execute(
+            "DELETE FROM indexed_events WHERE id BETWEEN %d AND %d OR id = %d; COMMIT"
+                .formatted(id + 8, id + 15, newId - 5));
+      }
+    }
+    return count;
+  }
+
+  /** Returns a session that reads the table itself. */
+  private SqlClient connect(int nodeId) throws SQLException {
+    SqlClient session = new SqlClient(cluster.connect(nodeId));
+
+    return session;
+  }
+
+  /** The kinds 0 and NULL and the label 'common' are frequent. */
+  private static String createInsert(int firstId, int lastId) {
+    return """
+        INSERT INTO indexed_events SELECT id, CASE WHEN id %% 5 < 2 THEN 0 WHEN id %% 5 > 2 THEN id %% 997 END,
+          timestamp '2026-01-01' + nullif(id %% 4001, 7) * interval '3 minutes', CASE WHEN id %% 2 = 0 THEN 'common' ELSE 'label ' || id %% 1009 END, id %% 100
+        FROM generate_series(%d, %d) id"""
+        .formatted(firstId, lastId);
+  }
+}

@@ -1,0 +1,316 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.catalog.TableStatistics;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds CREATE INDEX, DROP INDEX and the predicates of partial indexes. */
+public final class IndexBinder {
+  /** The access methods that serve equality on a column, as an index here does. */
+  private static final Set<String> SUPPORTED_METHODS = Set.of("btree", "hash");
+
+  /** Differs from the default context in the time zone and in the date. */
+  private static final EvaluationContext OTHER_CONTEXT =
+      new EvaluationContext("Asia/Kolkata", 1L << 50, 1L << 50);
+
+  private final BindingContext context;
+
+  IndexBinder(BindingContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Binds the predicate of a partial index. It has the same meaning in every session.
+   *
+   * @param columns the column that stands for each column of {@code table}
+   */
+  public static Expression bindPredicate(
+      TableDescriptor table, String predicateSql, List<Column> columns) {
+    return bindPredicate(table, predicateSql, columns, EvaluationContext.DEFAULT);
+  }
+
+  private static Expression bindPredicate(
+      TableDescriptor table,
+      String predicateSql,
+      List<Column> columns,
+      EvaluationContext evaluation) {
+    BindingContext context =
+        new BindingContext(
+            new NoRelations(),
+            evaluation,
+            SqlFunctionProvider.NONE,
+            Parameters.createValues(List.of()));
+    List<Column> ownColumns = FromBinder.createScan(context, table, false).columns();
+    Expression predicate =
+        Scope.createRoot(context)
+            .createBlock()
+            .withNamespace(
+                Namespace.createTable(table.name(), FromBinder.getColumnNames(table), ownColumns))
+            .enterClause(Clause.WHERE)
+            .bindCondition("WHERE", SqlParser.parseExpression(predicateSql));
+    if (context.deferredValues.containsDeferredValue(predicate)) {
+      throw createSubqueryFailure();
+    }
+    Map<Column, Expression> replacements = new HashMap<>();
+    IntStream.range(0, ownColumns.size())
+        .forEach(ordinal -> replacements.put(ownColumns.get(ordinal), columns.get(ordinal)));
+    return Expressions.substitute(predicate, replacements);
+  }
+
+  /**
+   * Returns {@code index} for {@code table}, which replaces the table that it had. Columns are
+   * matched by name. Returns nothing if one that the index uses is missing.
+   */
+  public static Optional<IndexDescriptor> rebindIndex(
+      IndexDescriptor index, TableDescriptor table) {
+    List<String> names = FromBinder.getColumnNames(index.storage());
+    int keyCount = index.keyColumnCount();
+    try {
+      IndexDescriptor rebound =
+          describeIndex(
+              table,
+              index.storage().name(),
+              names.subList(0, keyCount),
+              names.subList(keyCount, names.size()),
+              index.predicateSql());
+      boolean keepsKeyType =
+          rebound
+              .storage()
+              .getColumnTypes()
+              .getFirst()
+              .equals(index.storage().getColumnTypes().getFirst());
+      return Optional.of(keepsKeyType ? rebound.withSpreadKeys(index.spreadKeys()) : rebound);
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.UNDEFINED_COLUMN) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
+  BoundStatement bindCreateIndex(Statement.CreateIndex create) {
+    TableDescriptor table = context.getUserTable(create.table());
+    List<String> keyNames = new ArrayList<>();
+    for (Term key : create.keys()) {
+      if (!(key instanceof Term.Name(List<String> parts))) {
+        return skipCreation("no index was created: a key of an index must be a column");
+      }
+      keyNames.add(parts.getLast());
+    }
+    if (!SUPPORTED_METHODS.contains(create.method())) {
+      return skipCreation(
+          "no index was created: there is no access method \"" + create.method() + "\"");
+    }
+    if (table.distribution() == TableDistribution.REPLICATED) {
+      return skipCreation(
+          "no index was created: every shard has all rows of \"" + table.name() + "\"");
+    }
+    String name =
+        create.name() == null ? chooseName(table, keyNames, create.includedNames()) : create.name();
+    if (isNameInUse(name) && create.ifNotExists()) {
+      return skipCreation("relation \"" + name + "\" already exists, skipping");
+    }
+    return new BoundStatement.CreateIndex(
+        table, describeIndex(table, name, keyNames, create.includedNames(), create.predicateSql()));
+  }
+
+  BoundStatement bindDropIndex(Statement.DropIndex drop) {
+    Set<IndexDescriptor> indexes = new LinkedHashSet<>();
+    List<String> notices = new ArrayList<>();
+    for (QualifiedName name : drop.names()) {
+      Optional<IndexDescriptor> index =
+          context
+              .catalog
+              .findIndex(name.name())
+              .filter(
+                  _ -> name.schema() == null || name.schema().equals(BindingContext.USER_SCHEMA));
+      String message = "index \"" + name + "\" does not exist";
+      if (index.isPresent()) {
+        indexes.add(index.get());
+      } else if (context.findTable(name).isPresent() || context.findView(name).isPresent()) {
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an index");
+      } else if (drop.ifExists()) {
+        notices.add(message + ", skipping");
+      } else {
+        throw new SqlException(SqlState.UNDEFINED_OBJECT, message);
+      }
+    }
+    return new BoundStatement.DropIndex(List.copyOf(indexes), notices);
+  }
+
+  private static BoundStatement skipCreation(String notice) {
+    return new BoundStatement.Skipped("CREATE INDEX", notice);
+  }
+
+  /** Returns the name that PostgreSQL gives to an unnamed index. */
+  private String chooseName(
+      TableDescriptor table, List<String> keyNames, List<String> includedNames) {
+    String baseName =
+        table.name()
+            + "_"
+            + Stream.concat(keyNames.stream(), includedNames.stream())
+                .collect(Collectors.joining("_"))
+            + "_idx";
+    String name = baseName;
+    for (int number = 1; isNameInUse(name); number++) {
+      name = baseName + number;
+    }
+    return name;
+  }
+
+  private boolean isNameInUse(String name) {
+    QualifiedName qualifiedName = new QualifiedName(BindingContext.USER_SCHEMA, name);
+    return context.catalog.findIndex(name).isPresent()
+        || context.findTable(qualifiedName).isPresent()
+        || context.findView(qualifiedName).isPresent();
+  }
+
+  /**
+   * Returns a validated descriptor whose storage has the id 0. A repeated column is stored once.
+   */
+  private static IndexDescriptor describeIndex(
+      TableDescriptor table,
+      String name,
+      List<String> keyNames,
+      List<String> includedNames,
+      @Nullable String predicateSql) {
+    List<Integer> ordinals =
+        Stream.concat(keyNames.stream(), includedNames.stream())
+            .distinct()
+            .map(columnName -> getOrdinal(table, columnName))
+            .toList();
+    int keyCount = Set.copyOf(keyNames).size();
+    if (predicateSql != null) {
+      requireImmutable(table, predicateSql);
+    }
+    TableDescriptor storage =
+        new TableDescriptor(
+            0,
+            IndexDescriptor.STORAGE_SCHEMA,
+            name,
+            ordinals.stream().map(table.columns()::get).toList(),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of(chooseSortOrdinal(table, ordinals, keyCount)));
+    return new IndexDescriptor(
+        table.tableId(), storage, ordinals, keyCount, predicateSql, List.of(), false);
+  }
+
+  private static int getOrdinal(TableDescriptor table, String columnName) {
+    int ordinal = FromBinder.getColumnNames(table).indexOf(columnName);
+    if (ordinal < 0) {
+      throw new SqlException(
+          SqlState.UNDEFINED_COLUMN, "column \"" + columnName + "\" does not exist");
+    }
+    return ordinal;
+  }
+
+  /**
+   * Returns the storage column that divides the rows into days: the first date or timestamp among
+   * the keys, else in the table's sort key, else among the included columns. Returns 0 without one.
+   */
+  private static int chooseSortOrdinal(
+      TableDescriptor table, List<Integer> ordinals, int keyCount) {
+    Set<TypeKind> temporalKinds = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+    return IntStream.range(0, ordinals.size())
+        .filter(
+            index -> temporalKinds.contains(table.columns().get(ordinals.get(index)).type().kind()))
+        .boxed()
+        .min(
+            Comparator.comparingInt(
+                index ->
+                    index < keyCount ? 0 : table.sortKey().contains(ordinals.get(index)) ? 1 : 2))
+        .orElse(0);
+  }
+
+  /**
+   * Raises 42P17 unless the predicate depends only on the row, and not on the time or the time
+   * zone.
+   */
+  private static void requireImmutable(TableDescriptor table, String predicateSql) {
+    IdAllocator ids = new IdAllocator();
+    List<Column> columns =
+        table.columns().stream()
+            .map(column -> ids.createColumn(column.name(), column.type()))
+            .toList();
+    Expression predicate = bindPredicate(table, predicateSql, columns);
+    if (!predicate.equals(bindPredicate(table, predicateSql, columns, OTHER_CONTEXT))
+        || Expressions.isVolatile(predicate)
+        || Expressions.containsMatch(predicate, IndexBinder::mayReadContext)) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "the predicate of an index must not depend on the time, the time zone or a volatile function: "
+              + predicateSql);
+    }
+  }
+
+  private static boolean mayReadContext(Expression expression) {
+    return (expression instanceof Call || expression instanceof Cast)
+        && (expression.getOperands().isEmpty()
+            || (expression instanceof Call call && call.function().name().equals("age"))
+            || Stream.concat(Stream.of(expression), expression.getOperands().stream())
+                .anyMatch(value -> value.type().kind() == TypeKind.TIMESTAMPTZ));
+  }
+
+  private static SqlException createSubqueryFailure() {
+    return SqlException.createUnsupported("a subquery in the predicate of an index");
+  }
+
+  /** The catalog of a predicate, in which only a subquery could name a relation. */
+  private record NoRelations() implements Catalog {
+    @Override
+    public Optional<TableDescriptor> findTable(String schema, String name) {
+      throw createSubqueryFailure();
+    }
+
+    @Override
+    public Optional<ViewDescriptor> findView(String schema, String name) {
+      throw createSubqueryFailure();
+    }
+
+    @Override
+    public List<TableDescriptor> getTables() {
+      return List.of();
+    }
+
+    @Override
+    public List<ViewDescriptor> getViews() {
+      return List.of();
+    }
+
+    @Override
+    public TableStatistics getStatistics(long tableId) {
+      return TableStatistics.UNKNOWN;
+    }
+  }
+}
