@@ -96,7 +96,20 @@ final class NettyTransport implements Transport, Connection.Listener {
   @Override
   public <Q, R> void registerHandler(
       Endpoint<Q, R> endpoint, BiFunction<Integer, Q, CompletableFuture<R>> handler) {
-    handlers.put(endpoint.name().hashCode(), new Handler<>(endpoint.requestType(), handler));
+    handlers.merge(
+        endpoint.name().hashCode(),
+        new Handler<>(endpoint.name(), endpoint.requestType(), handler),
+        (previous, added) -> {
+          if (!previous.name().equals(added.name())) {
+            throw new IllegalArgumentException(
+                "the endpoint names "
+                    + previous.name()
+                    + " and "
+                    + added.name()
+                    + " have equal hashes");
+          }
+          return added;
+        });
   }
 
   @Override
@@ -406,7 +419,7 @@ final class NettyTransport implements Transport, Connection.Listener {
       return handler.handle(senderId, message);
     } catch (RuntimeException e) {
       if (!(e instanceof SqlException)) {
-        LOGGER.error("The handler of {} failed", handler.requestType().getSimpleName(), e);
+        LOGGER.error("The handler of {} failed", handler.name(), e);
       }
       return CompletableFuture.failedFuture(e);
     }
@@ -423,7 +436,9 @@ final class NettyTransport implements Transport, Connection.Listener {
   }
 
   private record Handler<Q>(
-      Class<Q> requestType, BiFunction<Integer, Q, ? extends CompletableFuture<?>> function) {
+      String name,
+      Class<Q> requestType,
+      BiFunction<Integer, Q, ? extends CompletableFuture<?>> function) {
     CompletableFuture<?> handle(int senderId, Object message) {
       return function.apply(
           senderId,

@@ -163,6 +163,19 @@ class TransportTest {
   }
 
   @Test
+  void endpointNamesWithEqualHashesAreRefused() {
+    try (Transport transport = start(1, "a")) {
+      transport.registerReceiver(
+          Endpoint.createOneWay("Aa", TrafficClass.BULK, Text.class), (_, _) -> {});
+      assertThatThrownBy(
+              () ->
+                  transport.registerReceiver(
+                      Endpoint.createOneWay("BB", TrafficClass.BULK, Text.class), (_, _) -> {}))
+          .hasMessageContaining("equal hashes");
+    }
+  }
+
+  @Test
   void publicAddressRequiresTls() {
     assertThatThrownBy(
             () ->

@@ -9,6 +9,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -20,6 +21,7 @@ import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,13 +35,19 @@ final class ExchangeSender {
   // From this size, a batch ends where its dictionary changes, instead of becoming flat.
   private static final int MIN_ENCODED_ROW_COUNT = 256;
 
+  // Wide rows are sent before they fill a batch.
+  private static final long MAX_PENDING_BYTES = 4 << 20;
+  private static final long MEASUREMENT_PERIOD_BYTES = 1 << 20;
+
   private final Fragment fragment;
   private final int senderIndex;
   private final WorkerLayout layout;
   private final List<SqlType> types;
   private final Map<Integer, OutboundStream> streams;
   private final TaskContext task;
+  private final MemoryReservation reservation;
   private final ByteWriter encoded = new ByteWriter();
+  private long unmeasuredBytes;
 
   /** {@code streams} is keyed by the receiving node. */
   ExchangeSender(
@@ -47,13 +55,15 @@ final class ExchangeSender {
       int senderIndex,
       WorkerLayout layout,
       Map<Integer, OutboundStream> streams,
-      TaskContext task) {
+      TaskContext task,
+      MemoryReservation reservation) {
     this.fragment = fragment;
     this.senderIndex = senderIndex;
     this.layout = layout;
     this.types = ColumnLayout.getTypes(fragment.exchange().getOutputColumns());
     this.streams = streams;
     this.task = task;
+    this.reservation = reservation;
   }
 
   /** Sends all of {@code input}, ends the streams, and returns the bytes sent to other nodes. */
@@ -89,7 +99,7 @@ final class ExchangeSender {
         broadcastBatch(batch);
       } else {
         pending.appendAll(batch);
-        if (pending.getRowCount() >= MIN_BATCH_ROW_COUNT) {
+        if (pending.getRowCount() >= MIN_BATCH_ROW_COUNT || isMeasurementDue(batch)) {
           broadcastPending(pending);
         }
       }
@@ -167,7 +177,38 @@ final class ExchangeSender {
         builders[i] =
             appendPartition(batch, partitioner, frequentPartition, receivers[i], builders[i]);
       }
+      if (isMeasurementDue(batch) && !tryReservePending(builders)) {
+        sendPending(receivers, builders);
+        Arrays.setAll(builders, _ -> new EncodedBatchBuilder(types));
+        streams.values().forEach(stream -> stream.flushFrame(task));
+        reservation.resize(0);
+      }
     }
+    sendPending(receivers, builders);
+  }
+
+  private boolean isMeasurementDue(Batch batch) {
+    unmeasuredBytes += batch.getRetainedBytes();
+    if (unmeasuredBytes < MEASUREMENT_PERIOD_BYTES) {
+      return false;
+    }
+    unmeasuredBytes = 0;
+    return true;
+  }
+
+  private boolean tryReservePending(EncodedBatchBuilder[] builders) {
+    LongSummaryStatistics builderBytes =
+        Arrays.stream(builders)
+            .filter(builder -> builder.getRowCount() > 0)
+            .mapToLong(builder -> builder.toBatch().getRetainedBytes())
+            .summaryStatistics();
+    return builderBytes.getMax() <= MAX_PENDING_BYTES
+        && reservation.tryResize(
+            builderBytes.getSum()
+                + streams.values().stream().mapToLong(OutboundStream::getBufferedBytes).sum());
+  }
+
+  private void sendPending(int[] receivers, EncodedBatchBuilder[] builders) {
     for (int i = 0; i < receivers.length; i++) {
       if (builders[i].getRowCount() > 0) {
         sendRows(receivers[i], builders[i]);

@@ -19,9 +19,11 @@ final class InboundStream {
   private final int senderNodeId;
   private final Map<Integer, Inbox> inboxes;
   private final long windowBytes;
+  private final ReceiveBuffer buffer;
   private final Consumer<Boolean> pauseSignal;
   private long bufferedBytes;
   private boolean isPaused;
+  private long resumeBytes;
   private int nextFrameIndex;
   private volatile boolean isEnded;
 
@@ -29,10 +31,12 @@ final class InboundStream {
       int senderNodeId,
       Map<Integer, Inbox> inboxes,
       long windowBytes,
+      ReceiveBuffer buffer,
       Consumer<Boolean> pauseSignal) {
     this.senderNodeId = senderNodeId;
     this.inboxes = inboxes;
     this.windowBytes = windowBytes;
+    this.buffer = buffer;
     this.pauseSignal = pauseSignal;
   }
 
@@ -94,7 +98,11 @@ final class InboundStream {
 
   synchronized void addBufferedBytes(long byteCount) {
     bufferedBytes += byteCount;
-    boolean shouldPause = bufferedBytes > (isPaused ? windowBytes / 2 : windowBytes);
+    boolean isWithinBudget = buffer.addBytes(byteCount);
+    if (byteCount > 0) {
+      resumeBytes = isWithinBudget ? windowBytes / 2 : 0;
+    }
+    boolean shouldPause = bufferedBytes > (isPaused || !isWithinBudget ? resumeBytes : windowBytes);
     if (shouldPause != isPaused && !isEnded) {
       isPaused = shouldPause;
       pauseSignal.accept(isPaused);

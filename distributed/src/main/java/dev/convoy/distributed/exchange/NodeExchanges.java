@@ -10,9 +10,11 @@ import dev.convoy.execution.sort.MergeOperator;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Routing;
+import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ import java.util.Set;
 
 /** All stream ends of one attempt on one node. They exist before any task runs. */
 public final class NodeExchanges {
-  private static final long MIN_WINDOW_BYTES = 256 << 10;
+  static final long MIN_WINDOW_BYTES = 256 << 10;
   private static final long MAX_WINDOW_BYTES = 4 << 20;
 
   private final long attemptId;
@@ -33,18 +35,22 @@ public final class NodeExchanges {
   private final Transport transport;
   private final TrafficCounters counters;
   private final int nodeId;
+  private final ReceiveBuffer buffer;
   private final Map<StreamKey, InboundStream> inboundStreams = new HashMap<>();
   private final Map<StreamKey, OutboundStream> outboundStreams = new HashMap<>();
   private final Map<ReceiverKey, List<Inbox>> inboxes = new HashMap<>();
 
   private record ReceiverKey(int exchangeId, int receiverIndex) {}
 
-  /** Opens the streams. Their windows together take about {@code bufferBytes}. */
+  /**
+   * Opens the streams. Their windows together take about a quarter of the memory limit of {@code
+   * resources}.
+   */
   public NodeExchanges(
       long attemptId,
       List<Fragment> fragments,
       WorkerLayout layout,
-      long bufferBytes,
+      QueryResources resources,
       Transport transport,
       TrafficCounters counters) {
     this.attemptId = attemptId;
@@ -52,8 +58,9 @@ public final class NodeExchanges {
     this.transport = transport;
     this.counters = counters;
     this.nodeId = transport.getLocalNodeId();
+    buffer = new ReceiveBuffer(resources.createReservation());
     for (Fragment fragment : fragments) {
-      createInboundStreams(fragment, bufferBytes / fragments.size());
+      createInboundStreams(fragment, resources.getMemoryLimitBytes() / 4 / fragments.size());
       createOutboundStreams(fragment);
     }
   }
@@ -83,7 +90,10 @@ public final class NodeExchanges {
               outboundStreams.get(
                   new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId))));
     }
-    return new ExchangeSender(fragment, senderIndex, layout, streams, task).sendAll(input);
+    try (MemoryReservation reservation = task.getQuery().createReservation()) {
+      return new ExchangeSender(fragment, senderIndex, layout, streams, task, reservation)
+          .sendAll(input);
+    }
   }
 
   public void acceptMessage(int peerNodeId, StreamMessage message) {
@@ -145,6 +155,7 @@ public final class NodeExchanges {
               layout.getNodeId(senderIndex),
               isMerged ? createInboxes(exchangeId, receivers, 1) : shared,
               windowBytes,
+              buffer,
               isPaused -> signalFlow(key, isPaused)));
     }
   }
@@ -185,7 +196,7 @@ public final class NodeExchanges {
       counters.frames().increment();
       transport.send(
           layout.getNodeId(key.senderIndex()),
-          StreamMessage.ENDPOINT,
+          StreamMessage.FLOW_ENDPOINT,
           new StreamMessage.Flow(attemptId, key.exchangeId(), key.senderIndex(), isPaused));
     }
   }

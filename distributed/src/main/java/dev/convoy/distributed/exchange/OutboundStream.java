@@ -24,7 +24,7 @@ final class OutboundStream {
   private final Gate flow = new Gate();
   private final @Nullable InboundStream localEnd;
   private final MessageStream<StreamMessage> messages;
-  private final ByteWriter buffer = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
   private final Queue<EncodedBatchBuilder> recycledBuilders = new ConcurrentLinkedQueue<>();
   private int frameCount;
   private long sentBytes;
@@ -54,6 +54,10 @@ final class OutboundStream {
 
   long getSentBytes() {
     return sentBytes;
+  }
+
+  int getBufferedBytes() {
+    return buffer.getSize();
   }
 
   void setPaused(boolean isPaused) {
@@ -125,7 +129,11 @@ final class OutboundStream {
 
   private CompletableFuture<Void> sendFrame(boolean isLast) {
     byte[] payload = buffer.toByteArray();
-    buffer.clear();
+    if (isLast) {
+      buffer = new ByteWriter();
+    } else {
+      buffer.clear();
+    }
     sentBytes += payload.length;
     return messages.send(
         new StreamMessage.Rows(

@@ -8,6 +8,10 @@ public sealed interface StreamMessage {
   Endpoint<StreamMessage, Void> ENDPOINT =
       Endpoint.createOneWay("query.stream", TrafficClass.INTERACTIVE, StreamMessage.class);
 
+  /** On the control connection, so that a pause does not wait behind rows. */
+  Endpoint<StreamMessage, Void> FLOW_ENDPOINT =
+      Endpoint.createOneWay("query.flow", TrafficClass.CONTROL, StreamMessage.class);
+
   long attemptId();
 
   /** Rows: a sequence of receiver index, byte count and encoded batch. */

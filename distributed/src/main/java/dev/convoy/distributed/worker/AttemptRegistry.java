@@ -1,6 +1,7 @@
 package dev.convoy.distributed.worker;
 
 import dev.convoy.distributed.cache.NodeCache;
+import dev.convoy.distributed.exchange.EarlyFrames;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.distributed.schedule.ShardOpener;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -47,11 +48,8 @@ public final class AttemptRegistry {
     this.resources = resources;
     this.shardOpener = shardOpener;
     cache = new NodeCache(resources.getCacheBytes());
-    transport.registerReceiver(
-        StreamMessage.ENDPOINT,
-        (peerId, message) ->
-            getSlot(message.attemptId())
-                .deliver(attempt -> attempt.acceptMessage(peerId, message)));
+    transport.registerReceiver(StreamMessage.ENDPOINT, this::routeMessage);
+    transport.registerReceiver(StreamMessage.FLOW_ENDPOINT, this::routeMessage);
     transport.registerReceiver(
         AttemptStart.Stop.ENDPOINT,
         (_, stop) -> getSlot(stop.attemptId()).deliver(NodeAttempt::stop));
@@ -144,6 +142,14 @@ public final class AttemptRegistry {
     return attempt;
   }
 
+  private void routeMessage(int peerId, StreamMessage message) {
+    Slot slot = getSlot(message.attemptId());
+    if (message instanceof StreamMessage.Rows frame) {
+      slot.limitEarlyFrame(peerId, frame);
+    }
+    slot.deliver(attempt -> attempt.acceptMessage(peerId, message));
+  }
+
   private void answerInquiry(int peerId, AttemptInquiry inquiry) {
     List<Long> endedIds =
         inquiry.entries().stream()
@@ -212,11 +218,34 @@ public final class AttemptRegistry {
    * Holds the messages that overtake an attempt's request, and absorbs those that arrive after its
    * end.
    */
-  private static final class Slot {
+  private final class Slot {
     private final List<Consumer<NodeAttempt>> earlyMessages = new ArrayList<>();
     private @Nullable NodeAttempt attempt;
+    private @Nullable EarlyFrames earlyFrames;
     private boolean isExpired;
     private long changeNanos = System.nanoTime();
+
+    synchronized void limitEarlyFrame(int peerId, StreamMessage.Rows frame) {
+      if (attempt != null || isExpired) {
+        return;
+      }
+      if (earlyFrames == null) {
+        earlyFrames = new EarlyFrames(transport, resources.openQuery(Long.MAX_VALUE));
+      }
+      try {
+        earlyFrames.addFrame(peerId, frame);
+      } catch (SqlException outOfMemory) {
+        // The attempt fails when its request arrives.
+        expire();
+      }
+    }
+
+    private void releaseEarlyFrames() {
+      if (earlyFrames != null) {
+        earlyFrames.close();
+        earlyFrames = null;
+      }
+    }
 
     void deliver(Consumer<NodeAttempt> message) {
       NodeAttempt target;
@@ -238,6 +267,10 @@ public final class AttemptRegistry {
                 SqlState.CONNECTION_FAILURE,
                 "the request arrived after its frames were discarded"));
       }
+      if (earlyFrames != null) {
+        earlyFrames.resumeStreams();
+      }
+      releaseEarlyFrames();
       earlyMessages.forEach(message -> message.accept(started));
       earlyMessages.clear();
       attempt = started;
@@ -254,6 +287,7 @@ public final class AttemptRegistry {
     synchronized void expire() {
       attempt = null;
       isExpired = true;
+      releaseEarlyFrames();
       earlyMessages.clear();
       changeNanos = System.nanoTime();
     }

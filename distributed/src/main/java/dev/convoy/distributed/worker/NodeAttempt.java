@@ -72,13 +72,7 @@ public final class NodeAttempt {
     fragments = Fragment.collectFragments(program.root());
     resources = node.openQuery(program.memoryLimitBytes());
     NodeExchanges exchanges =
-        new NodeExchanges(
-            attemptId,
-            fragments,
-            program.layout(),
-            resources.getMemoryLimitBytes() / 4,
-            transport,
-            counters);
+        new NodeExchanges(attemptId, fragments, program.layout(), resources, transport, counters);
     Map<Integer, With> spoolDefinitions = new HashMap<>();
     collectSpools(program.root(), spoolDefinitions);
     state =

@@ -5,22 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.distributed.schedule.SplitShards;
 import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
+import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -104,10 +110,46 @@ class AttemptRegistryTest {
     assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
   }
 
+  @Test
+  void unreadRowsReserveMemoryAndPauseTheirSender() {
+    int batchCount = 2000;
+    List<Column> columns = List.of(new Column(0, "note", SqlType.TEXT));
+    PlanNode wideRow =
+        new Values(columns, List.of(List.of(new Constant(SqlType.TEXT, "x".repeat(100_000)))));
+    PlanNode rows =
+        new UnionAll(
+            Collections.nCopies(batchCount, wideRow),
+            columns,
+            Collections.nCopies(batchCount, columns));
+    AttemptStart.Program program = createProgram(createExchange(0, rows), 1);
+    NodeResources resources = new NodeResources(1, 64 << 20, spillDirectory, 0);
+    AttemptRegistry receiver = createRegistry(0, resources);
+    NodeAttempt sender = startAttempt(createRegistry(1), program);
+    sender.release();
+    maintainUntil(receiver, sender.getReport(), Duration.ofSeconds(3));
+    assertThat(sender.getReport()).isNotDone();
+    assertThat(resources.getReservedMemoryBytes()).isBetween(1L, 48L << 20);
+
+    NodeAttempt attempt = startAttempt(receiver, program);
+    int rowCount = 0;
+    try (BatchSource root = attempt.createRoot(attempt.getResources().createTask())) {
+      for (Batch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
+        rowCount += batch.getRowCount();
+      }
+    }
+    attempt.release();
+    assertThat(rowCount).isEqualTo(batchCount);
+    assertThat(resources.getReservedMemoryBytes()).isZero();
+  }
+
   private AttemptRegistry createRegistry(int nodeId) {
+    return createRegistry(nodeId, new NodeResources(1, 64 << 20, spillDirectory, 0));
+  }
+
+  private AttemptRegistry createRegistry(int nodeId, NodeResources resources) {
     return new AttemptRegistry(
         transports.get(nodeId),
-        new NodeResources(1, 64 << 20, spillDirectory, 0),
+        resources,
         (_, _) -> {
           throw new AssertionError("the plans read no shard");
         });

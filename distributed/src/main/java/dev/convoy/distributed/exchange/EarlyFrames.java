@@ -1,0 +1,68 @@
+package dev.convoy.distributed.exchange;
+
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits the frames that reach a node before their attempt's request: reserves their memory, and
+ * pauses the streams that exceed the smallest window. Not thread-safe.
+ */
+public final class EarlyFrames implements AutoCloseable {
+  private final Transport transport;
+  private final QueryResources resources;
+  private final ReceiveBuffer buffer;
+  private final Map<Sender, Long> byteCounts = new HashMap<>();
+
+  private record Sender(int nodeId, long attemptId, int exchangeId, int senderIndex) {}
+
+  /** Takes ownership of {@code resources}. */
+  public EarlyFrames(Transport transport, QueryResources resources) {
+    this.transport = transport;
+    this.resources = resources;
+    buffer = new ReceiveBuffer(resources.createReservation());
+  }
+
+  /** Counts a frame that the caller keeps. Raises 53200 at the node's hard limit. */
+  public void addFrame(int senderNodeId, StreamMessage.Rows frame) {
+    int frameBytes = frame.payload().length;
+    buffer.addBytes(frameBytes);
+    Sender sender =
+        new Sender(senderNodeId, frame.attemptId(), frame.exchangeId(), frame.senderIndex());
+    long byteCount = byteCounts.merge(sender, (long) frameBytes, Long::sum);
+    if (exceedsWindow(byteCount) && !exceedsWindow(byteCount - frameBytes)) {
+      sendFlow(sender, true);
+    }
+  }
+
+  /**
+   * Resumes the paused streams. Call before the attempt gets the frames, which may pause them
+   * again.
+   */
+  public void resumeStreams() {
+    byteCounts.forEach(
+        (sender, byteCount) -> {
+          if (exceedsWindow(byteCount)) {
+            sendFlow(sender, false);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private static boolean exceedsWindow(long byteCount) {
+    return byteCount > NodeExchanges.MIN_WINDOW_BYTES;
+  }
+
+  private void sendFlow(Sender sender, boolean isPaused) {
+    transport.send(
+        sender.nodeId(),
+        StreamMessage.FLOW_ENDPOINT,
+        new StreamMessage.Flow(
+            sender.attemptId(), sender.exchangeId(), sender.senderIndex(), isPaused));
+  }
+}
