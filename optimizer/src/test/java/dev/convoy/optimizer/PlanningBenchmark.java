@@ -27,12 +27,7 @@ public final class PlanningBenchmark {
     for (String file : arguments) {
       queries.put(
           Path.of(file).getFileName().toString(),
-          Files.readString(Path.of(file))
-              .replace("{day}", "2026-12-28")
-              .replace("{factor}", "1.2")
-              .replace("{country}", "DE")
-              .replace("{region}", "north")
-              .replace("{customer_id}", "300"));
+          FreightTemplates.readQuery(Path.of(file)));
     }
     queries.forEach(
         (name, sql) -> {

@@ -1,0 +1,34 @@
+package dev.convoy.optimizer;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+/** The queries of the freight benchmark, with fixed parameters. */
+final class FreightTemplates {
+  private static final Path DIRECTORY = Path.of("../bench/src/main/resources/dev/convoy/bench/freight/queries");
+
+  private FreightTemplates() {}
+
+  /** Returns the queries by the prefix of their file names, such as {@code q01}. */
+  static Map<String, String> readQueries() throws IOException {
+    Map<String, String> queries = new TreeMap<>();
+    try (Stream<Path> files = Files.list(DIRECTORY)) {
+      for (Path file : files.toList()) {
+        queries.put(file.getFileName().toString().replaceFirst("_.*", ""), readQuery(file));
+      }
+    }
+    return queries;
+  }
+
+  static String readQuery(Path file) throws IOException {
+    return Files.readString(file)
+        .replace("{day}", "2026-12-28")
+        .replace("{factor}", "1.2")
+        .replace("{country}", "DE")
+        .replace("{region}", "north")
+        .replace("{customer_id}", "300");
+  }
+}
