@@ -1,14 +1,16 @@
 package dev.convoy.optimizer;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+
 /** The queries of the freight benchmark, with fixed parameters. */
 final class FreightTemplates {
-  private static final Path DIRECTORY = Path.of("../bench/src/main/resources/dev/convoy/bench/freight/queries");
+  private static final Path DIRECTORY =
+      Path.of("../bench/src/main/resources/dev/convoy/bench/freight/queries");
 
   private FreightTemplates() {}
 

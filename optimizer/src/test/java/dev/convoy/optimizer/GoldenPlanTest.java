@@ -1,13 +1,15 @@
 package dev.convoy.optimizer;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import dev.convoy.optimizer.explain.PlanExplainer;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.optimizer.explain.PlanExplainer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /**
  * Compares the plans of the freight templates with the files in {@code src/test/plans}. {@code
  * -Dgolden.update} rewrites the files, so that a change of plan is reviewed as a diff.
@@ -21,7 +23,8 @@ class GoldenPlanTest {
         "freight_1_node.txt",
         new TestPlanner(
             new StatisticsCatalog(1_000_000),
-            new OptimizerSettings(SubqueryStrategy.AUTO, 8, 8, 1, OptimizerSettings.DEFAULT_TASK_BUDGET)));
+            new OptimizerSettings(
+                SubqueryStrategy.AUTO, 8, 8, 1, OptimizerSettings.DEFAULT_TASK_BUDGET)));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.convoy.optimizer;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -26,8 +25,7 @@ public final class PlanningBenchmark {
     }
     for (String file : arguments) {
       queries.put(
-          Path.of(file).getFileName().toString(),
-          FreightTemplates.readQuery(Path.of(file)));
+          Path.of(file).getFileName().toString(), FreightTemplates.readQuery(Path.of(file)));
     }
     queries.forEach(
         (name, sql) -> {

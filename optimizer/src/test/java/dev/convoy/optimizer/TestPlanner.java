@@ -1,10 +1,10 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.optimizer.cost.CostModel;
-import dev.convoy.plan.node.Placement;
 import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
@@ -51,13 +51,21 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
   }
 
   /** Returns the streams of {@code plan}: one from each sender to each receiving node. */
-int countStreams(OptimizedPlan plan) { return countStreams(plan.plan().root(), new Placement.Coordinator(), new CostModel(settings.workerCount(), settings.nodeCount(), 0)); }
+  int countStreams(OptimizedPlan plan) {
+    return countStreams(
+        plan.plan().root(),
+        new Placement.Coordinator(),
+        new CostModel(settings.workerCount(), settings.nodeCount(), 0));
+  }
 
-private static int countStreams(PlanNode node, Placement placement, CostModel model) {
- return node instanceof Exchange exchange ? model.getWidth(exchange.source()) * model.getNodeCount(placement) + countStreams(exchange.input(), exchange.source(), model)
-  : node.getInputs().stream().mapToInt(input -> countStreams(input, placement, model)).sum(); }
+  private static int countStreams(PlanNode node, Placement placement, CostModel model) {
+    return node instanceof Exchange exchange
+        ? model.getWidth(exchange.source()) * model.getNodeCount(placement)
+            + countStreams(exchange.input(), exchange.source(), model)
+        : node.getInputs().stream().mapToInt(input -> countStreams(input, placement, model)).sum();
+  }
 
-/** Returns the nodes of {@code plan} in pre-order. */
+  /** Returns the nodes of {@code plan} in pre-order. */
   static List<PlanNode> listNodes(OptimizedPlan plan) {
     List<PlanNode> nodes = new ArrayList<>();
     collectNodes(plan.plan().root(), nodes);

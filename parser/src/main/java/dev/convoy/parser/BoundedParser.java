@@ -3,6 +3,7 @@ package dev.convoy.parser;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.types.Cancellation;
 import java.util.List;
 import java.util.function.Function;
 import org.antlr.v4.runtime.BailErrorStrategy;
@@ -72,6 +73,7 @@ final class BoundedParser extends PostgresParser {
   }
 
   private void countRuleEntry() {
+    Cancellation.checkCancellation();
     if (++ruleDepth > MAX_RULE_DEPTH) {
       throw NestingLimit.createFailure();
     }

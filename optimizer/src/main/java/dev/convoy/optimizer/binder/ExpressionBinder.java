@@ -16,6 +16,7 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -47,6 +48,7 @@ final class ExpressionBinder {
    * column.
    */
   Expression bindTerm(Term term) {
+    Cancellation.checkCancellation();
     Block block = scope.block();
     if (!block.clause.allowsAggregates() || block.isInAggregate) {
       return context.parameters.inferTypes(translateTerm(term));

@@ -72,8 +72,13 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
       case Project project when Determinism.isDeterministic(project) -> {
         Map<Column, Expression> definitions = new HashMap<>();
         project.assignments().forEach(item -> definitions.put(item.column(), item.expression()));
-        PlanNode input =
-            rewriteJoin(project.input(), Expressions.substitute(predicate, definitions), memo);
+        // Without a conjunct the predicate rejects fewer rows, so a large one can be dropped.
+        List<Expression> inlined =
+            Expressions.getConjuncts(Expressions.substitute(predicate, definitions)).stream()
+                .filter(Expressions::isSmall)
+                .distinct()
+                .toList();
+        PlanNode input = rewriteJoin(project.input(), Expressions.createConjunction(inlined), memo);
         yield input == null ? null : project.withInputs(List.of(input));
       }
       case Choice choice -> {

@@ -18,6 +18,7 @@ import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -85,6 +86,7 @@ final class Memo {
 
   /** As {@link #insertNode}, for a rule that knows more than the estimator. */
   Group insertEstimatedNode(PlanNode node, UnaryOperator<RelationEstimate> adjustment) {
+    Cancellation.checkCancellation();
     List<PlanNode> sources =
         switch (node) {
           case SpoolScan scan -> List.of(getSpool(scan.spoolId()).producer());
@@ -197,6 +199,7 @@ final class Memo {
   }
 
   void countTask() {
+    Cancellation.checkCancellation();
     taskCount++;
   }
 

@@ -214,7 +214,8 @@ final class ColumnPruning {
     Set<Column> read = new HashSet<>();
     return definitions.values().stream()
             .allMatch(
-                definition -> Predicates.isSmall(definition) && !Expressions.isVolatile(definition))
+                definition ->
+                    Expressions.isSmall(definition) && !Expressions.isVolatile(definition))
         && assignments.stream()
             .noneMatch(
                 item ->

@@ -17,6 +17,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -40,6 +41,7 @@ final class ExpressionSimplifier {
   }
 
   Expression simplify(Expression expression) {
+    Cancellation.checkCancellation();
     return Predicates.isLeaf(expression)
         ? expression
         : Expressions.rewrite(

@@ -228,7 +228,7 @@ final class PredicatePushdown {
         moved.add(conjunct);
       } else if (!Expressions.isVolatile(inlined)
           && !Predicates.readsAny(conjunct, pinned)
-          && Predicates.isSmall(inlined)) {
+          && Expressions.isSmall(inlined)) {
         moved.addAll(context.simplifier.simplifyToConjuncts(inlined));
       } else {
         kept.add(conjunct);

@@ -67,15 +67,6 @@ final class Predicates {
     return expression instanceof Column || expression instanceof Constant;
   }
 
-  /**
-   * Returns whether {@code expression} is small enough to inline; the bound stops exponential
-   * growth.
-   */
-  static boolean isSmall(Expression expression) {
-    int[] remainingNodeCount = {200};
-    return !Expressions.containsMatch(expression, _ -> --remainingNodeCount[0] < 0);
-  }
-
   /** Replaces the largest subexpressions for which {@code replacer} returns a value. */
   static Expression replaceTopDown(
       Expression expression, Function<Expression, Optional<Expression>> replacer) {

@@ -96,9 +96,9 @@ record RowSource(PlanNode source, List<Expression> conjuncts, Map<Column, Expres
 
   private boolean isValid() {
     return conjuncts.stream()
-            .allMatch(conjunct -> Predicates.isSmall(conjunct) && Predicates.isPure(conjunct))
+            .allMatch(conjunct -> Expressions.isSmall(conjunct) && Predicates.isPure(conjunct))
         && definitions.values().stream()
-            .allMatch(value -> Predicates.isSmall(value) && !Expressions.isVolatile(value));
+            .allMatch(value -> Expressions.isSmall(value) && !Expressions.isVolatile(value));
   }
 
   Expression getDefinition(Column column) {

@@ -16,6 +16,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -58,6 +59,7 @@ final class Unnester {
   }
 
   private PlanNode unnest(PlanNode node, Set<Column> required, Mode mode) {
+    Cancellation.checkCancellation();
     if (node instanceof With with) {
       properties.registerSpool(with.spoolId(), with.producer());
       return new With(

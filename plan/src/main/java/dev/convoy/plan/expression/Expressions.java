@@ -97,4 +97,13 @@ public final class Expressions {
         ? hasValue
         : new Or(List.of(new IsNull(key), hasValue));
   }
+
+  /**
+   * Returns whether {@code expression} is small enough to inline; the bound stops exponential
+   * growth.
+   */
+  public static boolean isSmall(Expression expression) {
+    int[] remainingNodeCount = {200};
+    return !containsMatch(expression, _ -> --remainingNodeCount[0] < 0);
+  }
 }

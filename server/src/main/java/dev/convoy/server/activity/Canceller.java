@@ -2,11 +2,13 @@ package dev.convoy.server.activity;
 
 import dev.convoy.cluster.Transaction;
 import dev.convoy.distributed.coordinator.QueryExecution;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,27 @@ public final class Canceller {
       }
       if (execution != null) {
         execution.cancel(cause);
+      }
+    }
+  }
+
+  /**
+   * Calls {@code action} as part of the running command, or else as a command with {@code
+   * timeoutMillis}, so that {@link Cancellation} polls this canceller.
+   */
+  public <T> T callInCommand(long timeoutMillis, Supplier<T> action) {
+    boolean startsCommand;
+    synchronized (this) {
+      startsCommand = !isRunning;
+      if (startsCommand) {
+        startCommand(timeoutMillis);
+      }
+    }
+    try {
+      return Cancellation.callWithCheck(this::checkCancellation, action);
+    } finally {
+      if (startsCommand) {
+        finishCommand();
       }
     }
   }

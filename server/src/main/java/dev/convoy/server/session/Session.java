@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,9 +102,15 @@ public final class Session implements AutoCloseable {
     activity.getCanceller().finishCommand();
   }
 
+  private <T> T callInCommand(Supplier<T> action) {
+    return activity
+        .getCanceller()
+        .callInCommand(getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT), action);
+  }
+
   public List<ParsedStatement> parseStatements(String sql) {
     try {
-      return SqlParser.parseStatements(sql);
+      return callInCommand(() -> SqlParser.parseStatements(sql));
     } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(activity.startTrace(hidePasswords(sql)), failure);
     }
@@ -113,7 +120,9 @@ public final class Session implements AutoCloseable {
   public Optional<ResultColumns> describeQuery(PreparedQuery query) {
     ParsedStatement parsed = query.getParsed();
     Optional<ResultColumns> columns =
-        parsed == null ? Optional.empty() : describeStatement(parsed.statement(), query);
+        parsed == null
+            ? Optional.empty()
+            : callInCommand(() -> describeStatement(parsed.statement(), query));
     columns.ifPresent(query::checkResultTypes);
     return columns;
   }
@@ -199,7 +208,7 @@ public final class Session implements AutoCloseable {
       if (!(parsed.statement() instanceof Statement.Insert)) {
         dataRunner.flushBatch();
       }
-      result = runStatement(parsed, parameters, trace, successor);
+      result = callInCommand(() -> runStatement(parsed, parameters, trace, successor));
     } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(trace, failure);
     }
