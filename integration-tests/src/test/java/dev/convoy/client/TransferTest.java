@@ -124,6 +124,62 @@ class TransferTest {
         .containsExactly("A, B|15", "C, D|25");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,name\\n1,\"Big\" Joe\\n2,Ann | line 2",
+        "id,\"full\" name\\n1,Joe | line 1",
+        "name\\nSmith, John\\nDoe, Jane | the header is unclear",
+        "note\\nplain\\nred,green | the header is unclear",
+        "name,city\\nSmith,John,Bonn\\nDoe,Jane,Ulm | --skip-lines 1"
+      })
+  void refusesAMalformedFileInsteadOfChoosingAnotherHeader(String content, String expectedMessage)
+      throws Exception {
+    CommandResult result =
+        importFile("import_new.csv", content.replace("\\n", "\n").getBytes(UTF_8));
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output()).contains(expectedMessage);
+    client.assertFails("42P01", "TABLE import_new");
+  }
+
+  @Test
+  void importsParquetDatesOutsideFourDigitYears() throws Exception {
+    Path file = directory.resolve("import_new.parquet");
+    try (Connection duckdb = DriverManager.getConnection("jdbc:duckdb:")) {
+      new SqlClient(duckdb)
+          .execute(
+              """
+          COPY (SELECT value::date AS day, value::timestamp AS local_time, value::timestamptz AS instant
+            FROM (VALUES ('10000-01-01 04:59:59.5+00'), ('0044-03-15 (BC) 10:00:00+00'), ('infinity'), ('-infinity')) t(value)) TO '%s'"""
+                  .formatted(file));
+    }
+    runCommand(cluster, "import", file.toString()).getCheckedOutput();
+    assertThat(
+            client.queryRows(
+                "SELECT day::text, local_time::text, local_time = instant AT TIME ZONE 'UTC' FROM import_new ORDER BY instant"))
+        .containsExactly(
+            "-infinity|-infinity|t",
+            "0044-03-15 BC|0044-03-15 10:00:00 BC|t",
+            "10000-01-01|10000-01-01 04:59:59.5|t",
+            "infinity|infinity|t");
+  }
+
+  @Test
+  void importsADumpOfInsertStatements() throws SQLException {
+    runCommand(cluster, "import", "src/test/resources/clients/dump_inserts.sql").getCheckedOutput();
+    try {
+      assertThat(client.queryRows("SELECT a, b FROM dump_parent")).containsExactly("1|2");
+      assertThat(client.queryRows("TABLE dump_counts")).containsExactly("1|x, DEFAULT|1");
+      assertThat(client.queryRows("TABLE dump_items")).containsExactly("1|x, DEFAULT|101");
+      assertThat(client.queryValue("INSERT INTO dump_items (id) VALUES (2) RETURNING label"))
+          .isEqualTo("AUTO GENERATED VALUE");
+      client.assertFails("23502", "INSERT INTO dump_items VALUES (3, NULL)");
+    } finally {
+      client.execute("DROP TABLE dump_parent, dump_items CASCADE");
+    }
+  }
+
   @Test
   void createsATableWithInferredTypes() throws Exception {
     String output =

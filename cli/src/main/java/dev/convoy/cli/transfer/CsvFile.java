@@ -33,8 +33,14 @@ final class CsvFile implements TableFile {
    *
    * @param fittingRowCount the sampled rows that have its width; 0 for a single column, which fits
    *     any file
+   * @param precedingRows the rows above it, which are taken for a title
    */
-  private record Header(String delimiter, CsvRecords.Row row, long score, long fittingRowCount) {}
+  private record Header(
+      String delimiter,
+      CsvRecords.Row row,
+      long score,
+      long fittingRowCount,
+      List<CsvRecords.Row> precedingRows) {}
 
   /**
    * One row of text that contains another delimiter can be wider than the header, but few rows fit
@@ -97,6 +103,9 @@ final class CsvFile implements TableFile {
         IntStream.range(0, names.size())
             .mapToObj(index -> inferences.get(index).createColumn(names.get(index)))
             .toList();
+    if (!options.hasNoHeader && columns.stream().allMatch(TableColumn::isText)) {
+      rejectNarrowTitle(found);
+    }
     // A dry run, so that an ambiguous value is refused before the table exists.
     writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
     return columns;
@@ -217,27 +226,48 @@ final class CsvFile implements TableFile {
         options.delimiter == null
             ? DELIMITERS
             : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
+      List<CsvRecords.Row> rows = new ArrayList<>();
       try (CsvRecords records = new CsvRecords(path, options, delimiter, input -> input)) {
-        List<CsvRecords.Row> rows = new ArrayList<>();
         for (CsvRecords.Row row = records.readRow();
             row != null && rows.size() < SAMPLE_ROW_COUNT;
             row = records.readRow()) {
           rows.add(row);
         }
-        Header candidate = findBestRow(delimiter, rows, scorer);
-        if (candidate != null) {
-          candidates.add(candidate);
-        }
       } catch (IllegalArgumentException failure) {
         firstFailure = Objects.requireNonNullElse(firstFailure, failure);
       }
-    }
-    if (candidates.isEmpty() && firstFailure != null) {
-      throw firstFailure;
+      // The rows before a quoting error count: if their delimiter wins, the load reports the error.
+      Header candidate = findBestRow(delimiter, rows, scorer);
+      if (candidate != null) {
+        candidates.add(candidate);
+      }
     }
     Optional<Header> best = candidates.stream().reduce(BinaryOperator.maxBy(order));
+    if (firstFailure != null && best.filter(chosen -> chosen.fittingRowCount() > 0).isEmpty()) {
+      throw firstFailure;
+    }
     best.ifPresent(chosen -> rejectTie(chosen, candidates, order));
     return best;
+  }
+
+  /**
+   * Without a column of numbers or dates, nothing distinguishes a title above the header from a
+   * header above values that contain the delimiter. A title that is padded with delimiters is safe.
+   */
+  private static void rejectNarrowTitle(Header found) {
+    if (found.precedingRows().stream()
+        .anyMatch(row -> row.fields().length < found.row().getNames().size())) {
+      CsvRecords.Row first = found.precedingRows().getFirst();
+      throw new IllegalArgumentException(
+          "the header is unclear: it could be %s on line %d or %s on line %d; for the first, quote the values that contain \"%s\" or use another --delimiter; for the second, use --skip-lines %d"
+              .formatted(
+                  first.getNames(),
+                  first.line(),
+                  found.row().getNames(),
+                  found.row().line(),
+                  found.delimiter().charAt(0),
+                  found.row().line() - 1));
+    }
   }
 
   private static void rejectTie(Header best, List<Header> candidates, Comparator<Header> order) {
@@ -264,7 +294,8 @@ final class CsvFile implements TableFile {
                 delimiter,
                 row,
                 score,
-                width == 1 ? 0 : rows.stream().filter(other -> other.hasFieldCount(width)).count());
+                width == 1 ? 0 : rows.stream().filter(other -> other.hasFieldCount(width)).count(),
+                rows.subList(0, rows.indexOf(row)));
       }
     }
     return best;

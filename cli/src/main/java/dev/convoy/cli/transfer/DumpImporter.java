@@ -1,5 +1,10 @@
 package dev.convoy.cli.transfer;
 
+import static dev.convoy.cli.transfer.DumpSyntax.NAME;
+import static dev.convoy.cli.transfer.DumpSyntax.QUALIFIED_NAME;
+import static dev.convoy.cli.transfer.DumpSyntax.compilePattern;
+import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
+
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -10,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,39 +29,44 @@ import org.apache.commons.io.input.BoundedInputStream;
  * data and decides the shard key. Tables of all schemas go into {@code public}.
  */
 final class DumpImporter {
-  private static final String NAME = "(?:\"(?:[^\"]|\"\")++\"|[\\p{L}_][\\p{L}\\p{N}_$]*)";
-  private static final String TABLE = "(?:(" + NAME + ")\\.)?(" + NAME + ")";
-  private static final Pattern CREATE_TABLE =
-      compile("CREATE (?:UNLOGGED )?TABLE " + TABLE + " \\(\\R(.*?)\\R\\)(.*)");
-  private static final Pattern COLUMN =
-      compile(
-          "("
-              + NAME
-              + ") (.+?)(?: COLLATE \\S+)?(?: DEFAULT (.+?))?(?: (GENERATED .+?))?((?: CONSTRAINT \\S+)? NOT NULL)?");
   private static final Pattern PRIMARY_KEY =
-      compile(
+      compilePattern(
           "ALTER TABLE (?:ONLY )?"
-              + TABLE
+              + QUALIFIED_NAME
               + "\\s+ADD CONSTRAINT "
               + NAME
               + " PRIMARY KEY \\((.*?)\\).*");
   private static final Pattern ATTACH_PARTITION =
-      compile("ALTER TABLE (?:ONLY )?" + TABLE + " ATTACH PARTITION " + TABLE + " .*");
-  private static final Pattern COPY = compile("COPY " + TABLE + " (.*FROM stdin)");
-  private static final Pattern INSERT = compile("INSERT INTO " + TABLE + " (.*)");
-  private static final Pattern CREATE_VIEW = compile("CREATE VIEW " + TABLE + " (.*)");
+      compilePattern(
+          "ALTER TABLE (?:ONLY )?"
+              + QUALIFIED_NAME
+              + " ATTACH PARTITION "
+              + QUALIFIED_NAME
+              + " .*");
+  private static final Pattern COPY = compilePattern("COPY " + QUALIFIED_NAME + " (.*FROM stdin)");
+  private static final Pattern INSERT = compilePattern("INSERT INTO " + QUALIFIED_NAME + " (.*)");
+  private static final Pattern CREATE_VIEW =
+      compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
   private static final Pattern SESSION_STATEMENT =
-      compile("SET .*|SELECT pg_catalog\\.set_config.*|ALTER .* OWNER TO .*");
+      compilePattern("SET .*|SELECT pg_catalog\\.set_config.*|ALTER .* OWNER TO .*");
+  private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
   private static final int INSERT_BATCH_LENGTH = 1 << 20;
 
   private final Path path;
   private final Client client;
-  private final Map<String, String> schemaByTable = new HashMap<>();
+  private final Map<String, String> schemaByRelation = new HashMap<>();
+  private final Map<String, DumpedTable> definitions = new HashMap<>();
   private final Map<String, List<TableColumn>> tables = new LinkedHashMap<>();
   private final Map<String, List<String>> primaryKeys = new HashMap<>();
   private final Map<String, String> parentByPartition = new HashMap<>();
   private final List<DumpScanner.DumpStatement> copies = new ArrayList<>();
-  private final List<String> views = new ArrayList<>();
+
+  /**
+   * The last definition of each view: pg_dump writes a placeholder first to break a dependency
+   * cycle.
+   */
+  private final Map<String, String> views = new LinkedHashMap<>();
+
   private boolean hasInserts;
 
   DumpImporter(Path path, Client client) {
@@ -93,24 +102,45 @@ final class DumpImporter {
                         table.getValue(),
                         primaryKeys.getOrDefault(table.getKey(), List.of())))
             .collect(Collectors.joining(";\n")));
-    for (String view : views) {
+    createViews();
+    if (hasInserts) {
+      runInserts();
+    }
+    var _ =
+        loader.runLoads(
+            copies.stream()
+                .map(this::createLoad)
+                .filter(load -> hasColumns(load.label()))
+                .toList());
+  }
+
+  /** Repeats the views that fail while others succeed, because a view may read a later one. */
+  private void createViews() {
+    List<String> remaining = new ArrayList<>(views.values());
+    boolean hasProgressed = true;
+    while (hasProgressed) {
+      hasProgressed = remaining.removeIf(view -> findFailure(view).isEmpty());
+    }
+    for (String view : remaining) {
       findFailure(view)
           .ifPresent(
               failure ->
                   reportOmission(view.lines().findFirst().orElseThrow() + " (" + failure + ")"));
     }
-    if (hasInserts) {
-      runInserts();
-    }
-    var _ = loader.runLoads(copies.stream().map(this::createLoad).toList());
+  }
+
+  private boolean hasColumns(String table) {
+    DumpedTable definition = definitions.get(table);
+    return definition == null || !definition.listStoredColumns().isEmpty();
   }
 
   private void collectStatement(DumpScanner.DumpStatement statement) {
     String sql = statement.sql();
-    Matcher matcher = CREATE_TABLE.matcher(sql);
-    if (matcher.matches()) {
-      collectTable(matcher);
-    } else if (matcher.usePattern(PRIMARY_KEY).matches()) {
+    Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
+    Matcher matcher = PRIMARY_KEY.matcher(sql);
+    if (table.isPresent()) {
+      collectTable(table.get());
+    } else if (matcher.matches()) {
       primaryKeys.put(
           unquoteName(matcher.group(2)),
           Pattern.compile(NAME)
@@ -125,55 +155,60 @@ final class DumpImporter {
     } else if (matcher.usePattern(INSERT).matches()) {
       hasInserts = true;
     } else if (matcher.usePattern(CREATE_VIEW).matches()) {
-      views.add("CREATE VIEW " + matcher.group(2) + " " + removeSchemas(matcher.group(3)));
+      String view = unquoteName(matcher.group(2));
+      registerRelation(Objects.requireNonNullElse(matcher.group(1), "public"), view);
+      views.put(view, "CREATE VIEW " + matcher.group(2) + " " + removeSchemas(matcher.group(3)));
     } else if (!matcher.usePattern(SESSION_STATEMENT).matches()) {
       reportOmission(sql);
     }
   }
 
-  private void collectTable(Matcher definition) {
-    String table = unquoteName(definition.group(2));
-    String schema = Objects.requireNonNullElse(definition.group(1), "public");
-    String otherSchema = schemaByTable.put(table, schema);
-    if (otherSchema != null) {
+  private void registerRelation(String schema, String name) {
+    String otherSchema = schemaByRelation.put(name, schema);
+    if (otherSchema != null && !otherSchema.equals(schema)) {
       throw new IllegalArgumentException(
-          "the schemas %s and %s both have a table %s; rename one, or dump one schema with pg_dump --schema"
-              .formatted(otherSchema, schema, table));
+          "the schemas %s and %s both have a table or view %s; rename one, or dump one schema with pg_dump --schema"
+              .formatted(otherSchema, schema, name));
     }
-    if (definition.group(4).contains("INHERITS")) {
-      throw new IllegalArgumentException(
-          "table "
-              + table
-              + " inherits columns, which is not supported; exclude it with pg_dump --exclude-table");
-    }
-    List<TableColumn> columns = new ArrayList<>();
-    for (String element : definition.group(3).strip().split(",\\R    ", -1)) {
-      Matcher column = COLUMN.matcher(element);
-      if (element.startsWith("CONSTRAINT ") || !column.matches()) {
-        reportOmission(table + ": " + element);
-      } else if (column.group(4) != null) {
-        reportOmission(table + ": the generated column " + element);
-      } else {
-        columns.add(convertColumn(table, column));
-      }
-    }
-    tables.put(table, columns);
   }
 
-  private TableColumn convertColumn(String table, Matcher column) {
-    String name = unquoteName(column.group(1));
+  private void collectTable(DumpedTable table) {
+    registerRelation(table.schema(), table.name());
+    definitions.put(table.name(), table);
+    table.constraints().forEach(constraint -> reportOmission(table.name() + ": " + constraint));
+    table.columns().stream()
+        .filter(DumpedTable.Column::isGenerated)
+        .forEach(
+            column -> reportOmission(table.name() + ": the generated column " + column.name()));
+    if (hasColumns(table.name())) {
+      tables.put(
+          table.name(),
+          table.listStoredColumns().stream()
+              .map(column -> convertColumn(table.name(), column))
+              .toList());
+    } else {
+      reportOmission(table.name() + ": a table without columns");
+    }
+  }
+
+  private TableColumn convertColumn(String table, DumpedTable.Column column) {
+    String name = column.name();
+    String collation = column.collation();
+    if (collation != null && !collation.matches("(pg_catalog\\.)?\"(C|POSIX)\"")) {
+      reportOmission("%s.%s: COLLATE %s".formatted(table, name, collation));
+    }
     // Convoy stores every timestamp in microseconds, which holds the values of any lower precision.
-    String type = column.group(2).replaceFirst("^(timestamp|interval)\\(\\d\\)", "$1");
-    if (!type.equals(column.group(2))) {
-      reportOmission("%s.%s: the precision of %s".formatted(table, name, column.group(2)));
+    String type = column.type().replaceFirst("^(timestamp|interval)\\(\\d\\)", "$1");
+    if (!type.equals(column.type())) {
+      reportOmission("%s.%s: the precision of %s".formatted(table, name, column.type()));
     }
 
     if (findFailure("SELECT NULL::" + type).isPresent()) {
       reportOmission("%s.%s: the type %s; the column is text".formatted(table, name, type));
       type = "text";
     }
-    String constraints = column.group(5) == null ? "" : " NOT NULL";
-    String defaultSql = column.group(3);
+    String constraints = column.isNullable() ? "" : " NOT NULL";
+    String defaultSql = column.defaultSql();
     if (defaultSql != null && findFailure("SELECT (" + defaultSql + ")::" + type).isPresent()) {
       reportOmission("%s.%s: DEFAULT %s".formatted(table, name, defaultSql));
     } else if (defaultSql != null) {
@@ -209,25 +244,44 @@ final class DumpImporter {
   private void runInserts() throws IOException, SQLException {
     StringBuilder batch = new StringBuilder();
     String batchPrefix = "";
+    String batchSuffix = "";
     try (DumpScanner scanner = new DumpScanner(path)) {
       for (var statement = scanner.readStatement();
           statement != null;
           statement = scanner.readStatement()) {
         Matcher matcher = INSERT.matcher(statement.sql());
-        if (matcher.matches()) {
-          String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
-          String prefix =
-              "INSERT INTO " + getTargetTable(matcher.group(2)) + " " + parts[0] + " VALUES ";
-          if (!prefix.equals(batchPrefix) || batch.length() > INSERT_BATCH_LENGTH) {
-            client.execute(batch.toString());
-            batch.setLength(0);
-            batchPrefix = prefix;
-          }
-          batch.append(batch.isEmpty() ? prefix : ",").append(parts[parts.length - 1]);
+        if (!matcher.matches() || !hasColumns(unquoteName(matcher.group(2)))) {
+          continue;
         }
+        String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
+        String columnList = parts[0];
+        String rows = parts[parts.length - 1];
+        DumpedTable definition = definitions.get(unquoteName(matcher.group(2)));
+        if (definition != null) {
+          // The target may be a partitioned table whose columns are in another order.
+          columnList =
+              columnList.isBlank() || definition.hasGeneratedColumns()
+                  ? definition.formatColumnList()
+                  : columnList;
+          rows = definition.convertRows(rows);
+        }
+        String prefix =
+            "INSERT INTO " + getTargetTable(matcher.group(2)) + " " + columnList + " VALUES ";
+        String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
+        if (!prefix.equals(batchPrefix)
+            || !suffix.equals(batchSuffix)
+            || batch.length() > INSERT_BATCH_LENGTH) {
+          client.execute(batch + batchSuffix);
+          batch.setLength(0);
+          batchPrefix = prefix;
+          batchSuffix = suffix;
+        }
+        batch
+            .append(batch.isEmpty() ? prefix : ",")
+            .append(rows, 0, rows.length() - suffix.length());
       }
     }
-    client.execute(batch.toString());
+    client.execute(batch + batchSuffix);
   }
 
   /**
@@ -242,13 +296,15 @@ final class DumpImporter {
   }
 
   private String removeSchemas(String sql) {
-    return Pattern.compile("'[^']*+'|" + TABLE)
+    return Pattern.compile("'[^']*+'|" + QUALIFIED_NAME)
         .matcher(sql)
         .replaceAll(
             match ->
                 Matcher.quoteReplacement(
                     match.group(1) != null
-                            && match.group(1).equals(schemaByTable.get(unquoteName(match.group(2))))
+                            && match
+                                .group(1)
+                                .equals(schemaByRelation.get(unquoteName(match.group(2))))
                         ? match.group(2)
                         : match.group()));
   }
@@ -266,15 +322,5 @@ final class DumpImporter {
     String text = description.replaceAll("\\s+", " ");
     System.out.println(
         "left out: " + (text.length() > 200 ? text.substring(0, 200) + "..." : text));
-  }
-
-  private static String unquoteName(String name) {
-    return name.startsWith("\"")
-        ? name.substring(1, name.length() - 1).replace("\"\"", "\"")
-        : name.toLowerCase(Locale.ROOT);
-  }
-
-  private static Pattern compile(String pattern) {
-    return Pattern.compile(pattern, Pattern.DOTALL);
   }
 }

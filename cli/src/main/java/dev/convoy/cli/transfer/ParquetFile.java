@@ -2,13 +2,22 @@ package dev.convoy.cli.transfer;
 
 import dev.hardwood.InputFile;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.SignStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -27,6 +36,16 @@ record ParquetFile(Path path) implements TableFile {
   }
 
   private static final int PROGRESS_ROW_COUNT = 10_000;
+
+  /** PostgreSQL's spelling of a date or timestamp: unlike in ISO 8601, the year has no sign. */
+  private static final DateTimeFormatter DATE_TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .appendValue(ChronoField.YEAR_OF_ERA, 4, 10, SignStyle.NORMAL)
+          .appendPattern("-MM-dd[ HH:mm:ss")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .appendPattern("][x]")
+          .appendText(ChronoField.ERA, Map.of(0L, " BC", 1L, ""))
+          .toFormatter(Locale.ROOT);
 
   /** The SQL type of a column, and the function that returns a non-NULL value as text. */
   private record Conversion(String type, BiFunction<RowReader, Integer, Object> getter) {}
@@ -70,6 +89,8 @@ record ParquetFile(Path path) implements TableFile {
           progress.addBytes(progressBytes);
         }
       }
+    } catch (RuntimeException failure) {
+      throw createUnreadableFile(failure);
     }
   }
 
@@ -80,14 +101,47 @@ record ParquetFile(Path path) implements TableFile {
             "lists, maps and structs are not supported; flatten the file first");
       }
       return file.getFileSchema().getColumns();
+    } catch (RuntimeException failure) {
+      throw createUnreadableFile(failure);
     }
+  }
+
+  /** The reader reports corrupt files and unsupported encodings with unchecked exceptions. */
+  private static IllegalArgumentException createUnreadableFile(RuntimeException failure) {
+    return new IllegalArgumentException(
+        "cannot read the Parquet file: " + failure.getMessage(), failure);
+  }
+
+  private static TemporalAccessor getUtcTimestamp(RowReader rows, int index) {
+    return rows.getTimestamp(index).atOffset(ZoneOffset.UTC);
+  }
+
+  /** DuckDB stores infinity as the largest value of the physical type. */
+  private static Conversion createTemporalConversion(
+      ColumnSchema column, String type, BiFunction<RowReader, Integer, TemporalAccessor> getter) {
+    if (column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY) {
+      throw createUnsupportedType(column, type + " in a byte array");
+    }
+    return new Conversion(
+        type,
+        (rows, index) -> {
+          long infinitySign =
+              switch (column.type()) {
+                case INT32 -> rows.getInt(index) / Integer.MAX_VALUE;
+                case INT64 -> rows.getLong(index) / Long.MAX_VALUE;
+                default -> 0;
+              };
+          return infinitySign == 0
+              ? DATE_TIME_FORMAT.format(getter.apply(rows, index))
+              : infinitySign > 0 ? "infinity" : "-infinity";
+        });
   }
 
   private static Conversion getConversion(ColumnSchema column) {
     return switch (column.logicalType()) {
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
           new Conversion("text", RowReader::getString);
-      case LogicalType.DateType _ -> new Conversion("date", RowReader::getDate);
+      case LogicalType.DateType _ -> createTemporalConversion(column, "date", RowReader::getDate);
       case LogicalType.TimeType _ -> new Conversion("text", RowReader::getTime);
       case LogicalType.UuidType _ -> new Conversion("uuid", RowReader::getUuid);
       case LogicalType.NullType _ -> new Conversion("text", RowReader::getValue);
@@ -97,8 +151,8 @@ record ParquetFile(Path path) implements TableFile {
               (rows, index) -> rows.getDecimal(index).toPlainString());
       case LogicalType.TimestampType timestamp ->
           timestamp.isAdjustedToUTC()
-              ? new Conversion("timestamptz", RowReader::getTimestamp)
-              : new Conversion("timestamp", RowReader::getLocalTimestamp);
+              ? createTemporalConversion(column, "timestamptz", ParquetFile::getUtcTimestamp)
+              : createTemporalConversion(column, "timestamp", RowReader::getLocalTimestamp);
       case LogicalType.IntType integer when !integer.isSigned() ->
           integer.bitWidth() == Long.SIZE
               ? new Conversion(
@@ -116,7 +170,7 @@ record ParquetFile(Path path) implements TableFile {
       case BOOLEAN -> new Conversion("boolean", RowReader::getBoolean);
       case INT32 -> new Conversion("integer", RowReader::getInt);
       case INT64 -> new Conversion("bigint", RowReader::getLong);
-      case INT96 -> new Conversion("timestamptz", RowReader::getTimestamp);
+      case INT96 -> createTemporalConversion(column, "timestamptz", ParquetFile::getUtcTimestamp);
       case FLOAT -> new Conversion("real", RowReader::getFloat);
       case DOUBLE -> new Conversion("double precision", RowReader::getDouble);
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> throw createUnsupportedType(column, "binary");
