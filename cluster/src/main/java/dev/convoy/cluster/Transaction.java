@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,23 @@ public interface Transaction extends AutoCloseable {
 
   void dropView(ViewDescriptor view);
 
-  /** Sets an entry of the key-value area; a null {@code value} removes it. */
+  /**
+   * Sets an entry of the key-value area; a null {@code value} removes it. Implies {@link
+   * #requireUnchangedProperty}.
+   */
   void setProperty(String key, @Nullable String value);
+
+  /**
+   * Makes the commit fail with 40001 if another transaction changes the entry {@code key} after the
+   * current statement's snapshot.
+   */
+  void requireUnchangedProperty(String key);
+
+  /**
+   * Returns the key-value area with this transaction's changes. At every isolation level, it has
+   * the commits that precede the current statement.
+   */
+  Map<String, String> readLatestProperties();
 
   /** Flushes the earlier writes and returns a savepoint id. Savepoints need no release. */
   int createSavepoint();

@@ -79,7 +79,7 @@ class ProtocolTest {
       sendMessage('E', "\0".repeat(5));
     }
     sendMessage('S', "");
-    assertThat(readTranscript()).isEqualTo("12DC12EZ");
+    assertThat(readTranscript()).isEqualTo("12DCEZ");
     sendMessage('Q', " ; \0");
     assertThat(readTranscript()).isEqualTo("IZ");
   }
@@ -93,6 +93,128 @@ class ProtocolTest {
     sendMessage('Q', "SELECT '\u00FF'\0");
     assertThat(readTranscript()).isEqualTo("EZ");
     assertThat(getLastError()).contains("22021");
+  }
+
+  @Test
+  void refusesAZeroByteInText() throws IOException {
+    assertThat(runQuery("CREATE TABLE protocol_texts (a text, b text[])")).isEqualTo("CZ");
+    for (String column : List.of("a", "b")) {
+      sendParse("INSERT INTO protocol_texts (" + column + ") VALUES ($1)");
+      assertThat(runUnnamed("{a\0b}")).isEqualTo("1EZ");
+      assertThat(getLastError()).contains("22021");
+    }
+    for (String row : List.of("a\0\t{}", "a\\0\t{}", "a\\x00\t{}", "a\t{b\\000}")) {
+      for (String encoding : List.of("UTF8", "LATIN1")) {
+        sendMessage('Q', "COPY protocol_texts FROM STDIN (ENCODING " + encoding + ")\0");
+        sendMessage('d', row + "\n");
+        sendMessage('c', "");
+        assertThat(readTranscript()).isEqualTo("GEZ");
+        assertThat(getLastError()).contains("22021");
+      }
+    }
+    for (String value :
+        List.of("E'\\0'", "E'\\x00'", "E'\\U00000000'", "E'\\U0000D800'", "chr(0)")) {
+      assertThat(runQuery("INSERT INTO protocol_texts VALUES (" + value + ")")).isEqualTo("EZ");
+    }
+    assertThat(runQuery("TABLE protocol_texts; DROP TABLE protocol_texts")).isEqualTo("TCCZ");
+  }
+
+  @Test
+  void dropsTheUnnamedStatementAtAFailedParseAndAtAQuery() throws IOException {
+    sendParse("SELECT 1");
+    sendParse("SELEC 2");
+    assertThat(synchronize()).isEqualTo("1EZ");
+    assertThat(runUnnamed()).isEqualTo("EZ");
+    assertThat(getLastError()).contains("26000");
+    sendParse("SELECT 1");
+    assertThat(runQuery("SELECT 2")).isEqualTo("1TDCZ");
+    assertThat(runUnnamed()).isEqualTo("EZ");
+    assertThat(getLastError()).contains("26000");
+  }
+
+  @Test
+  void reportsErrorsOfAnalysisAtParse() throws IOException {
+    sendParse("SELECT * FROM protocol_missing");
+    assertThat(synchronize()).isEqualTo("EZ");
+    assertThat(getLastError()).contains("42P01", "\0P15\0");
+    sendParse("DELETE FROM protocol_missing");
+    assertThat(runUnnamed()).isEqualTo("EZ");
+    assertThat(getLastError()).contains("42P01", "\0P13\0");
+    assertThat(runQuery("BEGIN; SELECT missing")).isEqualTo("CEZ");
+    sendParse("SELECT 1");
+    assertThat(synchronize()).isEqualTo("EZ");
+    assertThat(getLastError()).contains("25P02");
+    sendParse("ROLLBACK");
+    assertThat(runUnnamed()).isEqualTo("12CZ");
+  }
+
+  @Test
+  void checksTheCountAndInfersOneTypeOfParameters() throws IOException {
+    sendParse("SELECT concat($1::int, '|', $1)");
+    assertThat(runUnnamed("01")).isEqualTo("12DCZ");
+    assertThat(getLastValue()).isEqualTo("1|1");
+    assertThat(runUnnamed("1", "2")).isEqualTo("EZ");
+    assertThat(getLastError()).contains("08P01");
+    // The types are oid, name and "char".
+    sendMessage('P', "\0SELECT concat($1 + 1, $2, $3)\0\0\3\0\0\0\32\0\0\0\23\0\0\0\22");
+    assertThat(runUnnamed("4000000000", "n", "c")).isEqualTo("12DCZ");
+    assertThat(getLastValue()).isEqualTo("4000000001nc");
+  }
+
+  @Test
+  void takesTheSnapshotOfAQueryAtBind() throws IOException {
+    assertThat(runQuery("BEGIN; CREATE TABLE protocol_counts (a integer)")).isEqualTo("CCZ");
+    sendParse("SELECT count(*) FROM protocol_counts");
+    sendMessage('B', "early" + "\0".repeat(8));
+    assertThat(runQuery("INSERT INTO protocol_counts VALUES (1)")).isEqualTo("12CZ");
+    sendMessage('E', "early" + "\0".repeat(5));
+    assertThat(synchronize()).isEqualTo("DCZ");
+    assertThat(getLastValue()).isEqualTo("0");
+  }
+
+  @Test
+  void namesThePositionAndTheConstraintOfAnError() throws IOException {
+    assertThat(runQuery("SELECT 1; SELECT 1 2")).isEqualTo("EZ");
+    assertThat(getLastError()).contains("\0P20\0");
+    String create = "CREATE TABLE protocol_keys (a integer PRIMARY KEY); ";
+    assertThat(runQuery(create + "INSERT INTO protocol_keys VALUES (1), (1)")).isEqualTo("CEZ");
+    assertThat(getLastError())
+        .contains("\0nprotocol_keys_pkey\0", "\0tprotocol_keys\0", "\0spublic\0");
+    assertThat(runQuery(create + "INSERT INTO protocol_keys VALUES (NULL)")).isEqualTo("CEZ");
+    assertThat(getLastError()).contains("\0ca\0", "\0tprotocol_keys\0");
+  }
+
+  private void sendParse(String sql) throws IOException {
+    sendMessage('P', "\0" + sql + "\0\0\0");
+  }
+
+  /**
+   * Binds the unnamed statement to the text {@code values}, executes it, and returns the
+   * transcript.
+   */
+  private String runUnnamed(String... values) throws IOException {
+    StringBuilder body = new StringBuilder("\0".repeat(5)).append((char) values.length);
+    for (String value : values) {
+      body.append("\0\0\0").append((char) value.length()).append(value);
+    }
+    sendMessage('B', body + "\0\0");
+    sendMessage('E', "\0".repeat(5));
+    return synchronize();
+  }
+
+  private String runQuery(String sql) throws IOException {
+    sendMessage('Q', sql + "\0");
+    return readTranscript();
+  }
+
+  private String synchronize() throws IOException {
+    sendMessage('S', "");
+    return readTranscript();
+  }
+
+  /** Returns the value of the last DataRow, which has one column. */
+  private String getLastValue() {
+    return new String(lastBodies.get('D'), UTF_8).substring(Short.BYTES + Integer.BYTES);
   }
 
   private Socket openSocket(int nodeId) throws IOException {

@@ -12,6 +12,7 @@ import org.antlr.v4.runtime.CommonTokenStream;
 import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
 
@@ -40,9 +41,9 @@ final class BoundedParser extends PostgresParser {
       try {
         return rule.apply(new BoundedParser(tokens, PredictionMode.LL));
       } catch (ParseCancellationException failure) {
-        throw SyntaxErrors.createFailure(
-            tokens,
-            ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken());
+        Token token =
+            ((RecognitionException) requireNonNull(failure.getCause())).getOffendingToken();
+        throw SyntaxErrors.createFailure(tokens, token).withPosition(token.getStartIndex() + 1);
       }
     }
   }

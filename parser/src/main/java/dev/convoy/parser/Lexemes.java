@@ -32,8 +32,12 @@ final class Lexemes {
 
   /** Returns an identifier or label: unquoted, or with ASCII letters in lower case. */
   static String getName(ParserRuleContext context) {
-    String text = context.getStart().getText();
-    if (context.getStart().getType() == PostgresLexer.QUOTED_IDENTIFIER) {
+    return getTokenName(context.getStart());
+  }
+
+  static String getTokenName(Token token) {
+    String text = token.getText();
+    if (token.getType() == PostgresLexer.QUOTED_IDENTIFIER) {
       return text.substring(1, text.length() - 1).replace("\"\"", "\"");
     }
     char[] characters = text.toCharArray();
@@ -140,6 +144,9 @@ final class Lexemes {
                 });
     if (value.indexOf(0) >= 0) {
       throw createEncodingFailure("0x00");
+    }
+    if (!UTF_8.newEncoder().canEncode(value)) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "invalid Unicode surrogate pair");
     }
     return value;
   }

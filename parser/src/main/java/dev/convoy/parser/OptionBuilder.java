@@ -3,6 +3,8 @@ package dev.convoy.parser;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -54,6 +56,12 @@ final class OptionBuilder {
       return new Option(
           "password",
           context.string() == null ? List.of() : List.of(Lexemes.getString(context.string())));
+    }
+    if (context.IDENTIFIER() != null
+        && !Lexemes.getName(context)
+            .matches("(no)?(login|superuser|inherit|createdb|createrole|replication|bypassrls)")) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "unrecognized role option \"" + Lexemes.getName(context) + "\"");
     }
     return context.IN() != null
         ? new Option("in_role", Lexemes.getNames(context.identifiers()))

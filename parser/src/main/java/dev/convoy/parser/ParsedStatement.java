@@ -1,6 +1,27 @@
 package dev.convoy.parser;
 
 import dev.convoy.parser.syntax.Statement;
+import java.util.Collections;
+import java.util.List;
 
-/** A statement and its text, without the terminating semicolon. */
-public record ParsedStatement(Statement statement, String sql) {}
+/**
+ * A statement and its text, without the terminating semicolon.
+ *
+ * @param parameterNumbers the number of each parameter reference, in the order of the text
+ */
+public record ParsedStatement(
+    Statement statement, String sql, int tokenCount, List<Integer> parameterNumbers) {
+  /** Returns the statement that PREPARE or DECLARE contains, with the text of the whole. */
+  public ParsedStatement withStatement(Statement inner) {
+    return new ParsedStatement(inner, sql, tokenCount, parameterNumbers);
+  }
+
+  /**
+   * Returns the highest parameter number. The parameters in PREPARE belong to the inner statement.
+   */
+  public int getParameterCount() {
+    return statement instanceof Statement.Prepare || parameterNumbers.isEmpty()
+        ? 0
+        : Collections.max(parameterNumbers);
+  }
+}

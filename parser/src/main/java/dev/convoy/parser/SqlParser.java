@@ -7,7 +7,9 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
 
 /**
@@ -31,9 +33,38 @@ public final class SqlParser {
           BoundedParser.parse(tokens, PostgresParser::singleStatement).statement();
       statements.add(
           new ParsedStatement(
-              new StatementBuilder().visit(context), Lexemes.getSourceText(context)));
+              new StatementBuilder().visit(context),
+              Lexemes.getSourceText(context),
+              tokens.size(),
+              listParameterNumbers(tokens)));
     }
     return statements;
+  }
+
+  private static List<Integer> listParameterNumbers(List<CommonToken> tokens) {
+    return tokens.stream()
+        .filter(token -> token.getType() == PostgresParser.PARAMETER)
+        .map(token -> Lexemes.parseInteger(token.getText().substring(1)))
+        .toList();
+  }
+
+  /**
+   * Returns the character position, from 1, at which the valid text {@code sql} has the dotted name
+   * {@code name}; 0 unless there is exactly one.
+   */
+  public static int findNamePosition(String sql, String name) {
+    List<String> words = List.of(name.splitWithDelimiters("\\.", -1));
+    StatementTokenizer tokenizer = new StatementTokenizer(sql);
+    List<CommonToken> tokens =
+        Stream.generate(tokenizer::readStatement)
+            .takeWhile(statement -> !statement.isEmpty())
+            .flatMap(List::stream)
+            .toList();
+    List<String> names = tokens.stream().map(Lexemes::getTokenName).toList();
+    int index = Collections.indexOfSubList(names, words);
+    return index < 0 || index != Collections.lastIndexOfSubList(names, words)
+        ? 0
+        : tokens.get(index).getStartIndex() + 1;
   }
 
   /** Parses text that holds exactly one query, such as the definition of a view. */

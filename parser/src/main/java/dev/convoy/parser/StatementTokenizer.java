@@ -61,6 +61,10 @@ final class StatementTokenizer {
       skipBlockComment();
       token = (CommonToken) lexer.nextToken();
     }
+    if (token.getType() == PostgresLexer.UNSUPPORTED_QUOTE) {
+      throw SqlException.createUnsupported(
+          token.getText().contains("&") ? "a Unicode escape with U&" : "a bit string");
+    }
     if (token.getType() == PostgresLexer.DOLLAR_STRING) {
       int[] delimiter = token.getText().codePoints().toArray();
       while (!skipIfPresent(delimiter)) {

@@ -50,6 +50,8 @@ final class SyntaxErrors {
           Map.entry("[ [", "a multidimensional array"),
           Map.entry("= >", "a named argument"),
           Map.entry("CURSOR WITH", "a cursor WITH HOLD"),
+          Map.entry("BINARY", "a BINARY cursor"),
+          Map.entry("INSENSITIVE", "an INSENSITIVE cursor"),
           Map.entry("SCROLL", "a SCROLL cursor"));
 
   private SyntaxErrors() {}

@@ -9,6 +9,7 @@ public final class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final SqlState state;
+  private int position;
 
   public SqlException(SqlState state, String message) {
     this(state, message, null);
@@ -39,6 +40,18 @@ public final class SqlException extends RuntimeException {
       }
     }
     return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure, failure);
+  }
+
+  /** Returns a copy that points at the character {@code newPosition}, from 1, of the SQL text. */
+  public SqlException withPosition(int newPosition) {
+    SqlException copy = new SqlException(state, getMessage(), getCause());
+    copy.position = newPosition;
+    return copy;
+  }
+
+  /** Returns the position in the SQL text, or 0 if it is unknown. */
+  public int getPosition() {
+    return position;
   }
 
   public SqlState getState() {

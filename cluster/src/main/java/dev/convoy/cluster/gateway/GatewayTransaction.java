@@ -14,6 +14,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -205,7 +206,20 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void setProperty(String key, @Nullable String value) {
+    requireUnchangedProperty(key);
     changeSchema(new SchemaChange.SetProperty(key, value));
+  }
+
+  @Override
+  public void requireUnchangedProperty(String key) {
+    changeSchema(new SchemaChange.RequireProperty(key, getSchema().properties().get(key)));
+  }
+
+  @Override
+  public Map<String, String> readLatestProperties() {
+    ClusterView latest = repeatableView == null ? getView() : Futures.await(gateway.readView());
+    return Collections.unmodifiableMap(
+        latest.catalog().schema().applyChanges(schemaChanges).properties());
   }
 
   private void changeSchema(SchemaChange change) {

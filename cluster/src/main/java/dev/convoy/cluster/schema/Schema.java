@@ -7,6 +7,7 @@ import dev.convoy.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -74,6 +75,13 @@ public record Schema(
       }
       case SchemaChange.SetProperty(String key, String value) ->
           properties.compute(key, (_, _) -> value);
+      case SchemaChange.RequireProperty(String key, String value) -> {
+        if (!Objects.equals(properties.get(key), value)) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to a concurrent change of \"" + key + "\"");
+        }
+      }
     }
   }
 

@@ -19,4 +19,9 @@ public sealed interface SchemaChange {
   record DropView(ViewDescriptor view) implements SchemaChange {}
 
   record SetProperty(String key, @Nullable String value) implements SchemaChange {}
+
+  /**
+   * Fails unless the property {@code key} has {@code value}, where null means that it is absent.
+   */
+  record RequireProperty(String key, @Nullable String value) implements SchemaChange {}
 }

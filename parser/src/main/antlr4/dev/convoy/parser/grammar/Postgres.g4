@@ -385,6 +385,8 @@ NUMBER: (DIGIT+ ('.' DIGIT*)? | '.' DIGIT+) ('E' [+-]? DIGIT+)?;
 PARAMETER: '$' DIGIT+;
 STRING: QUOTED_TEXT (CONTINUATION QUOTED_TEXT)*;
 ESCAPE_STRING: 'E\'' (~['\\] | '\\' . | '\'\'')* '\'';
+// The start of a Unicode escape string or identifier, or of a bit string, which StatementTokenizer refuses.
+UNSUPPORTED_QUOTE: 'U&' ['"] | [BX] '\'';
 // Only the opening delimiters; StatementTokenizer finds the closing ones.
 DOLLAR_STRING: '$' (LETTER (LETTER | DIGIT)*)? '$';
 BLOCK_COMMENT: '/*';

@@ -183,7 +183,7 @@ final class ClientConnection {
   private void sendFatalError(SqlException error) {
     try {
       MessageWriter writer = new MessageWriter(socket.getOutputStream());
-      writer.writeError("FATAL", error);
+      writer.writeError("FATAL", error, null);
       writer.flush();
     } catch (IOException failure) {
       LOGGER.debug(

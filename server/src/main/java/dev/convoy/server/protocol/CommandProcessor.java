@@ -18,11 +18,7 @@ import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.format.BinaryFormat;
-import dev.convoy.types.format.PostgresTypes;
-import dev.convoy.types.format.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
@@ -33,6 +29,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +46,15 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     void run() throws IOException;
   }
 
+  /**
+   * A Parse message whose names are not resolved yet, because the execution that follows it does
+   * that anyway.
+   *
+   * @param replyPosition the position of its ParseComplete, which an error in a name or type
+   *     replaces
+   */
+  private record PendingParse(String name, PreparedQuery query, String sql, long replyPosition) {}
+
   private final Socket socket;
   private final MessageReader reader;
   private final DisconnectWatcher disconnectWatcher;
@@ -56,6 +62,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final Session session;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
+  private @Nullable PendingParse pendingParse;
+  // The text of the current Query or Parse message.
+  private @Nullable String currentSql;
 
   CommandProcessor(
       Socket socket,
@@ -119,6 +128,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void processMessage(Message message) throws IOException {
+    if (pendingParse != null
+        && "BDE".indexOf(message.getType()) < 0
+        && !tryCommand(this::analyzePendingParse)
+        && message.getType() != 'S') {
+      isSkippingToSync = true;
+      return;
+    }
     switch (message.getType()) {
       case 'Q' -> {
         var _ = tryCommand(() -> runSimpleQuery(message.readString()));
@@ -145,12 +161,43 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       if (!(failure instanceof SqlException)) {
         LOGGER.error("Internal error in a session", failure);
       }
+      SqlException error = SqlException.from(failure);
+      failPendingParse(error);
       session.handleFailure();
-      writer.writeError("ERROR", SqlException.from(failure));
+      writer.writeError("ERROR", error, currentSql);
       writer.flush();
       reader.skipCopyRemainder();
       return false;
+    } finally {
+      currentSql = null;
     }
+  }
+
+  private void analyzePendingParseUnless(PreparedQuery usedQuery) {
+    if (pendingParse != null && pendingParse.query() != usedQuery) {
+      analyzePendingParse();
+    }
+  }
+
+  private void analyzePendingParse() {
+    if (pendingParse != null) {
+      var _ = session.describeQuery(pendingParse.query());
+      pendingParse = null;
+    }
+  }
+
+  /**
+   * Makes an error of analysis (class 42, except for privileges) the reply to the pending Parse.
+   */
+  private void failPendingParse(SqlException error) {
+    if (pendingParse != null
+        && error.getState().getCode().startsWith("42")
+        && error.getState() != SqlState.INSUFFICIENT_PRIVILEGE) {
+      writer.discardMessagesAfter(pendingParse.replyPosition());
+      session.getObjects().removePreparedQuery(pendingParse.name());
+      currentSql = pendingParse.sql();
+    }
+    pendingParse = null;
   }
 
   private void synchronize() throws IOException {
@@ -167,6 +214,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void runSimpleQuery(String sql) throws IOException {
+    currentSql = sql;
+    session.getObjects().removePreparedQuery("");
     List<ParsedStatement> statements = session.parseStatements(sql);
     if (statements.isEmpty()) {
       writer.writeEmpty('I');
@@ -183,61 +232,88 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
   }
 
-  private void parseQuery(Message message) {
+  private void parseQuery(Message message) throws IOException {
     String name = message.readString();
-    List<ParsedStatement> statements = session.parseStatements(message.readString());
+    if (name.isEmpty()) {
+      session.getObjects().removePreparedQuery(name);
+    }
+    String sql = message.readString();
+    currentSql = sql;
+    List<ParsedStatement> statements = session.parseStatements(sql);
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
-    List<SqlType> types = new ArrayList<>();
-    for (int count = message.readUnsignedShort(); count > 0; count--) {
-      types.add(PostgresTypes.getType(message.readInt()));
+    List<Integer> oids =
+        Stream.generate(message::readInt).limit(message.readUnsignedShort()).toList();
+    PreparedQuery query =
+        new PreparedQuery(
+            statements.isEmpty() ? null : statements.getFirst(),
+            oids.stream().map(ParameterDecoder::getType).toList(),
+            oids);
+    session.checkAllowed(query);
+    boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(reader.peekType()) >= 0;
+    if (query.isAnalyzedAtParse() && !isAnalysisDeferred) {
+      var _ = session.describeQuery(query);
     }
-    session
-        .getObjects()
-        .addPreparedQuery(
-            name, new PreparedQuery(statements.isEmpty() ? null : statements.getFirst(), types));
+    session.getObjects().addPreparedQuery(name, query);
+    if (isAnalysisDeferred) {
+      pendingParse = new PendingParse(name, query, sql, writer.getPosition());
+    }
     writer.writeEmpty('1');
   }
 
   private void bindPortal(Message message) {
     String portalName = message.readString();
     PreparedQuery query = session.getObjects().getPreparedQuery(message.readString());
-    List<Boolean> formats = message.readFormats();
-    List<Constant> parameters = new ArrayList<>();
-    for (boolean isBinary : Message.expandFormats(formats, message.readUnsignedShort())) {
-      int length = message.readInt();
-      parameters.add(
-          decodeParameter(
-              query, parameters.size(), length == -1 ? null : message.readBytes(length), isBinary));
+    analyzePendingParseUnless(query);
+    session.checkAllowed(query);
+    Portal portal;
+    try {
+      portal = new Portal(query, readParameters(message, query), message.readFormats());
+      session.getObjects().addPortal(portalName, portal);
+    } catch (SqlException failure) {
+      analyzePendingParse();
+      throw failure;
     }
-    if (parameters.size() < query.getParameterTypes().size()) {
-      throw new SqlException(
-          SqlState.PROTOCOL_VIOLATION,
-          "bind message supplies %d parameters, but the prepared statement requires %d"
-              .formatted(parameters.size(), query.getParameterTypes().size()));
+    ParsedStatement parsed = query.getParsed();
+    if (parsed != null && parsed.statement() instanceof Statement.Select) {
+      // A query takes its snapshot now. It starts to run with the first Execute.
+      var _ = session.startPortal(portal, Successor.UNKNOWN);
+      pendingParse = null;
     }
-    session
-        .getObjects()
-        .addPortal(portalName, new Portal(query, parameters, message.readFormats()));
     writer.writeEmpty('2');
   }
 
-  private Constant decodeParameter(
-      PreparedQuery query, int index, byte @Nullable [] bytes, boolean isBinary) {
-    if (bytes != null && isBinary && query.getParameterType(index).kind() == TypeKind.UNKNOWN) {
+  private List<Constant> readParameters(Message message, PreparedQuery query) {
+    List<Boolean> formats =
+        Message.expandFormats(message.readFormats(), message.readUnsignedShort());
+    if (formats.size() != query.getParameterCount()) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the prepared statement requires %d"
+              .formatted(formats.size(), query.getParameterCount()));
+    }
+    if (query.hasRepeatedUntypedParameter()) {
       var _ = session.describeQuery(query);
     }
-    SqlType type = query.getParameterType(index);
-    if (bytes == null) {
-      return new Constant(type, null);
+    List<Constant> parameters = new ArrayList<>();
+    for (boolean isBinary : formats) {
+      int length = message.readInt();
+      if (length != -1
+          && isBinary
+          && query.getParameterType(parameters.size()).kind() == TypeKind.UNKNOWN) {
+        var _ = session.describeQuery(query);
+      }
+      parameters.add(
+          ParameterDecoder.decodeValue(
+              query,
+              parameters.size(),
+              length == -1 ? null : message.readBytes(length),
+              isBinary,
+              session.getFormatContext()));
     }
-    return new Constant(
-        type,
-        isBinary
-            ? BinaryFormat.parse(type, bytes)
-            : TextFormat.parse(type, Message.decodeText(bytes), session.getFormatContext()));
+    return parameters;
   }
 
   private void describeObject(Message message) {
@@ -245,10 +321,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     List<Boolean> formats = List.of();
     if (message.readCharacter() == 'S') {
       PreparedQuery query = session.getObjects().getPreparedQuery(message.readString());
+      analyzePendingParseUnless(query);
       columns = session.describeQuery(query);
-      writer.writeParameterDescription(query.getParameterTypes());
+      pendingParse = null;
+      writer.writeParameterDescription(query);
     } else {
       Portal portal = session.getObjects().getPortal(message.readString());
+      analyzePendingParseUnless(portal.getQuery());
       columns = session.describePortal(portal);
       formats = portal.getBinaryColumns();
     }
@@ -262,6 +341,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private void executePortal(Message message) throws IOException {
     Portal portal = session.getObjects().getPortal(message.readString());
     int maxRowCount = message.readInt();
+    analyzePendingParseUnless(portal.getQuery());
     ParsedStatement parsed = portal.getQuery().getParsed();
     if (parsed == null) {
       writer.writeEmpty('I');
@@ -277,6 +357,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
               default -> Successor.UNKNOWN;
             };
     runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
+    pendingParse = null;
   }
 
   private void runPortal(

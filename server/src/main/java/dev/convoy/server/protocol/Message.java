@@ -1,11 +1,9 @@
 package dev.convoy.server.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.format.Strings;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -85,14 +83,7 @@ final class Message {
   }
 
   static String decodeText(byte[] bytes) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException exception) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "invalid byte sequence for encoding \"UTF8\"",
-          exception);
-    }
+    return Strings.decode(bytes, 0, bytes.length);
   }
 
   private ByteBuffer require(int byteCount) {

@@ -15,7 +15,10 @@ import dev.convoy.types.vector.FlatVector;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Buffers and sends the messages of the server. */
 final class MessageWriter {
@@ -24,6 +27,7 @@ final class MessageWriter {
 
   private final OutputStream output;
   private ByteWriter buffer = new ByteWriter();
+  private long sentByteCount;
 
   MessageWriter(OutputStream output) {
     this.output = output;
@@ -46,6 +50,19 @@ final class MessageWriter {
   void sendMessagesOf(MessageWriter other) throws IOException {
     sendBuffer(buffer);
     sendBuffer(other.buffer);
+  }
+
+  /** Returns the number of bytes written so far. */
+  long getPosition() {
+    return sentByteCount + buffer.getSize();
+  }
+
+  /** Discards the messages after {@code position}, unless one of them has been sent. */
+  void discardMessagesAfter(long position) {
+    if (position >= sentByteCount) {
+      buffer.clear();
+      buffer.extend((int) (position - sentByteCount));
+    }
   }
 
   /** Writes a message without a body. */
@@ -99,19 +116,22 @@ final class MessageWriter {
     endMessage(start);
   }
 
-  /** {@code severity} is ERROR or FATAL. */
-  void writeError(String severity, SqlException error) {
-    writeReport('E', severity, error.getState(), error.getMessage());
+  /** {@code severity} is ERROR or FATAL. {@code sql} is the text that a position refers to. */
+  void writeError(String severity, SqlException error, @Nullable String sql) {
+    writeReport(
+        'E', severity, error.getState(), error.getMessage(), ErrorFields.createFields(error, sql));
   }
 
   void writeNotice(String severity, SqlState state, String message) {
-    writeReport('N', severity, state, message);
+    writeReport('N', severity, state, message, Map.of());
   }
 
-  void writeParameterDescription(List<SqlType> types) {
+  void writeParameterDescription(PreparedQuery query) {
     int start = startMessage('t');
-    writeShort(types.size());
-    types.forEach(type -> writeInt(PostgresTypes.getOid(type)));
+    writeShort(query.getParameterCount());
+    IntStream.range(0, query.getParameterCount())
+        .map(query::getParameterOid)
+        .forEach(this::writeInt);
     endMessage(start);
   }
 
@@ -174,26 +194,25 @@ final class MessageWriter {
   }
 
   private RuntimeException discardMessage(int lengthOffset, RuntimeException failure) {
-    buffer.clear();
-    buffer.extend(lengthOffset - 1);
+    discardMessagesAfter(sentByteCount + lengthOffset - 1);
     return failure;
   }
 
   private void sendBuffer(ByteWriter messages) throws IOException {
     output.write(messages.getBuffer(), 0, messages.getSize());
     output.flush();
+    sentByteCount += messages.getSize();
     messages.clear();
   }
 
-  private void writeReport(char type, String severity, SqlState state, String message) {
+  private void writeReport(
+      char type, String severity, SqlState state, String message, Map<String, String> fields) {
     int start = startMessage(type);
     writeString("S" + severity);
     writeString("V" + severity);
     writeString("C" + state.getCode());
     writeString("M" + message);
-    if (message.equals(PreparedQuery.RESULT_TYPE_CHANGED)) {
-      writeString("RRevalidateCachedQuery");
-    }
+    fields.forEach((fieldType, value) -> writeString(fieldType + value));
     buffer.writeByte(0);
     endMessage(start);
   }

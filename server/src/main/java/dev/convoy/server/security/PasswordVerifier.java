@@ -2,12 +2,14 @@ package dev.convoy.server.security;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
 
 /** What the server keeps of a SCRAM-SHA-256 password (RFC 5802). */
 public record PasswordVerifier(
@@ -15,6 +17,7 @@ public record PasswordVerifier(
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
   static final int ITERATION_COUNT = 4096;
   static final int SALT_BYTES = 16;
+  private static final int KEY_BITS = 256;
 
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final String BASE64 = "([A-Za-z0-9+/]+=*)";
@@ -57,13 +60,20 @@ public record PasswordVerifier(
   }
 
   private static PasswordVerifier derive(String password, byte[] salt, int iterationCount) {
-    byte[] salted =
-        ScramFunctions.saltedPassword(
-            MECHANISM,
-            StringPreparation.POSTGRESQL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterationCount);
+    byte[] salted;
+    try {
+      salted =
+          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+              .generateSecret(
+                  new PBEKeySpec(
+                      SaslPrep.preparePassword(password).toCharArray(),
+                      salt,
+                      iterationCount,
+                      KEY_BITS))
+              .getEncoded();
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException("could not derive a SCRAM key", failure);
+    }
     return new PasswordVerifier(
         iterationCount,
         salt,

@@ -32,8 +32,22 @@ public record Role(
   private static final String KEY_PREFIX = "role/";
 
   public static Optional<Role> find(Snapshot snapshot, String name) {
-    return snapshot
-        .findProperty(KEY_PREFIX + name)
+    return decodeOrDefault(snapshot.findProperty(KEY_PREFIX + name), name);
+  }
+
+  /** Returns the newest definition, even if the snapshot of {@code transaction} is older. */
+  public static Optional<Role> findLatest(Transaction transaction, String name) {
+    return decodeOrDefault(
+        Optional.ofNullable(transaction.readLatestProperties().get(KEY_PREFIX + name)), name);
+  }
+
+  /** Makes {@code transaction} fail with 40001 if another one changes or drops this role. */
+  public void requireUnchanged(Transaction transaction) {
+    transaction.requireUnchangedProperty(KEY_PREFIX + name);
+  }
+
+  private static Optional<Role> decodeOrDefault(Optional<String> property, String name) {
+    return property
         .map(Role::decode)
         .or(() -> Optional.of(ADMINISTRATOR).filter(role -> role.name().equals(name)));
   }

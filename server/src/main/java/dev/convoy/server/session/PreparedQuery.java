@@ -1,12 +1,17 @@
 package dev.convoy.server.session;
 
 import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, which is bound anew at each execution. */
@@ -14,17 +19,66 @@ public final class PreparedQuery {
   /** Drivers prepare a statement again when they get this error. */
   public static final String RESULT_TYPE_CHANGED = "cached plan must not change result type";
 
+  private static final int UNKNOWN_OID = PostgresTypes.getOid(SqlType.UNKNOWN);
+
   private final @Nullable ParsedStatement parsed;
+  private final List<Integer> declaredOids;
+  private final int parameterCount;
   private List<SqlType> parameterTypes;
   private @Nullable List<SqlType> describedTypes;
 
   /**
    * {@code parsed} is null for an empty query. A parameter type is UNKNOWN or missing if it is to
-   * be inferred.
+   * be inferred. {@code declaredOids} are the types as a Parse message gives them.
    */
-  public PreparedQuery(@Nullable ParsedStatement parsed, List<SqlType> parameterTypes) {
+  public PreparedQuery(
+      @Nullable ParsedStatement parsed, List<SqlType> parameterTypes, List<Integer> declaredOids) {
     this.parsed = parsed;
     this.parameterTypes = parameterTypes;
+    this.declaredOids = declaredOids;
+    parameterCount =
+        Math.max(parameterTypes.size(), parsed == null ? 0 : parsed.getParameterCount());
+  }
+
+  public PreparedQuery(ParsedStatement parsed, List<SqlType> parameterTypes) {
+    this(parsed, parameterTypes, List.of());
+  }
+
+  public int getParameterCount() {
+    return parameterCount;
+  }
+
+  /** Returns the declared OID, or else that of the inferred type. */
+  public int getParameterOid(int index) {
+    int oid = index < declaredOids.size() ? declaredOids.get(index) : 0;
+    return oid == 0 || oid == UNKNOWN_OID ? PostgresTypes.getOid(getParameterType(index)) : oid;
+  }
+
+  /** Returns whether a parameter without a type has several references, which must agree on one. */
+  public boolean hasRepeatedUntypedParameter() {
+    Set<Integer> seenNumbers = new HashSet<>();
+    return parsed != null
+        && parsed.parameterNumbers().stream()
+            .anyMatch(
+                number ->
+                    number > 0
+                        && getParameterType(number - 1).kind() == TypeKind.UNKNOWN
+                        && !seenNumbers.add(number));
+  }
+
+  /** Returns whether PostgreSQL resolves the statement's names when it is prepared. */
+  public boolean isAnalyzedAtParse() {
+    return parsed != null
+        && switch (parsed.statement()) {
+          case Statement.Select _,
+              Statement.Insert _,
+              Statement.Update _,
+              Statement.Delete _,
+              Statement.Explain _,
+              Statement.DeclareCursor _ ->
+              true;
+          default -> false;
+        };
   }
 
   public @Nullable ParsedStatement getParsed() {

@@ -112,7 +112,13 @@ public final class Session implements AutoCloseable {
     try {
       return callInCommand(() -> SqlParser.parseStatements(sql));
     } catch (RuntimeException | VirtualMachineError failure) {
-      throw failTrace(activity.startTrace(hidePasswords(sql)), failure);
+      SqlException exception = SqlException.from(failure);
+      String loggedSql = PasswordRedaction.redactUnparsedText(sql);
+      var _ =
+          failTrace(
+              activity.startTrace(loggedSql),
+              loggedSql.equals(sql) ? exception : PasswordRedaction.redactFailure(exception));
+      throw exception;
     }
   }
 
@@ -144,14 +150,21 @@ public final class Session implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Raises 25P02 if the transaction has failed and {@code query} does not end that state. */
+  public void checkAllowed(PreparedQuery query) {
+    ParsedStatement parsed = query.getParsed();
+    if (parsed != null
+        && !(parsed.statement() instanceof Statement.Commit
+            || parsed.statement() instanceof Statement.Rollback
+            || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
+      transactions.checkNotFailed();
+    }
+  }
+
   /** Runs the statement of {@code portal} up to its first row, unless that has been done. */
   public StatementResult startPortal(Portal portal, Successor successor) {
     ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
-    if (!(parsed.statement() instanceof Statement.Commit
-        || parsed.statement() instanceof Statement.Rollback
-        || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
-      transactions.checkNotFailed();
-    }
+    checkAllowed(portal.getQuery());
     StatementResult result = portal.getResult();
     if (result == null) {
       result = runTraced(parsed, portal.getParameters(), successor);
@@ -197,11 +210,7 @@ public final class Session implements AutoCloseable {
 
   private StatementResult runTraced(
       ParsedStatement parsed, List<Constant> parameters, Successor successor) {
-    boolean mayHavePassword =
-        parsed.statement() instanceof Statement.CreateRole
-            || parsed.statement() instanceof Statement.AlterRole;
-    StatementTrace trace =
-        activity.startTrace(mayHavePassword ? hidePasswords(parsed.sql()) : parsed.sql());
+    StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
     StatementResult result;
     try {
       transactions.startStatement(SessionActivity.toMicroseconds(trace.getStartTime()));
@@ -233,10 +242,6 @@ public final class Session implements AutoCloseable {
     trace.setFailure(exception);
     activity.finishTrace(trace);
     return exception;
-  }
-
-  private static String hidePasswords(String sql) {
-    return sql.replaceFirst("(?is)\\b(password)\\b.*", "$1 ...");
   }
 
   private StatementResult runStatement(
@@ -276,13 +281,13 @@ public final class Session implements AutoCloseable {
       case Statement.Discard(String target) ->
           runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
       case Statement.Prepare prepare ->
-          runCommand("PREPARE", () -> prepareStatement(prepare, parsed.sql()));
+          runCommand("PREPARE", () -> prepareStatement(prepare, parsed));
       case Statement.Execute execute ->
           dataRunner.runBindable(
               getPreparedStatement(execute), evaluateArguments(execute), trace, successor);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.DeclareCursor declare ->
-          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed.sql(), parameters));
+          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed, parameters));
       case Statement.Fetch fetch -> fetchRows(fetch);
       case Statement.CloseCursor close ->
           runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
@@ -355,10 +360,10 @@ public final class Session implements AutoCloseable {
     return dataRunner.withBinder(action);
   }
 
-  private void prepareStatement(Statement.Prepare prepare, String sql) {
+  private void prepareStatement(Statement.Prepare prepare, ParsedStatement parsed) {
     PreparedQuery query =
         new PreparedQuery(
-            new ParsedStatement(prepare.statement(), sql),
+            parsed.withStatement(prepare.statement()),
             prepare.parameterTypes().stream().map(Binder::resolveType).toList());
     var _ = describeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
@@ -398,11 +403,11 @@ public final class Session implements AutoCloseable {
   }
 
   private void declareCursor(
-      Statement.DeclareCursor declare, String sql, List<Constant> parameters) {
+      Statement.DeclareCursor declare, ParsedStatement parsed, List<Constant> parameters) {
     transactions.checkInBlock("DECLARE CURSOR");
     Portal cursor =
         new Portal(
-            new PreparedQuery(new ParsedStatement(declare.query(), sql), List.of()),
+            new PreparedQuery(parsed.withStatement(declare.query()), List.of()),
             parameters,
             List.of());
     objects.addPortal(declare.name(), cursor);

@@ -144,10 +144,12 @@ public record RoleWriter(StatementContext context) {
   }
 
   private void checkSuperuser() {
-    if (!context.getSystemContext().getRole().isSuperuser()) {
+    Role role = context.getSystemContext().getRole();
+    if (!role.isSuperuser()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may manage roles");
     }
+    role.requireUnchanged(context.transaction());
   }
 
   private static void checkNotAdministrator(Role role) {

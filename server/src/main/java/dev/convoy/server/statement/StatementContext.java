@@ -35,6 +35,7 @@ public record StatementContext(
     return new SystemContext(
         node.nodeId(),
         node.cluster(),
+        transaction,
         snapshot,
         node.queryLog(),
         node.sessions(),

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The tables of the schema {@code convoy}. */
 final class ConvoyTables {
@@ -34,12 +35,7 @@ final class ConvoyTables {
   static List<VirtualTable<?>> createTables() {
     return List.of(
         createTraceTable("last_query", ConvoyTables::getLastQuery),
-        createTraceTable(
-            "query_log",
-            context ->
-                context.queryLog().getTraces().stream()
-                    .filter(trace -> context.canMonitor(trace.getUserName()))
-                    .toList()),
+        createTraceTable("query_log", ConvoyTables::listRecentStatements),
         createNodeTable(),
         new VirtualTable<>(SCHEMA, "shards", context -> context.cluster().getStatus().shards())
             .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
@@ -56,6 +52,13 @@ final class ConvoyTables {
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)
             .addColumn("definition", TEXT, Definition::sql));
+  }
+
+  private static List<StatementTrace> listRecentStatements(SystemContext context) {
+    Predicate<String> isVisible = context.createUserFilter();
+    return context.queryLog().getTraces().stream()
+        .filter(trace -> isVisible.test(trace.getUserName()))
+        .toList();
   }
 
   private static List<StatementTrace> getLastQuery(SystemContext context) {

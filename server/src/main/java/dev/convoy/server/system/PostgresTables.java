@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -310,8 +311,9 @@ final class PostgresTables {
   }
 
   private static List<SessionStatus> listSessions(SystemContext context) {
+    Predicate<String> isVisible = context.createUserFilter();
     return context.sessions().listSessions(context.cluster().getStatus()).stream()
-        .filter(session -> context.canMonitor(session.userName()))
+        .filter(session -> isVisible.test(session.userName()))
         .toList();
   }
 

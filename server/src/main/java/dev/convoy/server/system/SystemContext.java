@@ -2,6 +2,7 @@ package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
@@ -10,11 +11,13 @@ import dev.convoy.server.security.Role;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.function.Predicate;
 
 /** What the system tables and functions of one statement are computed from. */
 public record SystemContext(
     int nodeId,
     Cluster cluster,
+    Transaction transaction,
     Snapshot snapshot,
     QueryLog queryLog,
     SessionRegistry sessions,
@@ -25,7 +28,7 @@ public record SystemContext(
 
   /** Returns the current definition of the session's role. Raises 28000 if it has been dropped. */
   public Role getRole() {
-    return Role.find(snapshot, session.getUserName())
+    return Role.findLatest(transaction, session.getUserName())
         .orElseThrow(
             () ->
                 new SqlException(
@@ -33,8 +36,8 @@ public record SystemContext(
                     "role \"" + session.getUserName() + "\" does not exist"));
   }
 
-  /** Returns whether the session may see the statements of {@code userName}. */
-  boolean canMonitor(String userName) {
-    return userName.equals(session.getUserName()) || getRole().isSuperuser();
+  /** Returns the test of whether the session may see the statements of a user. */
+  Predicate<String> createUserFilter() {
+    return getRole().isSuperuser() ? _ -> true : session.getUserName()::equals;
   }
 }

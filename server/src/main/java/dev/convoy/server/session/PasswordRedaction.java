@@ -1,0 +1,39 @@
+package dev.convoy.server.session;
+
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.types.SqlException;
+import java.util.regex.Pattern;
+
+/**
+ * Removes passwords from the statements and errors that other sessions and the status page can see.
+ */
+final class PasswordRedaction {
+  private static final Pattern AFTER_KEYWORD = Pattern.compile("(?is)\\b(password)\\b.*");
+  // A mistyped statement can have its password anywhere after the role's name.
+  private static final Pattern AFTER_ROLE_NAME =
+      Pattern.compile(
+          "(?is)\\b(password|(?:role|user|group(?!\\s+by\\b))\\s+(?:\"[^\"]*\"|\\w++)?).*");
+
+  private PasswordRedaction() {}
+
+  static String redactStatement(ParsedStatement parsed) {
+    Statement statement =
+        parsed.statement() instanceof Statement.Explain explain
+            ? explain.statement()
+            : parsed.statement();
+    return statement instanceof Statement.Bindable
+        ? parsed.sql()
+        : AFTER_KEYWORD.matcher(parsed.sql()).replaceFirst("$1 ...");
+  }
+
+  static String redactUnparsedText(String sql) {
+    return AFTER_ROLE_NAME.matcher(sql).replaceFirst("$1 ...");
+  }
+
+  /** Returns {@code failure} without its message, which may quote the redacted text. */
+  static SqlException redactFailure(SqlException failure) {
+    return new SqlException(
+        failure.getState(), "the message is not logged, because it may contain a password");
+  }
+}
