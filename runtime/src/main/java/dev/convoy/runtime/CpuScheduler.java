@@ -2,16 +2,31 @@ package dev.convoy.runtime;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
-/** Grants CPU permits to waiting threads, lowest deadline first. */
+/**
+ * Grants CPU permits to waiting threads. Foreground tasks precede background tasks, which together
+ * keep a fixed share of the CPU however many they are. In each queue the lowest deadline is first.
+ */
 final class CpuScheduler {
+  static final long TIME_SLICE_NANOS = 2_000_000;
+  // While both queues have tasks, the foreground gets this many times the CPU of the background.
+  private static final int FOREGROUND_WEIGHT = 9;
+
+  private static final long MAX_BACKGROUND_DEBT_NANOS = 100_000_000;
   private static final long STALL_NANOS = 15_000_000;
   private static final int MAX_EXTRA_PERMIT_COUNT = 2;
+  private static final Comparator<Waiter> ORDER =
+      Comparator.<Waiter>comparingLong(waiter -> waiter.rank.deadline())
+          .thenComparingLong(waiter -> waiter.sequenceNumber);
 
   private final int permitCount;
-  private final PriorityQueue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.deadline));
+  private final Executor watchExecutor;
+  private final PriorityQueue<Waiter> foreground = new PriorityQueue<>(ORDER);
+  private final PriorityQueue<Waiter> background = new PriorityQueue<>(ORDER);
+  private long backgroundCreditNanos;
+  private long requestCount;
   private int runningCount;
   private long progressCount;
   private boolean isWatching;
@@ -19,50 +34,79 @@ final class CpuScheduler {
   private long measurementNanos = changeNanos;
   private long busyNanos;
 
-  CpuScheduler(int permitCount) {
+  /** The queue of a task, and its position there. */
+  record Rank(boolean isBackground, long deadline) {}
+
+  /** A queued request for a permit. */
+  private record Waiter(Rank rank, long sequenceNumber, Runnable grantListener) {}
+
+  /** {@code watchExecutor} runs the watch for stalled tasks. */
+  CpuScheduler(int permitCount, Executor watchExecutor) {
+    this.watchExecutor = watchExecutor;
     this.permitCount = permitCount;
   }
 
-  void acquire(long deadline) {
-    Waiter waiter;
-    synchronized (this) {
-      if (runningCount < permitCount) {
-        addRunning(1);
-        return;
-      }
-      waiter = new Waiter(deadline);
-      waiters.add(waiter);
-      if (!isWatching) {
-        isWatching = true;
-        Thread.startVirtualThread(this::watchForStalls);
-      }
+  /**
+   * Returns true if the caller has got a permit. Otherwise {@code grantListener} runs when it has,
+   * and must not block.
+   */
+  synchronized boolean requestPermit(Rank rank, Runnable grantListener) {
+    if (runningCount < permitCount) {
+      addRunning(1);
+      return true;
     }
-    while (!waiter.isGranted) {
-      LockSupport.park(this);
+    (rank.isBackground() ? background : foreground)
+        .add(new Waiter(rank, requestCount++, grantListener));
+    if (!isWatching) {
+      isWatching = true;
+      watchExecutor.execute(this::watchForStalls);
+    }
+    return false;
+  }
+
+  /** Moves the request with {@code grantListener}, if it is queued, ahead of all others. */
+  synchronized void promoteRequest(Runnable grantListener) {
+    if (foreground.removeIf(waiter -> waiter.grantListener().equals(grantListener))
+        || background.removeIf(waiter -> waiter.grantListener().equals(grantListener))) {
+      foreground.add(new Waiter(new Rank(false, Long.MIN_VALUE), requestCount++, grantListener));
     }
   }
 
-  void release() {
+  void releasePermit() {
     Waiter next;
     synchronized (this) {
       progressCount++;
-      next = runningCount > permitCount ? null : waiters.poll();
+      next = runningCount > permitCount ? null : selectQueue().poll();
       if (next == null) {
         addRunning(-1);
         return;
       }
     }
-    next.grantPermit();
+    next.grantListener().run();
   }
 
-  synchronized boolean hasEarlierWaiter(long deadline) {
+  /** Accounts for {@code nanos} during which a task of {@code rank} has held a permit. */
+  synchronized void recordSlice(Rank rank, long nanos) {
     progressCount++;
-    Waiter first = waiters.peek();
-    return runningCount > permitCount || (first != null && first.deadline < deadline);
+    if (!(rank.isBackground() ? foreground : background).isEmpty()) {
+      backgroundCreditNanos =
+          Math.clamp(
+              backgroundCreditNanos + (rank.isBackground() ? -nanos : nanos / FOREGROUND_WEIGHT),
+              -MAX_BACKGROUND_DEBT_NANOS,
+              2 * TIME_SLICE_NANOS);
+    }
+  }
+
+  /** Returns whether a running task of {@code rank} must pass its permit on. */
+  synchronized boolean shouldYield(Rank rank) {
+    Waiter first = (rank.isBackground() ? background : foreground).peek();
+    return runningCount > permitCount
+        || (first != null && first.rank().deadline() < rank.deadline())
+        || (rank.isBackground() ? !foreground.isEmpty() : isBackgroundDue());
   }
 
   synchronized int getRunnableCount() {
-    return runningCount + waiters.size();
+    return runningCount + getWaitingCount();
   }
 
   synchronized int measureLoadPercent() {
@@ -72,25 +116,37 @@ final class CpuScheduler {
     measurementNanos = changeNanos;
     busyNanos = 0;
     // Time alone cannot tell a node that just keeps up from one that falls behind.
-    return (int) busyPercent + Math.min(100, 2 * waiters.size() / permitCount);
+    return (int) busyPercent + Math.min(100, 2 * getWaitingCount() / permitCount);
+  }
+
+  private int getWaitingCount() {
+    return foreground.size() + background.size();
+  }
+
+  private boolean isBackgroundDue() {
+    return !background.isEmpty() && backgroundCreditNanos >= TIME_SLICE_NANOS;
+  }
+
+  private PriorityQueue<Waiter> selectQueue() {
+    return foreground.isEmpty() || isBackgroundDue() ? background : foreground;
   }
 
   /**
    * Lends an extra permit when no running task reaches a checkpoint, which usually means that it
-   * waits for a page from disk.
+   * waits for a page from disk. The last extra permit is reserved for the foreground.
    */
   private void watchForStalls() {
     long seenProgressCount = -1;
     while (true) {
       synchronized (this) {
-        if (waiters.isEmpty()) {
+        if (getWaitingCount() == 0) {
           isWatching = false;
           return;
         }
-        if (progressCount == seenProgressCount
-            && runningCount < permitCount + MAX_EXTRA_PERMIT_COUNT) {
+        int extraCount = MAX_EXTRA_PERMIT_COUNT - (foreground.isEmpty() ? 1 : 0);
+        if (progressCount == seenProgressCount && runningCount < permitCount + extraCount) {
           addRunning(1);
-          waiters.remove().grantPermit();
+          (foreground.isEmpty() ? background : foreground).remove().grantListener().run();
         }
         seenProgressCount = progressCount;
       }
@@ -103,20 +159,5 @@ final class CpuScheduler {
     busyNanos += Math.min(runningCount, permitCount) * (now - changeNanos);
     changeNanos = now;
     runningCount += count;
-  }
-
-  private static final class Waiter {
-    final Thread thread = Thread.currentThread();
-    final long deadline;
-    volatile boolean isGranted;
-
-    Waiter(long deadline) {
-      this.deadline = deadline;
-    }
-
-    void grantPermit() {
-      isGranted = true;
-      LockSupport.unpark(thread);
-    }
   }
 }

@@ -19,7 +19,7 @@ public final class NodeResources {
    */
   public NodeResources(int coreCount, long memoryBytes, Path spillDirectory, long spillBytes) {
     this.coreCount = coreCount;
-    this.scheduler = new CpuScheduler(coreCount);
+    this.scheduler = new CpuScheduler(coreCount, Thread::startVirtualThread);
     this.memory = new Budget(memoryBytes);
     this.spillSpace = new Budget(spillBytes);
     this.spillDirectory = spillDirectory;
@@ -30,7 +30,11 @@ public final class NodeResources {
    * memoryLimitBytes}.
    */
   public QueryResources openQuery(long memoryLimitBytes) {
-    return new QueryResources(this, memoryLimitBytes);
+    return openQuery(memoryLimitBytes, QueryPriority.createDefault());
+  }
+
+  public QueryResources openQuery(long memoryLimitBytes, QueryPriority priority) {
+    return new QueryResources(this, memoryLimitBytes, priority);
   }
 
   /** Returns the heap that cached results may use, beside the memory of operators. */

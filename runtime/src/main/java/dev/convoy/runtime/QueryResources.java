@@ -7,6 +7,7 @@ import dev.convoy.types.SqlType;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -17,16 +18,21 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class QueryResources implements AutoCloseable {
-  // Queries run in arrival order, except that each nanosecond of CPU per core past the allowance
-  // postpones a query by this factor. Short queries overtake long ones, and none starves.
+  // Each nanosecond of CPU per core postpones a background query by this factor, so that shorter
+  // ones overtake it and it does not starve.
   private static final int POSTPONEMENT_FACTOR = 12;
-  private static final long CPU_ALLOWANCE_NANOS = 25_000_000;
-  private static final long SINGLE_CORE_ALLOWANCE_NANOS = 500_000_000;
+  // A query loses its boost after this fraction of its foreground time, because it is not light.
+  private static final int BOOSTED_CPU_DIVISOR = 4;
+  // Limits the effect of a wrong system clock on another node.
+  private static final long MAX_CLOCK_SKEW_NANOS = 1_000_000_000;
   private static final long MAX_GUARANTEED_BYTES = 1 << 20;
 
   private final NodeResources node;
   private final Budget memory;
-  private final long startNanos = System.nanoTime();
+  private final QueryPriority priority;
+  private final long arrivalNanos;
+  private final AtomicInteger runnableTaskCount = new AtomicInteger();
+  private final Set<Runnable> permitRequests = ConcurrentHashMap.newKeySet();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong peakMemoryBytes = new AtomicLong();
   private final AtomicLong spilledBytes = new AtomicLong();
@@ -35,7 +41,11 @@ public final class QueryResources implements AutoCloseable {
   private final AtomicReference<@Nullable SqlException> cancellation = new AtomicReference<>();
   private boolean isClosed;
 
-  QueryResources(NodeResources node, long memoryLimitBytes) {
+  QueryResources(NodeResources node, long memoryLimitBytes, QueryPriority priority) {
+    long now = NodeClock.getNanos();
+    arrivalNanos =
+        Math.clamp(priority.arrivalNanos(), now - MAX_CLOCK_SKEW_NANOS, now + MAX_CLOCK_SKEW_NANOS);
+    this.priority = priority;
     this.node = node;
     this.memory = new Budget(memoryLimitBytes);
   }
@@ -61,6 +71,8 @@ public final class QueryResources implements AutoCloseable {
   public void cancel(SqlException reason) {
     cancellation.compareAndSet(null, reason);
     waitingThreads.forEach(LockSupport::unpark);
+    // A task needs a permit to end, and holds its memory until then.
+    permitRequests.forEach(node.getScheduler()::promoteRequest);
   }
 
   /** Raises the reason if the query is cancelled. */
@@ -105,20 +117,37 @@ public final class QueryResources implements AutoCloseable {
     }
   }
 
-  long getDeadline() {
-    return startNanos
-        + POSTPONEMENT_FACTOR
-            * Math.max(0, cpuNanos.get() / node.getCoreCount() - getAllowanceNanos());
+  /** Returns whether a task holds a CPU permit or waits for one. */
+  public boolean hasRunnableTask() {
+    return runnableTaskCount.get() > 0;
   }
 
-  /**
-   * On a node with few cores an ordinary query takes longer, and one that fell behind there would
-   * stall its other nodes.
-   */
-  private long getAllowanceNanos() {
-    return Math.max(
-        CPU_ALLOWANCE_NANOS,
-        SINGLE_CORE_ALLOWANCE_NANOS / ((long) node.getCoreCount() * node.getCoreCount()));
+  boolean isCancelled() {
+    return cancellation.get() != null;
+  }
+
+  boolean isBackground() {
+    return getCoreNanos() >= priority.foregroundCpuNanos();
+  }
+
+  long getDeadline() {
+    long coreNanos = getCoreNanos();
+    return coreNanos < priority.foregroundCpuNanos() / BOOSTED_CPU_DIVISOR
+        ? arrivalNanos - priority.boostNanos()
+        : arrivalNanos
+            + POSTPONEMENT_FACTOR * Math.max(0, coreNanos - priority.foregroundCpuNanos());
+  }
+
+  private long getCoreNanos() {
+    return cpuNanos.get() / node.getCoreCount();
+  }
+
+  void addRunnableTasks(int count) {
+    runnableTaskCount.addAndGet(count);
+  }
+
+  Set<Runnable> getPermitRequests() {
+    return permitRequests;
   }
 
   void addCpuNanos(long nanos) {
@@ -145,7 +174,10 @@ public final class QueryResources implements AutoCloseable {
     if (!memory.tryAdd(byteCount, isRequired ? Long.MAX_VALUE : memory.getLimit())) {
       return false;
     }
-    if (!node.getMemory().tryAdd(byteCount, isRequired ? nodeLimit + nodeLimit / 2 : nodeLimit)) {
+    // Background queries spill early, and so leave an eighth of the budget to the foreground.
+    long ceiling =
+        isRequired ? nodeLimit + nodeLimit / 2 : nodeLimit - (isBackground() ? nodeLimit / 8 : 0);
+    if (!node.getMemory().tryAdd(byteCount, ceiling)) {
       memory.release(byteCount);
       return false;
     }

@@ -1,20 +1,22 @@
 package dev.convoy.runtime;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The CPU permit of one task. Used by one thread at a time. */
 public final class TaskContext {
-  private static final long TIME_SLICE_NANOS = 2_000_000;
   private static final long URGENT_CPU_NANOS = 50_000_000;
-  private static final long HEAD_START_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long URGENT_BOOST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final QueryResources query;
   private final CpuScheduler scheduler;
+  private CpuScheduler.Rank rank = new CpuScheduler.Rank(false, 0);
   private boolean isUrgent;
   private boolean holdsPermit;
   private long sliceStartNanos;
@@ -37,17 +39,41 @@ public final class TaskContext {
     isUrgent = true;
   }
 
+  /**
+   * Runs {@code body} with a permit on a new virtual thread. The thread starts only when the permit
+   * is granted, which saves parking and waking it.
+   */
+  public void startThread(Runnable body) {
+    Thread thread =
+        Thread.ofVirtual()
+            .unstarted(
+                () -> {
+                  beginSlice();
+                  try {
+                    body.run();
+                  } finally {
+                    releasePermit();
+                  }
+                });
+    var _ = requestPermit().thenRun(thread::start);
+  }
+
+  /** Calls {@code action}, in which {@link Cancellation#checkCancellation} is a checkpoint. */
+  public <T> T callWithCheckpoints(Supplier<T> action) {
+    return Cancellation.callWithCheck(this::checkpoint, action);
+  }
+
   public void acquirePermit() {
-    scheduler.acquire(getDeadline());
-    holdsPermit = true;
-    sliceStartNanos = System.nanoTime();
+    requestPermit().join();
+    beginSlice();
   }
 
   public void releasePermit() {
     if (holdsPermit) {
       endSlice();
       holdsPermit = false;
-      scheduler.release();
+      query.addRunnableTasks(-1);
+      scheduler.releasePermit();
     }
   }
 
@@ -57,11 +83,13 @@ public final class TaskContext {
    */
   public void checkpoint() {
     query.checkCancellation();
-    if (holdsPermit && System.nanoTime() - sliceStartNanos > TIME_SLICE_NANOS) {
+    if (holdsPermit && System.nanoTime() - sliceStartNanos > CpuScheduler.TIME_SLICE_NANOS) {
       endSlice();
-      if (scheduler.hasEarlierWaiter(getDeadline())) {
+      rank = computeRank();
+      if (scheduler.shouldYield(rank)) {
         releasePermit();
         acquirePermit();
+        query.checkCancellation();
       }
     }
   }
@@ -110,14 +138,49 @@ public final class TaskContext {
     return cpuNanos + (holdsPermit ? System.nanoTime() - sliceStartNanos : 0);
   }
 
-  private long getDeadline() {
-    return query.getDeadline() - (isUrgent && cpuNanos < URGENT_CPU_NANOS ? HEAD_START_NANOS : 0);
+  private CompletableFuture<Boolean> requestPermit() {
+    PermitRequest request = new PermitRequest();
+    query.addRunnableTasks(1);
+    query.getPermitRequests().add(request);
+    rank = computeRank();
+    if (scheduler.requestPermit(rank, request)) {
+      request.run();
+    } else if (query.isCancelled()) {
+      scheduler.promoteRequest(request);
+    }
+    return request.grant;
   }
 
-  private void endSlice() {
+  private final class PermitRequest implements Runnable {
+    final CompletableFuture<Boolean> grant = new CompletableFuture<>();
+
+    @Override
+    public void run() {
+      query.getPermitRequests().remove(this);
+      grant.complete(true);
+    }
+  }
+
+  private CpuScheduler.Rank computeRank() {
+    return isUrgent && cpuNanos < URGENT_CPU_NANOS
+        ? new CpuScheduler.Rank(false, query.getDeadline() - URGENT_BOOST_NANOS)
+        : new CpuScheduler.Rank(query.isBackground(), query.getDeadline());
+  }
+
+  private void beginSlice() {
+    holdsPermit = true;
+    sliceStartNanos = System.nanoTime();
+  }
+
+  /** Adds the time since the last call to the CPU time of the query. */
+  public void endSlice() {
+    if (!holdsPermit) {
+      return;
+    }
     long now = System.nanoTime();
     cpuNanos += now - sliceStartNanos;
     query.addCpuNanos(now - sliceStartNanos);
+    scheduler.recordSlice(rank, now - sliceStartNanos);
     sliceStartNanos = now;
   }
 }

@@ -2,23 +2,80 @@ package dev.convoy.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.runtime.CpuScheduler.Rank;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class CpuSchedulerTest {
+  private static final Rank FOREGROUND = new Rank(false, 100);
+  private static final Rank BACKGROUND = new Rank(true, 0);
+
+  private final CpuScheduler scheduler = new CpuScheduler(1, _ -> {});
+  private final List<Rank> granted = new CopyOnWriteArrayList<>();
+
   @Test
-  void stalledTaskDoesNotBlockOthers() throws Exception {
-    CpuScheduler scheduler = new CpuScheduler(1);
-    scheduler.acquire(0);
-    CompletableFuture.runAsync(() -> scheduler.acquire(1)).get(30, TimeUnit.SECONDS);
-    assertThat(scheduler.getRunnableCount()).isEqualTo(2);
-    assertThat(scheduler.hasEarlierWaiter(0))
+  void grantsForegroundByDeadlineBeforeBackground() {
+    Rank boosted = new Rank(false, 50);
+    List.of(BACKGROUND, BACKGROUND, FOREGROUND, boosted).forEach(this::requestPermit);
+    assertThat(scheduler.shouldYield(BACKGROUND)).isTrue();
+    for (int i = 0; i < 3; i++) {
+      scheduler.releasePermit();
+    }
+    assertThat(granted).containsExactly(BACKGROUND, boosted, FOREGROUND, BACKGROUND);
+  }
+
+  @Test
+  void backgroundKeepsFixedShareWhateverItsTaskCount() {
+    requestPermit(FOREGROUND);
+    for (int i = 0; i < 200; i++) {
+      requestPermit(BACKGROUND);
+    }
+    int backgroundSliceCount = 0;
+    for (int slice = 0; slice < 1000; slice++) {
+      Rank running = granted.getLast();
+      backgroundSliceCount += running.isBackground() ? 1 : 0;
+      scheduler.recordSlice(running, CpuScheduler.TIME_SLICE_NANOS);
+      if (scheduler.shouldYield(running)) {
+        scheduler.releasePermit();
+        requestPermit(running);
+      }
+    }
+    assertThat(backgroundSliceCount).isBetween(95, 105);
+  }
+
+  @Test
+  void promotedRequestIsGrantedFirst() {
+    List.of(FOREGROUND, FOREGROUND).forEach(this::requestPermit);
+    Runnable listener = () -> granted.add(BACKGROUND);
+    scheduler.requestPermit(BACKGROUND, listener);
+    scheduler.promoteRequest(listener);
+    scheduler.releasePermit();
+    assertThat(granted).containsExactly(FOREGROUND, BACKGROUND);
+  }
+
+  @Test
+  void stalledTaskDoesNotBlockOthers() {
+    CpuScheduler watched = new CpuScheduler(1, Thread::startVirtualThread);
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    assertThat(watched.requestPermit(FOREGROUND, () -> {})).isTrue();
+    assertThat(watched.requestPermit(FOREGROUND, () -> grant.complete(true))).isFalse();
+    assertThat(grant).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(watched.getRunnableCount()).isEqualTo(2);
+    assertThat(watched.shouldYield(FOREGROUND))
         .as("the extra permit is returned at the next checkpoint")
         .isTrue();
-    scheduler.release();
-    assertThat(scheduler.hasEarlierWaiter(0)).isFalse();
-    scheduler.release();
-    assertThat(scheduler.getRunnableCount()).isZero();
+    watched.releasePermit();
+    assertThat(watched.shouldYield(FOREGROUND)).isFalse();
+    watched.releasePermit();
+    assertThat(watched.getRunnableCount()).isZero();
+  }
+
+  private void requestPermit(Rank rank) {
+    if (scheduler.requestPermit(rank, () -> granted.add(rank))) {
+      granted.add(rank);
+    }
   }
 }

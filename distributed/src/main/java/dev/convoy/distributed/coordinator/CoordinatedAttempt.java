@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -170,7 +171,9 @@ final class CoordinatedAttempt implements BatchSource {
       if (root == null) {
         root = local.createRoot(task);
       }
-      Batch batch = root.readBatch();
+      BatchSource source = root;
+      Batch batch =
+          task.callWithCheckpoints(() -> Optional.ofNullable(source.readBatch())).orElse(null);
       isComplete = batch == null;
       return batch;
     } catch (RuntimeException | Error e) {

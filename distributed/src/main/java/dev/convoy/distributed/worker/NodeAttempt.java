@@ -235,22 +235,29 @@ public final class NodeAttempt {
   private void startTasks(Placement placement, BiConsumer<Integer, TaskContext> body) {
     for (int workerIndex : state.program().layout().getWorkerIndexes(placement, nodeId)) {
       holderCount.incrementAndGet();
-      Thread.startVirtualThread(
+      TaskContext task = resources.createTask();
+      if (placement instanceof Placement.Coordinator || state.program().isShort()) {
+        task.markUrgent();
+      }
+      task.startThread(() -> runTask(task, () -> body.accept(workerIndex, task)));
+    }
+  }
+
+  private void runTask(TaskContext task, Runnable body) {
+    try {
+      task.checkpoint();
+      task.callWithCheckpoints(
           () -> {
-            TaskContext task = resources.createTask();
-            try {
-              if (placement instanceof Placement.Coordinator || state.program().isShort()) {
-                task.markUrgent();
-              }
-              task.acquirePermit();
-              body.accept(workerIndex, task);
-            } catch (RuntimeException | Error e) {
-              fail(e);
-            } finally {
-              task.releasePermit();
-              release();
-            }
+            body.run();
+            return true;
           });
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    } finally {
+      // With the permit still held, no other task runs between the last frame and the report, so
+      // that both share one flush.
+      task.endSlice();
+      release();
     }
   }
 
