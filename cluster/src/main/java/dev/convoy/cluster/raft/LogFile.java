@@ -45,6 +45,9 @@ final class LogFile {
 
   private int recordCount;
 
+  /** Where the last batch that {@link #load} found starts. */
+  private int lastBatchOffset;
+
   LogFile(Path directory, long firstIndex) throws IOException {
     this.path = directory.resolve(String.format(Locale.ROOT, "%020d%s", firstIndex, SUFFIX));
     this.firstIndex = firstIndex;
@@ -68,15 +71,32 @@ final class LogFile {
   boolean load(Consumer<byte[]> bodyConsumer) throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path));
     for (byte[] body; (body = readBody(content, getByteCount())) != null; ) {
+      if (getBatchIndex(content, getByteCount()) == getNextIndex()) {
+        lastBatchOffset = getByteCount();
+      }
       addRecord(body.length);
       bodyConsumer.accept(body);
     }
     for (int offset = getByteCount(); offset < content.limit(); offset++) {
-      if (isHeaderValid(content, offset) && content.getLong(offset + 8) > getNextIndex()) {
+      if (isHeaderValid(content, offset) && getBatchIndex(content, offset) > getNextIndex()) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Writes the last loaded batch again. If its write failed, it may exist only in the page cache,
+   * whose pages are then clean: an fsync would succeed without writing them.
+   */
+  synchronized void rewriteLastBatch() throws IOException {
+    byte[] bytes = readRange(lastBatchOffset, getByteCount());
+    ByteBuffer content = ByteBuffer.wrap(bytes);
+    for (int offset = 0; offset < bytes.length; ) {
+      offset += HEADER_BYTES + requireBody(content, offset).length;
+    }
+    writer.seek(lastBatchOffset);
+    writer.write(bytes);
   }
 
   long getFirstIndex() {
@@ -113,16 +133,29 @@ final class LogFile {
     bodies.forEach(body -> addRecord(body.length));
   }
 
-  /** Returns the body at {@code index}, or null if it is absent or fails its checksum. */
+  /** Returns the body at {@code index}, or null if it has been removed. */
   synchronized byte @Nullable [] read(long index) throws IOException {
     if (index >= getNextIndex()) {
       return null;
     }
     int recordIndex = (int) (index - firstIndex);
-    byte[] bytes = new byte[offsets[recordIndex + 1] - offsets[recordIndex]];
-    reader.seek(offsets[recordIndex]);
+    return requireBody(
+        ByteBuffer.wrap(readRange(offsets[recordIndex], offsets[recordIndex + 1])), 0);
+  }
+
+  private byte[] readRange(int start, int end) throws IOException {
+    byte[] bytes = new byte[end - start];
+    reader.seek(start);
     reader.readFully(bytes);
-    return readBody(ByteBuffer.wrap(bytes), 0);
+    return bytes;
+  }
+
+  private byte[] requireBody(ByteBuffer content, int offset) throws IOException {
+    byte[] body = readBody(content, offset);
+    if (body == null) {
+      throw new IOException("a record in " + path + " has a wrong checksum");
+    }
+    return body;
   }
 
   /** Durably removes everything from {@code nextIndex} on. */
@@ -134,6 +167,7 @@ final class LogFile {
   }
 
   synchronized void close() throws IOException {
+    recordCount = 0;
     reader.close();
     writer.close();
   }
@@ -149,6 +183,10 @@ final class LogFile {
     }
     offsets[recordCount + 1] = offsets[recordCount] + HEADER_BYTES + bodyLength;
     recordCount++;
+  }
+
+  private static long getBatchIndex(ByteBuffer content, int offset) {
+    return content.getLong(offset + 8);
   }
 
   private static boolean isHeaderValid(ByteBuffer content, int offset) {

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,19 +32,29 @@ final class RaftLog implements LogStorage {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   private static final int MAX_FILE_BYTES = 8 << 20;
 
+  private static final String JRAFT_TERM_READER = "getTermFromLogStorage";
+
   private final Path directory;
+  private final boolean isLossAllowed;
 
   /** By first index. There is always one, whose name preserves the next index of an empty log. */
   private final ConcurrentNavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
 
   private final ConcurrentNavigableMap<Long, ConfigurationEntry> configurations =
       new ConcurrentSkipListMap<>();
+
+  /** The term of each run of entries, by its first index. It outlasts an unreadable record. */
+  private final ConcurrentNavigableMap<Long, Long> terms = new ConcurrentSkipListMap<>();
+
   private final AtomicLong appendedBytes = new AtomicLong();
   private volatile long firstIndex;
   private volatile long lastIndex;
 
   /** JRaft reads the last entry for every heartbeat, to get its term. */
   private volatile @Nullable LogEntry lastEntry;
+
+  /** Fails every later write, so that the replica restarts and opens the log again. */
+  private volatile @Nullable IOException failure;
 
   /**
    * Opens the log and drops a torn tail.
@@ -52,6 +64,7 @@ final class RaftLog implements LogStorage {
    */
   RaftLog(Path directory, boolean isLossAllowed) throws IOException {
     this.directory = directory;
+    this.isLossAllowed = isLossAllowed;
     DurableFiles.createDirectory(directory);
     try {
       List<Long> firstIndexes = LogFile.listFirstIndexes(directory);
@@ -61,14 +74,14 @@ final class RaftLog implements LogStorage {
       if (files.isEmpty()) {
         addFile(1);
       }
-      loadFiles(isLossAllowed);
+      loadFiles();
     } catch (IOException e) {
       close();
       throw e;
     }
   }
 
-  private void loadFiles(boolean isLossAllowed) throws IOException {
+  private void loadFiles() throws IOException {
     firstIndex = files.firstKey();
     for (LogFile file : files.values()) {
       boolean isIntact = file.load(body -> registerEntry(V2Decoder.INSTANCE.decode(body)));
@@ -89,8 +102,8 @@ final class RaftLog implements LogStorage {
         break;
       }
     }
-    // This also syncs what a killed process had written but not yet synced.
     removeAfter(lastIndex);
+    files.lastEntry().getValue().rewriteLastBatch();
   }
 
   /** Returns the bytes found when the log was opened plus those appended since. */
@@ -125,6 +138,7 @@ final class RaftLog implements LogStorage {
     lastEntry = null;
     lastIndex = Math.min(lastIndex, lastKeptIndex);
     configurations.tailMap(lastKeptIndex, false).clear();
+    terms.tailMap(lastKeptIndex, false).clear();
     // Files go from the end, so that a crash leaves a prefix of the log.
     while (files.size() > 1 && files.lastKey() > lastKeptIndex + 1) {
       deleteFile(files.lastKey());
@@ -136,6 +150,7 @@ final class RaftLog implements LogStorage {
   void clear(long nextIndex) throws IOException {
     lastEntry = null;
     configurations.clear();
+    terms.clear();
     while (!files.isEmpty()) {
       deleteFile(files.lastKey());
     }
@@ -151,6 +166,7 @@ final class RaftLog implements LogStorage {
     }
     firstIndex = Math.max(firstIndex, firstKeptIndex);
     configurations.headMap(firstKeptIndex).clear();
+    terms.headMap(Objects.requireNonNullElse(terms.floorKey(firstKeptIndex), 0L)).clear();
     while (files.firstEntry().getValue().getNextIndex() <= firstKeptIndex) {
       deleteFile(files.firstKey());
     }
@@ -180,6 +196,9 @@ final class RaftLog implements LogStorage {
 
   private void registerEntry(LogEntry entry) {
     lastEntry = entry;
+    if (terms.isEmpty() || terms.lastEntry().getValue() != entry.getId().getTerm()) {
+      terms.put(entry.getId().getIndex(), entry.getId().getTerm());
+    }
     if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
       Configuration previous =
           entry.getOldPeers() == null
@@ -226,16 +245,36 @@ final class RaftLog implements LogStorage {
       byte[] body = file.getValue().read(index);
       return body == null ? null : V2Decoder.INSTANCE.decode(body);
     } catch (IOException e) {
-      LOG.warn("Cannot read entry {} in {}: {}", index, directory, e.toString());
+      return handleUnreadableEntry(index, e);
+    }
+  }
+
+  /**
+   * Returns null, which JRaft reports as an error. Only where JRaft reads an entry for its term
+   * does it take null for a compacted entry, and then fail while it holds a replicator's lock. That
+   * caller gets an entry without content.
+   */
+  private @Nullable LogEntry handleUnreadableEntry(long index, IOException cause) {
+    LOG.warn("Cannot read entry {} in {}: {}", index, directory, cause.toString());
+    // A single replica keeps running, because its next snapshot may make the entry unnecessary.
+    if (isLossAllowed) {
+      failure = cause;
+    }
+    if (StackWalker.getInstance()
+        .walk(
+            frames -> frames.noneMatch(frame -> frame.getMethodName().equals(JRAFT_TERM_READER)))) {
       return null;
     }
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_UNKNOWN);
+    entry.setId(new LogId(index, getTerm(index)));
+    return entry;
   }
 
   @Override
   @SuppressWarnings("deprecation") // The interface still requires it.
   public long getTerm(long index) {
-    LogEntry entry = getEntry(index);
-    return entry == null ? 0 : entry.getId().getTerm();
+    Map.Entry<Long, Long> run = terms.floorEntry(index);
+    return run == null || index < firstIndex || index > lastIndex ? 0 : run.getValue();
   }
 
   @Override
@@ -269,9 +308,14 @@ final class RaftLog implements LogStorage {
 
   private boolean tryWrite(Write write) {
     try {
+      IOException earlierFailure = failure;
+      if (earlierFailure != null) {
+        throw earlierFailure;
+      }
       write.run();
       return true;
     } catch (IOException e) {
+      failure = e;
       LOG.error("Cannot write the log in {}: {}", directory, e.toString());
       return false;
     }

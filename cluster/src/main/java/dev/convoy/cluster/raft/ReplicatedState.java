@@ -8,7 +8,11 @@ import java.util.Map;
 public interface ReplicatedState extends AutoCloseable {
   /** The state after one entry. It is written out while later entries are applied. */
   interface Capture extends AutoCloseable {
-    /** Writes and syncs files. Returns their checksums by name; equal files are not sent again. */
+    /**
+     * Writes and syncs files. Returns their checksums by name; equal files are not sent again.
+     *
+     * @throws java.io.SyncFailedException if a file of the state itself may have lost its content
+     */
     Map<String, String> writeTo(Path directory) throws IOException;
 
     @Override

@@ -9,6 +9,10 @@ import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +20,9 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * The timers of all groups in the process. Deadlines are rounded to a grid, so that the groups
- * share thread wake-ups and system calls. JRaft finds this class through its service loader.
+ * share thread wake-ups and system calls. The timer threads only hand tasks to a pool, because a
+ * task may wait for the disk or the locks of its group. JRaft finds this class through its service
+ * loader.
  */
 @SPI(priority = 1)
 public final class SharedTimerFactory extends DefaultRaftTimerFactory {
@@ -37,13 +43,18 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
   /** Used by the timer thread only. */
   private long holdEndNanos = System.nanoTime();
 
+  private final ExecutorService taskPool =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("raft-timer-task-", 0).factory());
   private final Timer timer = new DefaultTimer(1, "raft-timer-");
   private final Scheduler scheduler =
       new TimerManager(1, "raft-heartbeat-") {
         @Override
         public ScheduledFuture<?> schedule(Runnable command, long delay, TimeUnit unit) {
           return super.schedule(
-              command, roundDelay(unit.toNanos(delay), HEARTBEAT_GRID_NANOS), TimeUnit.NANOSECONDS);
+              () -> taskPool.execute(command),
+              roundDelay(unit.toNanos(delay), HEARTBEAT_GRID_NANOS),
+              TimeUnit.NANOSECONDS);
         }
 
         @Override
@@ -93,6 +104,8 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
 
   private Timer shareTimer(LongUnaryOperator adjustDelay) {
     return new Timer() {
+      private final Set<Future<?>> startedTasks = ConcurrentHashMap.newKeySet();
+
       @Override
       public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
         long delayNanos =
@@ -101,13 +114,23 @@ public final class SharedTimerFactory extends DefaultRaftTimerFactory {
         TimerTask guardedTask =
             timeout -> {
               holdAfterPause(deadlineNanos);
-              task.run(timeout);
+              startedTasks.removeIf(Future::isDone);
+              startedTasks.add(
+                  taskPool.submit(
+                      () -> {
+                        task.run(timeout);
+                        return timeout;
+                      }));
             };
         return timer.newTimeout(guardedTask, delayNanos, TimeUnit.NANOSECONDS);
       }
 
+      // Interrupts running tasks: after a failed append, JRaft never wakes those that await the
+      // log.
+
       @Override
       public Set<Timeout> stop() {
+        startedTasks.forEach(task -> task.cancel(true));
         return Set.of();
       }
     };

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import dev.convoy.types.io.RecordCodec;
@@ -76,6 +77,20 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
       // The staged manifest is corrupt.
       return super.create(true);
     }
+  }
+
+  @Override
+  public @Nullable LocalSnapshotCopier startToCopyFrom(
+      String uri, SnapshotCopierOptions copierOptions) {
+    LocalSnapshotCopier copier = new LocalSnapshotCopier();
+    DurableFileCopier fileCopier = new DurableFileCopier();
+    copier.setStorage(this);
+    if (!copier.init(uri, copierOptions) || !fileCopier.init(uri, null, copierOptions)) {
+      return null;
+    }
+    fileCopier.installIn(copier);
+    copier.start();
+    return copier;
   }
 
   /** Adds {@code checksumsByName} and the identity file to a snapshot that is being saved. */

@@ -3,12 +3,14 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.google.protobuf.Message;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Receives a snapshot copy. It works around two faults of JRaft's copier. */
+/** Receives a snapshot copy. It works around three faults of JRaft's copier. */
 final class StagingWriter extends LocalSnapshotWriter {
   private static final long SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -23,6 +25,12 @@ final class StagingWriter extends LocalSnapshotWriter {
   @Override
   public Set<String> listFiles() {
     return Set.copyOf(super.listFiles());
+  }
+
+  /** After one failure, the copier also adds the files that it failed to copy. */
+  @Override
+  public boolean addFile(String name, Message metadata) {
+    return Files.exists(Path.of(getPath(), name)) && super.addFile(name, metadata);
   }
 
   @Override

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Set;
@@ -135,6 +136,9 @@ final class StateApplier extends StateMachineAdapter {
           try (capture) {
             SnapshotDirectory.addFiles(
                 writer, capture.writeTo(Path.of(writer.getPath())), configuration, id);
+          } catch (SyncFailedException e) {
+            // EIO restarts the replica, which writes the file again from its log.
+            status = new Status(RaftError.EIO, "%s", e);
           } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot save a snapshot of {}: {}", node.getGroupId(), e.toString());
             // Not EIO, which would stop the replica: the log is intact, and the save is retried.

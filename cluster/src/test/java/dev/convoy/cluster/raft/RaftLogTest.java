@@ -3,13 +3,21 @@ package dev.convoy.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.conf.ConfigurationManager;
+import com.alipay.sofa.jraft.core.FSMCallerImpl;
+import com.alipay.sofa.jraft.core.NodeMetrics;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.option.LogManagerOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -73,6 +81,58 @@ final class RaftLogTest {
       assertThatThrownBy(() -> readLastIndex(false)).hasMessageContaining("entry 1 in");
     }
     assertThat(readLastIndex(true)).isZero();
+  }
+
+  @Test
+  void keepsTermOfUnreadableEntryAndFailsNextWrite() throws IOException {
+    RaftLog log = new RaftLog(directory, true);
+    log.append(createEntries(1, 1, 3, 10));
+    log.append(createEntries(2, 2, 4, 10));
+    byte[] content = Files.readAllBytes(getFile());
+    content[25] ^= 1;
+    Files.write(getFile(), content);
+    List<RaftException> errors = new ArrayList<>();
+    LogManagerImpl manager = startLogManager(log, errors);
+    try {
+      assertThat(manager.getTerm(1)).isEqualTo(3);
+      assertThat(log.appendEntries(createEntries(3, 3, 4, 10))).isZero();
+      assertThat(manager.getEntry(1)).isNull();
+      assertThat(errors).hasSize(1);
+    } finally {
+      manager.shutdown();
+      log.close();
+    }
+  }
+
+  @Test
+  void writesLastBatchAgainInsteadOfTrustingPageCache() throws IOException {
+    byte[] content = writeBatches(1, 2);
+    LogFile file = new LogFile(directory, 1);
+    assertThat(file.load(_ -> {})).isTrue();
+    Files.setLastModifiedTime(getFile(), FileTime.fromMillis(0));
+    file.rewriteLastBatch();
+    file.close();
+    assertThat(Files.getLastModifiedTime(getFile()).toMillis()).isPositive();
+    assertThat(Files.readAllBytes(getFile())).startsWith(content);
+  }
+
+  private static LogManagerImpl startLogManager(RaftLog log, List<RaftException> errors) {
+    LogManagerOptions options = new LogManagerOptions();
+    options.setGroupId("test");
+    options.setLogStorage(log);
+    options.setConfigurationManager(new ConfigurationManager());
+    options.setRaftOptions(new RaftOptions());
+    options.setNodeMetrics(new NodeMetrics(false));
+    options.setFsmCaller(
+        new FSMCallerImpl() {
+          @Override
+          public boolean onError(RaftException error) {
+            return errors.add(error);
+          }
+        });
+    LogManagerImpl manager = new LogManagerImpl();
+    assertThat(manager.init(options)).isTrue();
+    return manager;
   }
 
   private byte[] writeBatches(int... entryCounts) throws IOException {

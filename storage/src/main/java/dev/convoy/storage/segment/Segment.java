@@ -4,6 +4,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ByteReader;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A memory-mapped segment file. Only its header is on the heap. Thread-safe. */
 public final class Segment implements AutoCloseable {
@@ -38,6 +40,7 @@ public final class Segment implements AutoCloseable {
   private final ValueSet rowIdRanges;
   private final ColumnHeader[] columns;
   private volatile boolean isSynced;
+  private @Nullable IOException syncFailure;
   // One bit per column, modulo 64. A race only repeats or omits a prefetch.
   private volatile long prefetchedColumns;
   // Those of them whose read may not have finished.
@@ -111,13 +114,24 @@ public final class Segment implements AutoCloseable {
     isSynced = true;
   }
 
-  /** Makes the file durable, unless an earlier call did. */
-  public void sync() throws IOException {
-    if (!isSynced) {
-      try (FileChannel channel = FileChannel.open(path)) {
+  /**
+   * Makes the file durable, unless an earlier call did.
+   *
+   * @throws SyncFailedException if this or an earlier fsync failed: the kernel may have dropped the
+   *     pages, and a second fsync would succeed without them
+   */
+  public synchronized void sync() throws IOException {
+    if (!isSynced && syncFailure == null) {
+      FileChannel channel = FileChannel.open(path);
+      try (channel) {
         channel.force(true);
+        isSynced = true;
+      } catch (IOException e) {
+        syncFailure = e;
       }
-      isSynced = true;
+    }
+    if (syncFailure != null) {
+      throw new SyncFailedException("cannot sync " + path + ": " + syncFailure);
     }
   }
 
@@ -259,16 +273,25 @@ public final class Segment implements AutoCloseable {
   byte[] readChunk(int offset, int length, byte[] buffer) {
     int capacity = length + Integer.BYTES;
     byte[] bytes = buffer.length >= capacity ? buffer : new byte[capacity + capacity / 8];
+    // A copy that SIGBUS cuts short must not leave the buffer's previous chunk valid.
+    PackedLongs.INTS.set(bytes, length, 0);
     try {
-      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, bytes, 0, length + Integer.BYTES);
+      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, bytes, 0, capacity);
+      if ((int) PackedLongs.INTS.get(bytes, length) == Chunk.computeChecksum(bytes, 0, length)) {
+        return bytes;
+      }
+      receivePendingError();
     } catch (InternalError e) {
       // The JVM's report of SIGBUS: the disk failed or the file was truncated.
       throw reportCorruption("the chunk at offset " + offset + " is unreadable");
     }
-    if ((int) PackedLongs.INTS.get(bytes, length) != Chunk.computeChecksum(bytes, 0, length)) {
-      throw reportCorruption("the chunk at offset " + offset + " has a wrong checksum");
-    }
-    return bytes;
+    throw reportCorruption("the chunk at offset " + offset + " has a wrong checksum");
+  }
+
+  /** In compiled code, the JVM raises the error for a SIGBUS only after the next native call. */
+  @SuppressWarnings("ThreadPriorityCheck") // Any native method would do.
+  private static void receivePendingError() {
+    Thread.yield();
   }
 
   private SqlException reportCorruption(String reason) {
