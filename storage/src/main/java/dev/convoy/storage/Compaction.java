@@ -15,10 +15,7 @@ import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * need not.
  */
 final class Compaction implements AutoCloseable {
-  private static final int MAX_ROW_ID_RANGE_COUNT = 32;
+  // Each gateway that wrote rows needs a range.
+  private static final int MAX_ROW_ID_RANGE_COUNT = 256;
   private static final int DROPPED = -1;
 
   private final CompactionJob job;
@@ -76,14 +74,11 @@ final class Compaction implements AutoCloseable {
   /** Returns the inputs with their current delete marks, in the command's order. */
   private List<StoredSegment> findInputs() {
     List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
-    Set<Long> idSet = new HashSet<>(ids);
     List<StoredSegment> found =
-        ids.isEmpty()
-            ? List.of()
-            : table.getSegments().stream()
-                .filter(stored -> idSet.contains(stored.id()) && stored.stamp().isCommitted())
-                .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
-                .toList();
+        table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
+            .filter(stored -> stored.stamp().isCommitted())
+            .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
+            .toList();
     if (found.size() < ids.size()) {
       throw new SqlException(
           SqlState.DATA_CORRUPTED,
@@ -99,8 +94,7 @@ final class Compaction implements AutoCloseable {
   /** Writes the output segment, unless no row survives. */
   void merge() {
     TableDescriptor descriptor = table.getDescriptor();
-    long[] recentIds =
-        ((LongVector) rows.getVector(StoredTable.getRowIdOrdinal(descriptor))).getValues();
+    long[] recentIds = ((LongVector) rows.getVector(types.size() - 2)).getValues();
     ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
     if (recentRows.length == 0
         && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
@@ -115,8 +109,7 @@ final class Compaction implements AutoCloseable {
     }
     // No snapshot can tell versions through the horizon apart, and a constant column takes no
     // space.
-    long[] versions =
-        ((LongVector) rows.getVector(StoredTable.getVersionOrdinal(descriptor))).getValues();
+    long[] versions = ((LongVector) rows.getVector(types.size() - 1)).getValues();
     Arrays.setAll(versions, row -> versions[row] <= job.horizon() ? 0 : versions[row]);
     RowLayout layout =
         RowLayout.compute(descriptor, rows.toBatch(), job.command().clusteringOrdinal());
@@ -139,10 +132,10 @@ final class Compaction implements AutoCloseable {
     long segmentVersion = input.stamp().getVersion();
     Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));
     int[] rowIndexes = new int[batch.getRowCount()];
-    for (int i = 0; i < input.marks().positions().length; i++) {
-      rowIndexes[input.marks().positions()[i]] =
-          isCollectable(input.marks().stamps()[i]) ? DROPPED : 0;
-    }
+    input
+        .marks()
+        .forEachMark(
+            (stamp, position) -> rowIndexes[position] = isCollectable(stamp) ? DROPPED : 0);
     for (int start = 0, end; start < rowIndexes.length; start = end + 1) {
       for (end = start; end < rowIndexes.length && rowIndexes[end] != DROPPED; end++) {
         rowIndexes[end] = rows.getRowCount() + end - start;
@@ -169,11 +162,8 @@ final class Compaction implements AutoCloseable {
                     WriteStamp.MERGED,
                     moveMarks(recent),
                     System.nanoTime()));
-    Set<Long> inputIds = inputs.stream().map(StoredSegment::id).collect(Collectors.toSet());
     table.replaceContents(
-        stored -> inputIds.contains(stored.id()),
-        added,
-        recent.copyUnflushedRows(job.command().recentRowsVersion()));
+        inputs, added, recent.copyUnflushedRows(job.command().recentRowsVersion()));
     output = null;
   }
 
@@ -184,13 +174,16 @@ final class Compaction implements AutoCloseable {
     }
     List<StoredSegment> current = findInputs();
     for (int input = 0; input < inputs.size(); input++) {
-      DeleteMarks marks = current.get(input).marks();
-      for (int i = 0; i < marks.positions().length; i++) {
-        int row = rowsByPosition.get(input)[marks.positions()[i]];
-        if (row != DROPPED) {
-          stampsByPosition[outputPositions[row]] = marks.stamps()[i];
-        }
-      }
+      int[] inputRows = rowsByPosition.get(input);
+      current
+          .get(input)
+          .marks()
+          .forEachMark(
+              (stamp, position) -> {
+                if (inputRows[position] != DROPPED) {
+                  stampsByPosition[outputPositions[inputRows[position]]] = stamp;
+                }
+              });
     }
     return DeleteMarks.collect(stampsByPosition);
   }

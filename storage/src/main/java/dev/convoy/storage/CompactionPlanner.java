@@ -1,14 +1,16 @@
 package dev.convoy.storage;
 
-import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.types.Interval;
 import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +35,8 @@ final class CompactionPlanner {
   // segments.
   private static final int URGENT_FILL = 32;
   private static final int URGENT_SCAN_COUNT = 64;
-  // Beyond this many segments all merges are urgent, because each segment takes a memory mapping.
+  // Beyond this many segments all merges are urgent, because each segment takes heap and hard
+  // links.
   private static final int URGENT_SEGMENT_COUNT = 16_384;
 
   private final StoredTable table;
@@ -49,17 +52,49 @@ final class CompactionPlanner {
     this.settledBeforeNanos = settledBeforeNanos;
   }
 
-  Optional<ShardCommand.Compact> planFlush() {
-    RecentRows recent = table.getRecentRows();
-    long count =
-        IntStream.range(0, recent.getRowCount())
-            .filter(row -> recent.isFlushable(row, state.resolvedVersion))
-            .count();
-    boolean isDue =
-        count >= FLUSH_ROW_COUNT
-            || (count * 2 > recent.getRowCount()
-                && SegmentWriter.estimateDecodedBytes(recent.getRows()) >= FLUSH_BYTES);
-    return isDue ? Optional.of(createCommand(List.of(), state.resolvedVersion)) : Optional.empty();
+  /**
+   * Returns the flushes that are due, and those of the largest tables that bring the recent rows
+   * down to {@code targetBytes}. It must exclude commands.
+   */
+  static List<ShardCommand.Compact> planFlushes(ReplicaState state, long targetBytes) {
+    Set<Long> flushedTableIds =
+        state.compactionJobs.stream()
+            .map(CompactionJob::command)
+            .filter(command -> command.segmentIds().length == 0)
+            .map(ShardCommand.Compact::tableId)
+            .collect(Collectors.toSet());
+    List<StoredTable> tables =
+        state.tables.values().stream()
+            .filter(
+                table ->
+                    table.getRecentBytes() > 0
+                        && !flushedTableIds.contains(table.getDescriptor().tableId()))
+            .sorted(Comparator.comparingLong(StoredTable::getRecentBytes).reversed())
+            .toList();
+    long remainingBytes = tables.stream().mapToLong(StoredTable::getRecentBytes).sum();
+    List<ShardCommand.Compact> flushes = new ArrayList<>();
+    for (StoredTable table : tables) {
+      RecentRows recent = table.getRecentRows();
+      long rowCount =
+          IntStream.range(0, recent.getRowCount())
+              .filter(row -> recent.isFlushable(row, state.resolvedVersion))
+              .count();
+      if (rowCount >= FLUSH_ROW_COUNT
+          || (rowCount * 2 > recent.getRowCount()
+              && (remainingBytes > targetBytes
+                  || SegmentWriter.estimateDecodedBytes(recent.getRows()) >= FLUSH_BYTES))) {
+        flushes.add(
+            new ShardCommand.Compact(
+                state.compactionCount + flushes.size(),
+                table.getDescriptor().tableId(),
+                new long[0],
+                state.resolvedVersion,
+                RowLayout.NONE));
+      }
+      // Rows that cannot be flushed yet are no reason to flush smaller tables.
+      remainingBytes -= table.getRecentBytes();
+    }
+    return flushes;
   }
 
   /**
@@ -79,7 +114,7 @@ final class CompactionPlanner {
             .limit(MAX_INPUT_COUNT)
             .toList();
     if (!dead.isEmpty()) {
-      return Optional.of(createCommand(dead, 0));
+      return Optional.of(createCommand(dead));
     }
     boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
     List<Candidate> small = new ArrayList<>();
@@ -98,15 +133,15 @@ final class CompactionPlanner {
     return findNeighbours(small, true)
         .or(() -> findNeighbours(small, false))
         .or(() -> committed.stream().filter(this::hasManyCollectableRows).findFirst().map(List::of))
-        .map(inputs -> createCommand(inputs, 0));
+        .map(this::createCommand);
   }
 
-  private ShardCommand.Compact createCommand(List<StoredSegment> inputs, long recentRowsVersion) {
+  private ShardCommand.Compact createCommand(List<StoredSegment> inputs) {
     return new ShardCommand.Compact(
         compactionNumber,
         table.getDescriptor().tableId(),
         inputs.stream().mapToLong(StoredSegment::id).sorted().toArray(),
-        recentRowsVersion,
+        0,
         RowLayout.NONE);
   }
 
@@ -115,8 +150,7 @@ final class CompactionPlanner {
     int threshold =
         Math.min(
             rowCount, Math.max(MIN_COLLECTABLE_ROW_COUNT, rowCount / ROWS_PER_COLLECTABLE_ROW));
-    return stored.marks().positions().length >= threshold
-        && stored.marks().count(stamp -> stamp.isCommittedThrough(state.horizon)) >= threshold;
+    return stored.marks().count(stamp -> stamp.isCommittedThrough(state.horizon)) >= threshold;
   }
 
   /**
@@ -138,14 +172,17 @@ final class CompactionPlanner {
     if (ordinal == RowLayout.NONE) {
       return new Candidate(stored, fill, 0, 0);
     }
-    ColumnHeader column = segment.getColumn(ordinal);
+
     TypeKind kind = table.getDescriptor().columns().get(ordinal).type().kind();
     long unit =
         kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ
             ? Interval.MICROSECONDS_PER_DAY
             : 1;
     return new Candidate(
-        stored, fill, Math.floorDiv(column.minimum(), unit), Math.floorDiv(column.maximum(), unit));
+        stored,
+        fill,
+        Math.floorDiv(segment.getOrderMinimum(), unit),
+        Math.floorDiv(segment.getOrderMaximum(), unit));
   }
 
   /**

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
@@ -105,21 +104,14 @@ final class ConflictChecks {
     }
     var statistics = Arrays.stream(longs.getValues(), 0, keys.getRowCount()).summaryStatistics();
     int ordinal = table.getDescriptor().primaryKey().getFirst();
-    for (StoredSegment stored :
-        table
+    ValueSet range = ValueSet.ofRange(statistics.getMin(), statistics.getMax());
+    return !table.getRecentRows().mayOverlap(ordinal, range)
+        && table
             .getSegmentIndex()
-            .findSegments(
-                (minimums, maximums) ->
-                    minimums[ordinal] <= statistics.getMax()
-                        && maximums[ordinal] >= statistics.getMin())) {
-      ColumnHeader column = stored.segment().getColumn(ordinal);
-      if (column.minimum() <= statistics.getMax() && column.maximum() >= statistics.getMin()) {
-        return false;
-      }
-    }
-    return !table
-        .getRecentRows()
-        .mayOverlap(ordinal, ValueSet.ofRange(statistics.getMin(), statistics.getMax()));
+            .findSegments(node -> node.getRanges().mayOverlap(ordinal, range))
+            .stream()
+            .map(stored -> stored.segment().getColumn(ordinal))
+            .noneMatch(column -> range.overlaps(column.minimum(), column.maximum()));
   }
 
   private static CommandResult rejectKey(

@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class RecentRows {
+  // Two references to stamps, and a share of one stamp.
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
   // The table's columns, then the row id.
   private final List<SqlType> types;
   private final BatchBuilder rows;
@@ -37,6 +41,21 @@ final class RecentRows {
 
   int getRowCount() {
     return rows.getRowCount();
+  }
+
+  long estimateHeapBytes() {
+    return getRowCount() == 0
+        ? 0
+        : rows.getRetainedBytes() + (long) ROW_OVERHEAD_BYTES * getRowCount();
+  }
+
+  /** Returns the stamps of the deletes, with null for the other rows. */
+  List<@Nullable WriteStamp> copyDeleteStamps() {
+    return new ArrayList<>(deleteStamps);
+  }
+
+  private int getColumnIndex(int storedOrdinal) {
+    return storedOrdinal == Segment.ROW_ID_ORDINAL ? types.size() - 1 : storedOrdinal;
   }
 
   /** Returns a view that is valid until the next append. */
@@ -71,7 +90,8 @@ final class RecentRows {
 
   /** Returns whether a LONG column may have a non-NULL value in {@code values}. */
   boolean mayOverlap(int storedOrdinal, ValueSet values) {
-    return values.overlaps(minimums[storedOrdinal], maximums[storedOrdinal]);
+    return values.overlaps(
+        minimums[getColumnIndex(storedOrdinal)], maximums[getColumnIndex(storedOrdinal)]);
   }
 
   /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
@@ -85,9 +105,9 @@ final class RecentRows {
         selected,
         selector.selectRows(
             values,
-            (LongVector) rows.getVector(storedOrdinal),
-            minimums[storedOrdinal],
-            maximums[storedOrdinal],
+            (LongVector) rows.getVector(getColumnIndex(storedOrdinal)),
+            minimums[getColumnIndex(storedOrdinal)],
+            maximums[getColumnIndex(storedOrdinal)],
             selected));
   }
 
@@ -112,9 +132,9 @@ final class RecentRows {
         selected[count++] = row;
       }
     }
-    BatchBuilder copy =
-        new BatchBuilder(Arrays.stream(storedOrdinals).mapToObj(types::get).toList());
-    copy.appendSelected(rows.toBatch().selectColumns(storedOrdinals), selected, 0, count);
+    int[] indexes = Arrays.stream(storedOrdinals).map(this::getColumnIndex).toArray();
+    BatchBuilder copy = new BatchBuilder(Arrays.stream(indexes).mapToObj(types::get).toList());
+    copy.appendSelected(rows.toBatch().selectColumns(indexes), selected, 0, count);
     return copy.toBatch();
   }
 

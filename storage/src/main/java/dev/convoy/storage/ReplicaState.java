@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * concurrently.
  */
 final class ReplicaState {
+  // Fewer aborted marks stay until their segment changes, which saves a search for them.
+  private static final int MIN_SWEPT_MARK_COUNT = 1024;
+
   final SegmentFiles files;
   final Map<Long, StoredTable> tables = new ConcurrentHashMap<>();
   final Map<TransactionId, TransactionState> transactions = new ConcurrentHashMap<>();
@@ -55,7 +59,7 @@ final class ReplicaState {
     return CommandResult.ACCEPTED;
   }
 
-  private TransactionState getOrCreateTransaction(TransactionId id) {
+  TransactionState getOrCreateTransaction(TransactionId id) {
     return transactions.computeIfAbsent(id, _ -> new TransactionState());
   }
 
@@ -104,6 +108,8 @@ final class ReplicaState {
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
       transaction.heapBytes = heapBytes;
+      transaction.markCounts.merge(
+          prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
       transaction.chunksByWriteNumber.remove(prepare.writeNumber());
       transactions.put(prepare.transaction(), transaction);
     } else {
@@ -158,7 +164,7 @@ final class ReplicaState {
       table.addSegment(
           new StoredSegment(
               nextSegmentId++, segment, checksum, stamp, DeleteMarks.NONE, System.nanoTime()));
-      transaction.segmentTableIds.add(descriptor.tableId());
+      transaction.firstSegmentIds.putIfAbsent(descriptor.tableId(), nextSegmentId - 1);
     } else {
       files.delete(segment);
     }
@@ -177,16 +183,23 @@ final class ReplicaState {
         stamp.decide(Outcome.ABORTED);
       }
     }
-    removeAbortedSegments(transaction);
+    removeAbortedWrites(transaction);
   }
 
-  private void removeAbortedSegments(TransactionState transaction) {
-    for (long tableId : transaction.segmentTableIds) {
-      StoredTable table = tables.get(tableId);
-      if (table != null) {
-        table.removeSegments(stored -> stored.stamp().isAborted());
-      }
-    }
+  private void removeAbortedWrites(TransactionState transaction) {
+    transaction.firstSegmentIds.forEach(
+        (tableId, firstSegmentId) ->
+            findTable(tableId).ifPresent(table -> table.removeAbortedSegments(firstSegmentId)));
+    transaction.markCounts.forEach(
+        (tableId, markCount) -> {
+          if (markCount >= MIN_SWEPT_MARK_COUNT) {
+            findTable(tableId).ifPresent(StoredTable::removeAbortedMarks);
+          }
+        });
+  }
+
+  private Optional<StoredTable> findTable(long tableId) {
+    return Optional.ofNullable(tables.get(tableId));
   }
 
   private void applyResolve(ShardCommand.Resolve resolve) {
@@ -219,7 +232,7 @@ final class ReplicaState {
       transaction.chunksByWriteNumber.clear();
     } else {
       transactions.remove(outcome.transaction());
-      removeAbortedSegments(transaction);
+      removeAbortedWrites(transaction);
     }
   }
 
@@ -243,7 +256,7 @@ final class ReplicaState {
               compactionJobs.removeIf(job -> job.command().tableId() == drop.getKey());
               StoredTable table = tables.remove(drop.getKey());
               if (table != null) {
-                table.removeSegments(_ -> true);
+                table.removeAllSegments();
               }
               return true;
             });
@@ -307,6 +320,6 @@ final class ReplicaState {
   void discard() {
     horizon = Long.MAX_VALUE;
     compactionJobs.clear();
-    tables.values().forEach(table -> table.removeSegments(_ -> true));
+    tables.values().forEach(StoredTable::removeAllSegments);
   }
 }

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One shard replica. Thread-safe. Scans never wait for commands, and commands never wait for a
- * merge.
+ * One shard replica. Thread-safe. Scans never wait for commands, and commands wait for compaction
+ * only while it is far behind.
  */
 public final class ReplicaStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
@@ -30,11 +30,20 @@ public final class ReplicaStore implements AutoCloseable {
   // Each merge slows one shard, and with it every query, so merges that gain little are rare.
   private static final Duration COLD_MERGE_INTERVAL = Duration.ofMinutes(5);
 
+  /** The most heap that the committed recent rows of one replica should take. */
+  public static final long MAX_RECENT_BYTES = 16 << 20;
+
+  // Beyond this multiple of the limit, commands wait for the logged flushes.
+  private static final int STALL_FACTOR = 4;
+
   private final SegmentFiles files;
   private final Executor compactionExecutor;
   private final Consumer<SqlException> corruptionListener;
   // Held by whatever changes the state or needs all of it.
   private final Object commandLock = new Object();
+  // Held while a job runs, and taken before commandLock.
+  private final Object compactionLock = new Object();
+  private volatile long recentByteLimit = MAX_RECENT_BYTES;
   private volatile ReplicaState state;
   private volatile long fruitlessSearchNanos = System.nanoTime();
   private volatile long coldSearchNanos =
@@ -68,6 +77,12 @@ public final class ReplicaStore implements AutoCloseable {
       }
       result = state.apply(command);
     }
+    if (command instanceof ShardCommand.Compact) {
+      boolean hasProgressed = true;
+      while (hasProgressed && getRecentBytes() > STALL_FACTOR * recentByteLimit) {
+        hasProgressed = tryRunCompaction();
+      }
+    }
     if (command instanceof ShardCommand.Compact || command instanceof ShardCommand.Resolve) {
       scheduleCompaction();
     }
@@ -92,6 +107,29 @@ public final class ReplicaStore implements AutoCloseable {
         .filter(entry -> entry.getValue().isPending())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Sets the heap beyond which committed recent rows are flushed, also those of small tables. */
+  public void setRecentByteLimit(long byteCount) {
+    recentByteLimit = byteCount;
+  }
+
+  private long getRecentBytes() {
+    return state.tables.values().stream().mapToLong(StoredTable::getRecentBytes).sum();
+  }
+
+  /** Returns the heap that recent rows and delete marks take. */
+  public long estimateWriteHeapBytes() {
+    return getRecentBytes()
+        + state.tables.values().stream()
+            .mapToLong(table -> table.getSegmentIndex().getTotals().markBytes())
+            .sum();
+  }
+
+  /** Returns the heap that the small writes of {@code transaction} take. */
+  public long estimateHeapBytes(TransactionId transaction) {
+    TransactionState found = state.transactions.get(transaction);
+    return found == null ? 0 : found.heapBytes;
   }
 
   public Set<Long> getTableIds() {
@@ -121,35 +159,31 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Returns a compaction for the leader to log, unless none is due or the previous one is still
+   * Returns the compactions for the leader to log, in order: flushes, or one merge if no job is
    * running here.
    */
-  public Optional<ShardCommand.Compact> planCompaction() {
-    return planCompaction(SETTLING_TIME, COLD_MERGE_INTERVAL);
+  public List<ShardCommand.Compact> planCompactions() {
+    return planCompactions(SETTLING_TIME, COLD_MERGE_INTERVAL);
   }
 
-  Optional<ShardCommand.Compact> planCompaction(Duration settlingTime, Duration coldMergeInterval) {
+  List<ShardCommand.Compact> planCompactions(Duration settlingTime, Duration coldMergeInterval) {
     long now = System.nanoTime();
     List<CompactionPlanner> planners;
     synchronized (commandLock) {
       ReplicaState current = state;
-      if (!current.compactionJobs.isEmpty()) {
-        return Optional.empty();
+      List<ShardCommand.Compact> flushes = CompactionPlanner.planFlushes(current, recentByteLimit);
+      if (!flushes.isEmpty() || !current.compactionJobs.isEmpty()) {
+        return flushes;
       }
       planners =
           current.tables.values().stream()
               .filter(table -> !current.dropVersions.containsKey(table.getDescriptor().tableId()))
               .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
               .toList();
-      Optional<ShardCommand.Compact> flush =
-          planners.stream().flatMap(planner -> planner.planFlush().stream()).findFirst();
-      if (flush.isPresent()) {
-        return flush;
-      }
     }
     // The search visits every segment, so one that finds nothing is not repeated at once.
     if (now - fruitlessSearchNanos < settlingTime.toNanos()) {
-      return Optional.empty();
+      return List.of();
     }
     Optional<ShardCommand.Compact> merge = planMerge(planners, false);
     if (merge.isEmpty()) {
@@ -159,7 +193,7 @@ public final class ReplicaStore implements AutoCloseable {
         merge = planMerge(planners, true);
       }
     }
-    return merge;
+    return merge.stream().toList();
   }
 
   private static Optional<ShardCommand.Compact> planMerge(
@@ -183,13 +217,9 @@ public final class ReplicaStore implements AutoCloseable {
     compactionExecutor.execute(
         () -> {
           try {
-            runNextCompaction();
-          } catch (SqlException e) {
-            corruptionListener.accept(e);
-            return;
-          } catch (UncheckedIOException e) {
-            LOGGER.warn("compaction failed", e);
-            return;
+            if (!tryRunCompaction()) {
+              return;
+            }
           } finally {
             synchronized (commandLock) {
               isCompacting = false;
@@ -199,15 +229,29 @@ public final class ReplicaStore implements AutoCloseable {
         });
   }
 
+  /** Runs the next job. Returns false if there is none, or if it fails. */
+  private boolean tryRunCompaction() {
+    try {
+      synchronized (compactionLock) {
+        return runNextCompaction();
+      }
+    } catch (SqlException e) {
+      corruptionListener.accept(e);
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("compaction failed", e);
+    }
+    return false;
+  }
+
   @SuppressWarnings(
       "ReferenceEquality") // A restored checkpoint can hold an equal job for other table objects.
-  private void runNextCompaction() {
+  private boolean runNextCompaction() {
     CompactionJob job;
     Compaction compaction;
     synchronized (commandLock) {
       job = state.compactionJobs.peek();
       if (job == null) {
-        return;
+        return false;
       }
       compaction =
           new Compaction(job, requireNonNull(state.tables.get(job.command().tableId())), files);
@@ -221,6 +265,7 @@ public final class ReplicaStore implements AutoCloseable {
         }
       }
     }
+    return true;
   }
 
   /** Captures the state after the last applied command. */
@@ -238,7 +283,7 @@ public final class ReplicaStore implements AutoCloseable {
     ReplicaState restored = new ReplicaState(files);
     ReplicaState discarded = restored;
     try {
-      Manifest.read(checkpointDirectory).restore(restored, checkpointDirectory);
+      new CheckpointLoader(checkpointDirectory, restored).loadState();
       synchronized (commandLock) {
         if (!isClosed) {
           discarded = state;

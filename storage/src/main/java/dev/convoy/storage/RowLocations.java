@@ -7,49 +7,52 @@ import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where the rows with some ids are stored in a table. Positions and indexes ascend. */
-record RowLocations(
-    int[] recentRows, NavigableMap<Integer, int[]> positionsBySegmentIndex, int rowCount) {
+record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int rowCount) {
+  record SegmentRows(StoredSegment stored, int[] positions) {}
+
   static RowLocations find(StoredTable table, long[] rowIds) {
     ValueSet ids = ValueSet.ofValues(rowIds);
-    int rowIdOrdinal = StoredTable.getRowIdOrdinal(table.getDescriptor());
+
     RecentRows recent = table.getRecentRows();
     int[] recentRows =
-        Arrays.stream(recent.findRows(rowIdOrdinal, ids))
+        Arrays.stream(recent.findRows(Segment.ROW_ID_ORDINAL, ids))
             .filter(row -> !recent.getInsertStamp(row).isAborted())
             .toArray();
     int rowCount = recentRows.length;
-    NavigableMap<Integer, int[]> positionsBySegmentIndex = new TreeMap<>();
+    List<SegmentRows> segmentRows = new ArrayList<>();
 
     ValueSelector selector = new ValueSelector();
     // Recent days are changed most, and come last.
-    List<StoredSegment> segments = rowCount < rowIds.length ? table.getSegments() : List.of();
+    List<StoredSegment> segments =
+        rowCount < rowIds.length
+            ? table.getSegmentIndex().findSegments(node -> ids.overlaps(node.getRowIds()))
+            : List.of();
     for (int index = segments.size() - 1; index >= 0 && rowCount < rowIds.length; index--) {
       Segment segment = segments.get(index).segment();
       int[] positions =
           ids.overlaps(segment.getRowIdRanges())
-              ? findPositions(segment, rowIdOrdinal, ids, selector, rowIds.length - rowCount)
+              ? findPositions(segment, ids, selector, rowIds.length - rowCount)
               : null;
       if (positions != null && positions.length > 0) {
-        positionsBySegmentIndex.put(index, positions);
+        segmentRows.add(new SegmentRows(segments.get(index), positions));
         rowCount += positions.length;
       }
     }
-    return new RowLocations(recentRows, positionsBySegmentIndex, rowCount);
+    return new RowLocations(recentRows, segmentRows, rowCount);
   }
 
   private static int[] findPositions(
-      Segment segment, int rowIdOrdinal, ValueSet ids, ValueSelector selector, int maxCount) {
-    segment.prefetchColumn(rowIdOrdinal);
-    ColumnReader reader = new ColumnReader(SqlType.BIGINT, rowIdOrdinal);
+      Segment segment, ValueSet ids, ValueSelector selector, int maxCount) {
+    segment.prefetchColumn(Segment.ROW_ID_ORDINAL);
+    ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
     reader.open(segment);
     RowSelection selection = new RowSelection();
 
@@ -81,20 +84,19 @@ record RowLocations(
 
   Stream<RowStamps> streamStamps(StoredTable table) {
     RecentRows recent = table.getRecentRows();
-    List<StoredSegment> segments =
-        positionsBySegmentIndex.isEmpty() ? List.of() : table.getSegments();
+
     return Stream.concat(
         Arrays.stream(recentRows)
             .mapToObj(
                 row -> new RowStamps(recent.getInsertStamp(row), recent.findDeleteStamp(row))),
-        positionsBySegmentIndex.entrySet().stream()
+        segmentRows.stream()
             .flatMap(
-                entry -> {
-                  StoredSegment stored = segments.get(entry.getKey());
-                  return Arrays.stream(entry.getValue())
-                      .mapToObj(
-                          position ->
-                              new RowStamps(stored.stamp(), stored.marks().findStamp(position)));
-                }));
+                rows ->
+                    Arrays.stream(rows.positions())
+                        .mapToObj(
+                            position ->
+                                new RowStamps(
+                                    rows.stored().stamp(),
+                                    rows.stored().marks().findStamp(position)))));
   }
 }

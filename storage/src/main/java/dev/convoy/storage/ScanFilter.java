@@ -1,6 +1,5 @@
 package dev.convoy.storage;
 
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -32,14 +31,7 @@ final class ScanFilter {
 
   ScanFilter(ScanRequest request) {
     this.request = request;
-    storedOrdinals =
-        request.ordinals().stream()
-            .mapToInt(
-                ordinal ->
-                    ordinal == TableDescriptor.ROW_ID_ORDINAL
-                        ? StoredTable.getRowIdOrdinal(request.table())
-                        : ordinal)
-            .toArray();
+    storedOrdinals = request.ordinals().stream().mapToInt(Integer::intValue).toArray();
     Expressions.getConjuncts(request.filter()).forEach(this::addConjunct);
     valueSets.forEach(
         (columnIndex, values) -> {
@@ -97,20 +89,22 @@ final class ScanFilter {
     }
   }
 
-  /** See {@link SegmentIndex.RangeTest}. */
-  boolean mayMatchRanges(long[] minimums, long[] maximums) {
+  /** Returns false only if no row of the segments in {@code node} matches. */
+  boolean mayMatch(SegmentIndex node) {
+    ColumnRanges ranges = node.getRanges();
     for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
       int ordinal = storedOrdinals[entry.getKey()];
-      if (!entry.getValue().containsNull()
-          && !entry.getValue().overlaps(minimums[ordinal], maximums[ordinal])) {
+      if (!entry.getValue().containsNull() && !ranges.mayOverlap(ordinal, entry.getValue())) {
         return false;
       }
     }
     for (ScanRequest.ColumnKeyFilter keyFilter : request.keyFilters()) {
       int ordinal = storedOrdinals[getColumnIndex(keyFilter.column())];
       if (keyFilter.column().type().getPhysicalType() == PhysicalType.LONG
-          && (minimums[ordinal] > maximums[ordinal]
-              || !keyFilter.filter().mayOverlap(minimums[ordinal], maximums[ordinal]))) {
+          && (ranges.getMinimum(ordinal) > ranges.getMaximum(ordinal)
+              || !keyFilter
+                  .filter()
+                  .mayOverlap(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal)))) {
         return false;
       }
     }

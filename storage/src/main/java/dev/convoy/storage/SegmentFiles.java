@@ -54,12 +54,13 @@ final class SegmentFiles {
 
   /** Writes a segment without syncing it: a checkpoint does that. */
   Segment create(byte[] bytes, int length) {
-    Path path = createUniquePath();
+    long fileNumber = createFileNumber();
+    Path path = Segment.getPath(directory, fileNumber);
     try {
       try (OutputStream output = Files.newOutputStream(path)) {
         output.write(bytes, 0, length);
       }
-      return open(path);
+      return open(fileNumber);
     } catch (IOException e) {
       deleteFile(path);
       throw new UncheckedIOException("cannot write " + path, e);
@@ -68,19 +69,21 @@ final class SegmentFiles {
 
   /** {@code source} is a file of a checkpoint, and so durable. */
   Segment link(Path source) throws IOException {
-    Segment segment = open(Files.createLink(createUniquePath(), source));
+    long fileNumber = createFileNumber();
+    Files.createLink(Segment.getPath(directory, fileNumber), source);
+    Segment segment = open(fileNumber);
     segment.markSynced();
     return segment;
   }
 
   // Random, because scans of an earlier store may still use and then delete files in this
   // directory.
-  private Path createUniquePath() {
-    return directory.resolve(Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".segment");
+  private static long createFileNumber() {
+    return ThreadLocalRandom.current().nextLong();
   }
 
-  private Segment open(Path path) throws IOException {
-    Segment segment = Segment.open(path, corruptionListener);
+  private Segment open(long fileNumber) throws IOException {
+    Segment segment = new Segment(directory, fileNumber, corruptionListener);
     storedBytes.addAndGet(segment.getByteCount());
     return segment;
   }

@@ -1,130 +1,218 @@
 package dev.convoy.storage;
 
-import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.ValueSet;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The segments of a table, sorted by the minimum of their order column, in <em>groups</em> that
- * know the range of each column. A search or a change visits the groups and the members of a few.
- * Immutable.
+ * The segments of a table: a node of an immutable B-tree, ordered by the minimum of the order
+ * column and then by id. Each node summarizes its segments, so a search or a change visits few
+ * nodes. Nodes that shrink are not merged.
  */
 final class SegmentIndex {
-  static final SegmentIndex EMPTY = new SegmentIndex(List.of());
-  private static final int MAX_GROUP_SIZE = 128;
+  static final SegmentIndex EMPTY = new SegmentIndex(List.of(), List.of());
 
-  private final List<Group> groups;
+  private static final int MAX_FANOUT = 32;
+  // Each gateway allocates row ids from a range of its own.
+  private static final int MAX_ROW_ID_RANGE_COUNT = 1024;
+  private static final Comparator<StoredSegment> ORDER =
+      Comparator.<StoredSegment>comparingLong(stored -> stored.segment().getOrderMinimum())
+          .thenComparingLong(StoredSegment::id);
 
-  /** Tests the ranges of non-NULL codes, which are indexed by stored ordinal. */
-  interface RangeTest {
-    boolean mayMatch(long[] minimums, long[] maximums);
-  }
+  // A leaf has members, and any other node has children.
+  private final List<StoredSegment> members;
+  private final List<SegmentIndex> children;
+  private final Totals totals;
 
-  private record Group(List<StoredSegment> members, long[] minimums, long[] maximums) {
-    static Group of(List<StoredSegment> members) {
-      long[] minimums = new long[members.getFirst().segment().getColumnCount()];
-      long[] maximums = new long[minimums.length];
-      Arrays.fill(minimums, Long.MAX_VALUE);
-      Arrays.fill(maximums, Long.MIN_VALUE);
-      for (StoredSegment stored : members) {
-        for (int ordinal = 0; ordinal < minimums.length; ordinal++) {
-          minimums[ordinal] =
-              Math.min(minimums[ordinal], stored.segment().getColumn(ordinal).minimum());
-          maximums[ordinal] =
-              Math.max(maximums[ordinal], stored.segment().getColumn(ordinal).maximum());
-        }
-      }
-      return new Group(List.copyOf(members), minimums, maximums);
+  // Computed on first use. A race computes an equal value twice.
+  private @Nullable ColumnRanges ranges;
+  private @Nullable ValueSet rowIds;
+
+  /** {@code markBytes} is the heap that the delete marks take. */
+  record Totals(int segmentCount, long byteCount, long markBytes, long minimumId, long maximumId) {
+    static final Totals NONE = new Totals(0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
+
+    static Totals of(StoredSegment stored) {
+      return new Totals(
+          1,
+          stored.segment().getByteCount(),
+          stored.marks().estimateHeapBytes(),
+          stored.id(),
+          stored.id());
+    }
+
+    Totals add(Totals other) {
+      return new Totals(
+          segmentCount + other.segmentCount,
+          byteCount + other.byteCount,
+          markBytes + other.markBytes,
+          Math.min(minimumId, other.minimumId),
+          Math.max(maximumId, other.maximumId));
     }
   }
 
-  private SegmentIndex(List<Group> groups) {
-    this.groups = groups;
+  private SegmentIndex(List<StoredSegment> members, List<SegmentIndex> children) {
+    this.members = List.copyOf(members);
+    this.children = List.copyOf(children);
+    Totals sum = Totals.NONE;
+    for (StoredSegment member : members) {
+      sum = sum.add(Totals.of(member));
+    }
+    for (SegmentIndex child : children) {
+      sum = sum.add(child.totals);
+    }
+    totals = sum;
   }
 
-  private static long getSortKey(StoredSegment stored) {
-    int ordinal = stored.segment().getOrderOrdinal();
-    return ordinal == RowLayout.NONE ? 0 : stored.segment().getColumn(ordinal).minimum();
+  static SegmentIndex of(List<StoredSegment> segments) {
+    return createRoot(createLeaves(segments.stream().sorted(ORDER).toList()));
   }
 
-  /** Returns, in order, the members of the groups that pass {@code test}. */
-  List<StoredSegment> findSegments(RangeTest test) {
+  Totals getTotals() {
+    return totals;
+  }
+
+  /** The node must not be empty. */
+  ColumnRanges getRanges() {
+    ColumnRanges current = ranges;
+    if (current == null) {
+      current =
+          Stream.concat(
+                  members.stream().map(member -> ColumnRanges.of(member.segment())),
+                  children.stream().map(SegmentIndex::getRanges))
+              .reduce(ColumnRanges::union)
+              .orElseThrow();
+      ranges = current;
+    }
+    return current;
+  }
+
+  /** Returns a superset of the row ids. */
+  ValueSet getRowIds() {
+    ValueSet current = rowIds;
+    if (current == null) {
+      current =
+          Stream.concat(
+                  members.stream().map(member -> member.segment().getRowIdRanges()),
+                  children.stream().map(SegmentIndex::getRowIds))
+              .reduce(ValueSet.EMPTY, ValueSet::union)
+              .coarsen(MAX_ROW_ID_RANGE_COUNT);
+      rowIds = current;
+    }
+    return current;
+  }
+
+  /** Returns, in order, the members of the leaves whose whole path passes {@code mayMatch}. */
+  List<StoredSegment> findSegments(Predicate<SegmentIndex> mayMatch) {
     List<StoredSegment> found = new ArrayList<>();
-    for (Group group : groups) {
-      if (test.mayMatch(group.minimums(), group.maximums())) {
-        found.addAll(group.members());
-      }
-    }
+    collectSegments(mayMatch, found);
     return found;
   }
 
+  private void collectSegments(Predicate<SegmentIndex> mayMatch, List<StoredSegment> found) {
+    if (totals.segmentCount() > 0 && mayMatch.test(this)) {
+      found.addAll(members);
+      for (SegmentIndex child : children) {
+        child.collectSegments(mayMatch, found);
+      }
+    }
+  }
+
   List<StoredSegment> listSegments() {
-    return findSegments((_, _) -> true);
+    return findSegments(_ -> true);
   }
 
-  /** Adds {@code added} after the segments with an equal sort key. */
-  SegmentIndex add(StoredSegment added) {
-    long key = getSortKey(added);
-    List<Group> newGroups = new ArrayList<>(groups);
-    int groupIndex = Math.max(0, groups.size() - 1);
-    while (groupIndex > 0 && getSortKey(groups.get(groupIndex).members().getFirst()) > key) {
-      groupIndex--;
-    }
-    List<StoredSegment> members =
-        new ArrayList<>(groups.isEmpty() ? List.of() : newGroups.remove(groupIndex).members());
-    int position = members.size();
-    while (position > 0 && getSortKey(members.get(position - 1)) > key) {
-      position--;
-    }
-    members.add(position, added);
-    int splitIndex = members.size() > MAX_GROUP_SIZE ? members.size() / 2 : 0;
-    newGroups.add(groupIndex, Group.of(members.subList(splitIndex, members.size())));
-    if (splitIndex > 0) {
-      newGroups.add(groupIndex, Group.of(members.subList(0, splitIndex)));
-    }
-    return new SegmentIndex(newGroups);
+  List<StoredSegment> findByIds(ValueSet ids) {
+    return findSegments(node -> ids.overlaps(node.totals.minimumId(), node.totals.maximumId()))
+        .stream()
+        .filter(stored -> ids.overlaps(stored.id(), stored.id()))
+        .toList();
   }
 
-  /** Removes the segments that match {@code isRemoved}, and appends them to {@code removed}. */
-  SegmentIndex remove(Predicate<StoredSegment> isRemoved, List<StoredSegment> removed) {
-    List<Group> newGroups = new ArrayList<>(groups.size());
-    List<StoredSegment> retained = new ArrayList<>();
-    for (Group group : groups) {
-      retained.clear();
-      for (StoredSegment stored : group.members()) {
-        (isRemoved.test(stored) ? removed : retained).add(stored);
-      }
-      if (!retained.isEmpty()) {
-        newGroups.add(retained.size() == group.members().size() ? group : Group.of(retained));
-      }
-    }
-    return new SegmentIndex(newGroups);
+  /** Returns the segments that have delete marks. */
+  List<StoredSegment> findMarked() {
+    return findSegments(node -> node.totals.markBytes() > 0).stream()
+        .filter(stored -> !stored.marks().isEmpty())
+        .toList();
   }
 
-  /**
-   * Adds a delete mark at each position. The keys of {@code positionsByIndex} are indexes into
-   * {@link #listSegments}.
-   */
-  SegmentIndex addMarks(NavigableMap<Integer, int[]> positionsByIndex, WriteStamp stamp) {
-    List<Group> newGroups = new ArrayList<>(groups.size());
-    int start = 0;
-    for (Group group : groups) {
-      Map<Integer, int[]> changes = positionsByIndex.subMap(start, start + group.members().size());
-      List<StoredSegment> members =
-          changes.isEmpty() ? group.members() : new ArrayList<>(group.members());
-      for (Map.Entry<Integer, int[]> change : changes.entrySet()) {
-        StoredSegment stored = members.get(change.getKey() - start);
-        members.set(
-            change.getKey() - start,
-            stored.withMarks(stored.marks().add(change.getValue(), stamp)));
-      }
-      newGroups.add(new Group(members, group.minimums(), group.maximums()));
-      start += members.size();
+  /** Adds {@code stored}, or replaces the segment that has its id. */
+  SegmentIndex put(StoredSegment stored) {
+    return createRoot(change(stored, false));
+  }
+
+  SegmentIndex remove(StoredSegment stored) {
+    return createRoot(change(stored, true));
+  }
+
+  /** Returns the nodes that replace this one: none, one or two. */
+  private List<SegmentIndex> change(StoredSegment stored, boolean isRemoval) {
+    List<SegmentIndex> nodes =
+        children.isEmpty() ? changeMembers(stored, isRemoval) : changeChild(stored, isRemoval);
+    if (nodes.size() == 1 && nodes.getFirst().totals.segmentCount() == totals.segmentCount()) {
+      // Only delete marks have changed.
+      nodes.getFirst().ranges = ranges;
+      nodes.getFirst().rowIds = rowIds;
     }
-    return new SegmentIndex(newGroups);
+    return nodes;
+  }
+
+  private List<SegmentIndex> changeMembers(StoredSegment stored, boolean isRemoval) {
+    List<StoredSegment> changed = new ArrayList<>(members);
+    int index = Collections.binarySearch(changed, stored, ORDER);
+    if (index >= 0) {
+      changed.remove(index);
+    }
+    if (!isRemoval) {
+      changed.add(index >= 0 ? index : -index - 1, stored);
+    }
+    return createLeaves(changed);
+  }
+
+  private List<SegmentIndex> changeChild(StoredSegment stored, boolean isRemoval) {
+    int index = children.size() - 1;
+    while (index > 0 && ORDER.compare(children.get(index).getFirstSegment(), stored) > 0) {
+      index--;
+    }
+    List<SegmentIndex> changed = new ArrayList<>(children);
+    changed.addAll(index, changed.remove(index).change(stored, isRemoval));
+    return createParents(changed);
+  }
+
+  private StoredSegment getFirstSegment() {
+    return children.isEmpty() ? members.getFirst() : children.getFirst().getFirstSegment();
+  }
+
+  private static SegmentIndex createRoot(List<SegmentIndex> nodes) {
+    return nodes.isEmpty()
+        ? EMPTY
+        : nodes.size() == 1 ? nodes.getFirst() : createRoot(createParents(nodes));
+  }
+
+  private static List<SegmentIndex> createLeaves(List<StoredSegment> segments) {
+    return divideEvenly(segments, part -> new SegmentIndex(part, List.of()));
+  }
+
+  private static List<SegmentIndex> createParents(List<SegmentIndex> nodes) {
+    return divideEvenly(nodes, part -> new SegmentIndex(List.of(), part));
+  }
+
+  private static <T> List<SegmentIndex> divideEvenly(
+      List<T> entries, Function<List<T>, SegmentIndex> createNode) {
+    List<SegmentIndex> nodes = new ArrayList<>();
+    for (int start = 0, remaining = Math.ceilDiv(entries.size(), MAX_FANOUT);
+        remaining > 0;
+        remaining--) {
+      int end = start + (entries.size() - start) / remaining;
+      nodes.add(createNode.apply(entries.subList(start, end)));
+      start = end;
+    }
+    return nodes;
   }
 }

@@ -6,11 +6,9 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
-import java.nio.IntBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One segment of a scan. */
@@ -63,17 +61,11 @@ final class SegmentPart implements SplittableScan.Part {
                                     column.type())
                                 : node))
             .toList();
-    DeleteMarks marks = stored.marks();
-    int[] deletedPositions =
-        IntStream.range(0, marks.positions().length)
-            .filter(i -> visibility.seesDelete().test(marks.stamps()[i]))
-            .map(i -> marks.positions()[i])
-            .toArray();
 
     return new SplittableScan.PartKey(
         segment.getInstanceId(),
         hasLaterRows() ? visibility.version() : WriteStamp.PENDING,
-        IntBuffer.wrap(deletedPositions),
+        stored.marks().collectPositions(visibility.seesDelete()),
         valueSets,
         residuals);
   }
@@ -95,16 +87,12 @@ final class SegmentPart implements SplittableScan.Part {
 
   @Override
   public boolean hasDeleteMarks() {
-    return stored.marks().positions().length > 0;
+    return !stored.marks().isEmpty();
   }
 
   @Override
   public boolean hasLaterRows() {
-    return stored
-            .segment()
-            .getColumn(StoredTable.getVersionOrdinal(filter.getRequest().table()))
-            .maximum()
-        > visibility.version();
+    return stored.segment().getColumn(Segment.VERSION_ORDINAL).maximum() > visibility.version();
   }
 
   @Override

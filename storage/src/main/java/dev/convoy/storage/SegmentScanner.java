@@ -52,8 +52,7 @@ final class SegmentScanner {
         readers,
         i -> new ColumnReader(request.columns().get(i).type(), filter.getStoredOrdinals()[i]));
     outputReaders = Arrays.copyOf(readers, request.outputCount());
-    versionReader =
-        new ColumnReader(SqlType.BIGINT, StoredTable.getVersionOrdinal(request.table()));
+    versionReader = new ColumnReader(SqlType.BIGINT, Segment.VERSION_ORDINAL);
     filter
         .getValueSets()
         .forEach(
@@ -216,16 +215,14 @@ final class SegmentScanner {
 
   /** Writes the deleted rows of {@code block} to {@code scratch}, and returns their count. */
   private int findDeletedRows(StoredSegment current, int block) {
-    DeleteMarks marks = current.marks();
-    int blockStart = current.segment().getBlockStart(block);
-    int end = marks.findFirstIndex(current.segment().getBlockStart(block + 1));
-    int count = 0;
-    for (int i = marks.findFirstIndex(blockStart); i < end; i++) {
-      if (visibility.seesDelete().test(marks.stamps()[i])) {
-        scratch[count++] = marks.positions()[i] - blockStart;
-      }
-    }
-    return count;
+    Segment segment = current.segment();
+    return current
+        .marks()
+        .findRows(
+            segment.getBlockStart(block),
+            segment.getBlockStart(block + 1),
+            visibility.seesDelete(),
+            scratch);
   }
 
   /** Returns the output columns of {@code selection}, valid until the next call of any method. */

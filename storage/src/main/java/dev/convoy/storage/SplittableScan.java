@@ -3,9 +3,9 @@ package dev.convoy.storage;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.vector.BatchSource;
-import java.nio.IntBuffer;
 import java.util.List;
 import java.util.Map;
+import org.roaringbitmap.RoaringBitmap;
 
 /** A scan from which whole segments can be detached, so that results can be cached per segment. */
 public interface SplittableScan extends BatchSource {
@@ -46,7 +46,7 @@ public interface SplittableScan extends BatchSource {
   record PartKey(
       long segmentInstanceId,
       long version,
-      IntBuffer deletedPositions,
+      RoaringBitmap deletedPositions,
       Map<Integer, ValueSet> valueSets,
       List<Expression> residuals) {
     private static final int FIXED_BYTES = 256;
@@ -54,12 +54,12 @@ public interface SplittableScan extends BatchSource {
     /** Returns the key of the same segment and filter, with all rows visible. */
     public PartKey removeVisibility() {
       return new PartKey(
-          segmentInstanceId, WriteStamp.PENDING, IntBuffer.allocate(0), valueSets, residuals);
+          segmentInstanceId, WriteStamp.PENDING, new RoaringBitmap(), valueSets, residuals);
     }
 
     public long estimateBytes() {
       return FIXED_BYTES
-          + (long) Integer.BYTES * deletedPositions.capacity()
+          + deletedPositions.getLongSizeInBytes()
           + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum();
     }
   }

@@ -17,8 +17,7 @@ record StoredSegment(
     long creationNanos) {
   /** Returns whether the deletes of all rows have committed through {@code version}. */
   boolean isDeletedThrough(long version) {
-    return marks.positions().length == segment.getRowCount()
-        && marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
+    return marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
   }
 
   StoredSegment withMarks(DeleteMarks newMarks) {

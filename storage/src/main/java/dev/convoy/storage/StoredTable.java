@@ -1,11 +1,10 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +18,7 @@ final class StoredTable {
   private final SketchCache sketchCache = new SketchCache();
   private SegmentIndex segments = SegmentIndex.EMPTY;
   private RecentRows recentRows;
+  private volatile long recentBytes;
 
   StoredTable(TableDescriptor descriptor, SegmentFiles files) {
     this.descriptor = descriptor;
@@ -28,14 +28,6 @@ final class StoredTable {
 
   static List<SqlType> getTypesWithRowId(TableDescriptor table) {
     return Stream.concat(table.getColumnTypes().stream(), Stream.of(SqlType.BIGINT)).toList();
-  }
-
-  static int getRowIdOrdinal(TableDescriptor table) {
-    return table.columns().size();
-  }
-
-  static int getVersionOrdinal(TableDescriptor table) {
-    return table.columns().size() + 1;
   }
 
   TableDescriptor getDescriptor() {
@@ -64,16 +56,21 @@ final class StoredTable {
   synchronized Contents captureContents(ScanFilter filter, Visibility visibility) {
     Batch recent =
         recentRows.copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
-    return new Contents(segments.findSegments(filter::mayMatchRanges), recent, files.pin());
+    return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
   }
 
   /** Counts the rows that exist if every pending transaction commits. */
-  synchronized long estimateRowCount() {
+  long estimateRowCount() {
+    return estimateRecentRowCount()
+        + getSegments().stream()
+            .mapToLong(
+                stored ->
+                    stored.segment().getRowCount() - stored.marks().count(DeleteMarks::isPresent))
+            .sum();
+  }
+
+  private synchronized long estimateRecentRowCount() {
     long rowCount = 0;
-    for (StoredSegment stored : segments.listSegments()) {
-      rowCount +=
-          stored.segment().getRowCount() - stored.marks().count(stamp -> !stamp.isAborted());
-    }
     for (int row = 0; row < recentRows.getRowCount(); row++) {
       rowCount +=
           Visibility.PROBABLE_ROWS.seesRow(
@@ -88,32 +85,72 @@ final class StoredTable {
     for (int row = 0; row < rows.getRowCount(); row++) {
       recentRows.appendRow(rows, row, stamp, null);
     }
+    recentBytes = recentRows.estimateHeapBytes();
   }
 
-  /**
-   * Atomically removes the segments that match {@code isRemoved}, adds {@code added}, and replaces
-   * the recent rows.
-   */
+  long getRecentBytes() {
+    return recentBytes;
+  }
+
+  /** Sets the segments of a restored table, whose recent rows are complete. */
+  synchronized void finishRestore(List<StoredSegment> restored) {
+    segments = SegmentIndex.of(restored);
+    recentBytes = recentRows.estimateHeapBytes();
+    if (!restored.isEmpty()) {
+      // Otherwise the first query and the first delete would compute these.
+      var _ = segments.getRanges();
+      var _ = segments.getRowIds();
+    }
+  }
+
+  /** Atomically removes and adds segments, and replaces the recent rows. */
   void replaceContents(
-      Predicate<StoredSegment> isRemoved, List<StoredSegment> added, RecentRows newRecentRows) {
-    List<StoredSegment> removed = new ArrayList<>();
-    SegmentIndex newSegments = getSegmentIndex().remove(isRemoved, removed);
+      List<StoredSegment> removed, List<StoredSegment> added, RecentRows newRecentRows) {
+    SegmentIndex newSegments = getSegmentIndex();
+    for (StoredSegment stored : removed) {
+      newSegments = newSegments.remove(stored);
+    }
     for (StoredSegment stored : added) {
-      newSegments = newSegments.add(stored);
+      newSegments = newSegments.put(stored);
     }
     synchronized (this) {
       segments = newSegments;
       recentRows = newRecentRows;
+      recentBytes = recentRows.estimateHeapBytes();
     }
     files.retire(removed);
   }
 
   synchronized void addSegment(StoredSegment stored) {
-    segments = segments.add(stored);
+    segments = segments.put(stored);
   }
 
-  void removeSegments(Predicate<StoredSegment> isRemoved) {
-    replaceContents(isRemoved, List.of(), getRecentRows());
+  void removeAllSegments() {
+    List<StoredSegment> removed = getSegments();
+    synchronized (this) {
+      segments = SegmentIndex.EMPTY;
+    }
+    files.retire(removed);
+  }
+
+  /** Removes the aborted segments, whose ids are at least {@code firstSegmentId}. */
+  void removeAbortedSegments(long firstSegmentId) {
+    replaceContents(
+        getSegmentIndex().findByIds(ValueSet.ofRange(firstSegmentId, Long.MAX_VALUE)).stream()
+            .filter(stored -> stored.stamp().isAborted())
+            .toList(),
+        List.of(),
+        getRecentRows());
+  }
+
+  void removeAbortedMarks() {
+    replaceContents(
+        List.of(),
+        getSegmentIndex().findMarked().stream()
+            .filter(stored -> stored.marks().count(WriteStamp::isAborted) > 0)
+            .map(stored -> stored.withMarks(stored.marks().compress()))
+            .toList(),
+        getRecentRows());
   }
 
   /**
@@ -124,8 +161,9 @@ final class StoredTable {
     for (int row : locations.recentRows()) {
       recentRows.markDeleted(row, stamp);
     }
-    if (!locations.positionsBySegmentIndex().isEmpty()) {
-      segments = segments.addMarks(locations.positionsBySegmentIndex(), stamp);
+    for (RowLocations.SegmentRows rows : locations.segmentRows()) {
+      segments =
+          segments.put(rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp)));
     }
   }
 }

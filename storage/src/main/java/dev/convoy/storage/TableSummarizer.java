@@ -36,13 +36,13 @@ final class TableSummarizer {
 
   private static final class ColumnState {
     final ColumnReader reader;
-    final DistinctSketch sketch;
+    final DistinctSketch sketch = new DistinctSketch();
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     double blockRangeSum;
 
-    ColumnState(SqlType type, int ordinal, DistinctSketch sketch) {
-      this.sketch = sketch;
+    ColumnState(SqlType type, int ordinal, byte[] storedSketch) {
+      sketch.addSketch(storedSketch);
       reader = new ColumnReader(type, ordinal);
     }
 
@@ -53,7 +53,7 @@ final class TableSummarizer {
   }
 
   private TableSummarizer(
-      List<SqlType> types, List<DistinctSketch> sketches, long storedRowCount, long blockCount) {
+      List<SqlType> types, List<byte[]> sketches, long storedRowCount, long blockCount) {
     this.types = types;
     sample = new BatchBuilder(types);
     types.forEach(
@@ -73,32 +73,42 @@ final class TableSummarizer {
         new ScanFilter(
             ScanRequest.createUnfiltered(
                 descriptor, IntStream.range(0, descriptor.columns().size()).boxed().toList()));
-    StoredTable.Contents contents = table.captureContents(filter, Visibility.PROBABLE_ROWS);
+    StoredTable.Contents contents;
+    SegmentIndex index;
+    synchronized (table) {
+      contents = table.captureContents(filter, Visibility.PROBABLE_ROWS);
+      index = table.getSegmentIndex();
+    }
     try (var _ = contents.pin()) {
       List<Segment> segments = contents.segments().stream().map(StoredSegment::segment).toList();
       TableSummarizer summarizer =
           new TableSummarizer(
               descriptor.getColumnTypes(),
-              table
-                  .getSketchCache()
-                  .mergeSketches(contents.segments(), descriptor.columns().size()),
+              table.getSketchCache().mergeSketches(index, descriptor.columns().size()).sketches(),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
               segments.stream().mapToLong(Segment::getBlockCount).sum());
+      if (!segments.isEmpty()) {
+        summarizer.addRanges(index.getRanges());
+      }
       segments.forEach(summarizer::addSegment);
       summarizer.addRecentRows(contents.recentRows());
       return summarizer.finish(table.estimateRowCount());
     }
   }
 
-  private void addSegment(Segment segment) {
+  private void addRanges(ColumnRanges ranges) {
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
-      ColumnState column = columns.get(ordinal);
-
-      column.includeRange(
-          segment.getColumn(ordinal).minimum(), segment.getColumn(ordinal).maximum());
-      column.reader.open(segment);
+      columns.get(ordinal).includeRange(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal));
     }
+  }
+
+  private void addSegment(Segment segment) {
+    if (pendingSampleSize + segment.getRowCount() * samplingRate < minBlockSampleSize) {
+      pendingSampleSize += segment.getRowCount() * samplingRate;
+      return;
+    }
+    columns.forEach(column -> column.reader.open(segment));
     RowSelection selection = new RowSelection();
     for (int block = 0; block < segment.getBlockCount(); block++) {
       int[] rows = drawRows(segment.getBlockRowCount(block));

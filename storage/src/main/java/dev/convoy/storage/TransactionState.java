@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +25,17 @@ final class TransactionState {
   final List<ShardCommand.Rollback> rollbacks = new ArrayList<>();
   final Map<Integer, Map<Integer, ShardCommand.PayloadChunk>> chunksByWriteNumber = new TreeMap<>();
 
-  /** The tables that have segments of this transaction. */
-  final Set<Long> segmentTableIds = new TreeSet<>();
+  /** For each table that has segments of this transaction, a lower bound of their ids. */
+  final Map<Long, Long> firstSegmentIds = new TreeMap<>();
+
+  /** The number of its delete marks, by table id. */
+  final Map<Long, Long> markCounts = new TreeMap<>();
 
   /** The commit version, or {@link WriteStamp#PENDING}. */
   volatile long version = WriteStamp.PENDING;
 
   /** An estimate of the heap that the accepted writes take. */
-  long heapBytes;
+  volatile long heapBytes;
 
   static long estimateHeapBytes(byte[] payload) {
     return WRITE_OVERHEAD_BYTES

@@ -1,5 +1,7 @@
 package dev.convoy.storage;
 
+import org.jspecify.annotations.Nullable;
+
 /** The state of one prepare, shared by the rows that it inserted and deleted. */
 final class WriteStamp {
   static final long PENDING = Long.MAX_VALUE;
@@ -15,6 +17,20 @@ final class WriteStamp {
     this.transaction = transaction;
     this.statementNumber = statementNumber;
     this.version = version;
+  }
+
+  /** The accepted prepares of one statement have equal keys, as do all prepares of one commit. */
+  record OutcomeKey(@Nullable TransactionId transaction, long statementNumberOrVersion) {}
+
+  /** Returns a stamp with the outcome {@code version}, whose transaction no longer matters. */
+  static WriteStamp ofOutcome(long version) {
+    return version == MERGED.version ? MERGED : new WriteStamp(MERGED.transaction, 0, version);
+  }
+
+  OutcomeKey getOutcomeKey() {
+    return isPending()
+        ? new OutcomeKey(transaction, statementNumber)
+        : new OutcomeKey(null, version);
   }
 
   TransactionId getTransaction() {

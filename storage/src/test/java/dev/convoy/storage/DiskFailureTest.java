@@ -3,9 +3,7 @@ package dev.convoy.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.types.SqlException;
@@ -27,15 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class DiskFailureTest {
   private static final TableDescriptor TABLE =
-      new TableDescriptor(
-          1,
-          "public",
-          "numbers",
-          List.of(new ColumnDescriptor("number", SqlType.BIGINT, false, null)),
-          TableDistribution.SHARDED,
-          0,
-          List.of(),
-          List.of());
+      TestShard.createTable(List.of(), List.of(), SqlType.BIGINT);
 
   private final List<SqlException> reports = new ArrayList<>();
   @TempDir Path directory;
@@ -46,9 +36,9 @@ final class DiskFailureTest {
     try (Segment segment = createSegment()) {
       Path moved = Files.move(segment.getPath(), directory.resolve("moved"));
       Files.createSymbolicLink(segment.getPath(), Path.of("/dev/null"));
-      assertThatThrownBy(segment::sync).isInstanceOf(SyncFailedException.class);
+      assertThatThrownBy(() -> segment.sync(_ -> true)).isInstanceOf(SyncFailedException.class);
       Files.move(moved, segment.getPath(), StandardCopyOption.REPLACE_EXISTING);
-      assertThatThrownBy(segment::sync).isInstanceOf(SyncFailedException.class);
+      assertThatThrownBy(() -> segment.sync(_ -> true)).isInstanceOf(SyncFailedException.class);
     }
   }
 

@@ -137,7 +137,8 @@ class RandomHistoryTest {
     try (TestShard follower = new TestShard(directory.resolve("follower"))) {
       leader.log.forEach(follower::apply);
       follower.runBackgroundTasks();
-      Predicate<Checkpoint.File> isSegment = file -> !file.name().equals(Manifest.FILE_NAME);
+      Predicate<Checkpoint.File> isSegment =
+          file -> !file.name().startsWith(ManifestFiles.FIRST_PART_NAME);
       assertThat(
               follower.writeCheckpoint(directory.resolve("followerFiles")).stream()
                   .filter(isSegment))

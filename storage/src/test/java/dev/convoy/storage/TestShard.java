@@ -157,7 +157,9 @@ final class TestShard implements AutoCloseable {
 
   /** Logs the next compaction without running it. */
   boolean logCompaction() {
-    return store.planCompaction(Duration.ZERO, Duration.ZERO).map(this::apply).isPresent();
+    List<ShardCommand.Compact> compactions = store.planCompactions(Duration.ZERO, Duration.ZERO);
+    compactions.forEach(this::apply);
+    return !compactions.isEmpty();
   }
 
   void compactFully() {

@@ -4,6 +4,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.storage.ReplicaStore;
+import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
@@ -11,6 +12,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,7 @@ public final class ShardService {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
+  private final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
   private final int localNodeId;
   private final Path directory;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
@@ -83,20 +86,19 @@ public final class ShardService {
 
   /** Logs the compactions that the shards led by this node need. Call about once a second. */
   public void proposeCompactions() {
-    for (RunningReplica<ShardState> replica : getRunningReplicas().values()) {
-      if (replica.isLeader()) {
-        replica
-            .getState()
-            .getStore()
-            .planCompaction()
-            .ifPresent(
-                compaction -> {
-                  var _ =
-                      replica.propose(
-                          RecordCodec.encode(
-                              new ShardEntry(Resolution.NONE, List.of(), List.of(compaction))),
-                          ShardReply.class);
-                });
+    Collection<RunningReplica<ShardState>> running = getRunningReplicas().values();
+    writeMemory.updateUsage(
+        running.stream().map(replica -> replica.getState().getStore()).toList());
+    for (RunningReplica<ShardState> replica : running) {
+      List<ShardCommand> compactions =
+          replica.isLeader()
+              ? List.copyOf(replica.getState().getStore().planCompactions())
+              : List.of();
+      if (!compactions.isEmpty()) {
+        var _ =
+            replica.propose(
+                RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), compactions)),
+                ShardReply.class);
       }
     }
   }
@@ -182,6 +184,7 @@ public final class ShardService {
     if (request.hasInserts()) {
       requireDiskSpace(request.shardId(), leader);
     }
+    writeMemory.checkEntry(leader.getState().getStore(), request.entry());
     return leader.propose(request.entry(), ShardReply.class);
   }
 

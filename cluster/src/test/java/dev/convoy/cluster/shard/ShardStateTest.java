@@ -111,4 +111,26 @@ final class ShardStateTest {
         .hasMessageContaining("shard 0 lacks committed writes");
     assertThatThrownBy(() -> countRows(COMMITTED)).isInstanceOf(SqlException.class);
   }
+
+  @Test
+  void refusesOnlyLargeTransactionsBeyondWriteMemoryLimit() {
+    WriteMemory memory = new WriteMemory(16);
+    byte[] largeDelete = encodeDelete(10_000);
+    memory.checkEntry(state.getStore(), largeDelete);
+    prepare();
+    memory.updateUsage(List.of(state.getStore()));
+    memory.checkEntry(state.getStore(), encodeDelete(10));
+    assertThatThrownBy(() -> memory.checkEntry(state.getStore(), largeDelete))
+        .hasMessageContaining("uncommitted rows and delete marks");
+  }
+
+  private static byte[] encodeDelete(int rowCount) {
+    return RecordCodec.encode(
+        new ShardEntry(
+            Resolution.NONE,
+            List.of(),
+            List.of(
+                new ShardCommand.Prepare(
+                    TRANSACTION, 2, 2, TABLE, new long[rowCount], 0, new byte[0]))));
+  }
 }

@@ -38,6 +38,7 @@ public final class ColumnReader {
   private byte[] chunk = NO_BYTES;
 
   private @Nullable Segment segment;
+  private @Nullable ColumnHeader header;
   private ColumnFormat format = ColumnFormat.LONG;
   private boolean isDirectoryLoaded;
   private int decodedBlock;
@@ -57,7 +58,8 @@ public final class ColumnReader {
 
   public void open(Segment newSegment) {
     segment = newSegment;
-    format = getHeader().format();
+    header = newSegment.getColumn(storedOrdinal);
+    format = header.format();
     isDirectoryLoaded = false;
     decodedBlock = -1;
     decodedValuesBlock = -1;
@@ -79,7 +81,7 @@ public final class ColumnReader {
   }
 
   public ColumnHeader getHeader() {
-    return getSegment().getColumn(storedOrdinal);
+    return requireNonNull(header);
   }
 
   private Segment getSegment() {

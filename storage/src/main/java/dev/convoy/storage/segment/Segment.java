@@ -1,23 +1,37 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ByteReader;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.SyncFailedException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A memory-mapped segment file. Only its header is on the heap. Thread-safe. */
+/**
+ * A segment file. Its encoded header stays on the heap. The decoded header and the memory mapping
+ * are created on use, and {@link OpenSegments} bounds how many segments have them. Thread-safe.
+ */
 public final class Segment implements AutoCloseable {
+  /** The stored ordinals of the hidden columns. */
+  public static final int ROW_ID_ORDINAL = TableDescriptor.ROW_ID_ORDINAL;
+
+  public static final int VERSION_ORDINAL = -2;
+
+  public static final int HIDDEN_COLUMN_COUNT = 2;
+
   static final int FORMAT_VERSION = 1;
   // "CVSG" in little-endian order.
   static final int MAGIC = 0x47535643;
@@ -29,84 +43,157 @@ public final class Segment implements AutoCloseable {
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
   private final long instanceId = INSTANCE_COUNT.incrementAndGet();
-  private final AtomicLong scanCount = new AtomicLong();
-  private final Path path;
-  private final Arena arena;
-  private final MemorySegment mapping;
+  private final Path directory;
+  private final long fileNumber;
+  private final int byteCount;
+  private final byte[] encodedHeader;
   private final Consumer<SqlException> corruptionListener;
   private final long decodedByteCount;
+  private final int rowCount;
+  private final int blockCount;
   private final int orderOrdinal;
-  private final int[] blockStarts;
+  private final long orderMinimum;
+  private final long orderMaximum;
   private final ValueSet rowIdRanges;
-  private final ColumnHeader[] columns;
+  private volatile @Nullable SegmentHeader header;
+  private volatile @Nullable Mapping mapping;
+  private boolean isClosed;
+  // A race only loses a count.
+  private int scanCount;
   private volatile boolean isSynced;
-  private @Nullable IOException syncFailure;
+  private volatile @Nullable IOException syncFailure;
   // One bit per column, modulo 64. A race only repeats or omits a prefetch.
   private volatile long prefetchedColumns;
   // Those of them whose read may not have finished.
   private volatile long pendingColumns;
   private volatile long prefetchResetNanos = System.nanoTime();
 
-  private Segment(
-      Path path, Arena arena, MemorySegment mapping, Consumer<SqlException> corruptionListener) {
-    this.path = path;
-    this.arena = arena;
-    this.mapping = mapping;
+  private record Mapping(Arena arena, MemorySegment memory) {}
+
+  /**
+   * Reads the header of the file {@link #getPath(Path, long)}. Every failed check raises XX001 and
+   * is reported to {@code corruptionListener}.
+   */
+  public Segment(Path directory, long fileNumber, Consumer<SqlException> corruptionListener)
+      throws IOException {
+    this.directory = directory;
+    this.fileNumber = fileNumber;
     this.corruptionListener = corruptionListener;
-    PagePrefetcher.disableReadAhead(mapping);
-    ByteReader header = readHeader();
-    decodedByteCount = header.readVarLong();
-    orderOrdinal = header.readVarInt();
-    var _ = header.readVarInt(); // The clustering ordinal, which no reader needs.
-    blockStarts = new int[header.readLength() + 1];
-    for (int block = 1; block < blockStarts.length; block++) {
-      blockStarts[block] = header.readVarInt();
+    try (RandomAccessFile file = new RandomAccessFile(getPath().toFile(), "r")) {
+      byteCount = Math.toIntExact(file.length());
+      encodedHeader = readHeader(file);
     }
-    rowIdRanges = ValueSet.read(header);
-    columns = new ColumnHeader[header.readLength()];
-    Arrays.setAll(columns, _ -> ColumnHeader.read(header));
+    SegmentHeader decoded = SegmentHeader.decode(encodedHeader);
+    decodedByteCount = decoded.decodedByteCount();
+    blockCount = decoded.blockStarts().length - 1;
+    rowCount = decoded.blockStarts()[blockCount];
+    orderOrdinal = decoded.orderOrdinal();
+    orderMinimum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).minimum();
+    orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
+    rowIdRanges = decoded.rowIdRanges();
+  }
+
+  public static Path getPath(Path directory, long fileNumber) {
+    return directory.resolve(Long.toHexString(fileNumber) + ".segment");
+  }
+
+  public Path getPath() {
+    return getPath(directory, fileNumber);
+  }
+
+  private byte[] readHeader(RandomAccessFile file) throws IOException {
+    // The checksum of the header precedes the trailer.
+    int headerEnd = byteCount - TRAILER_BYTES - Integer.BYTES;
+    if (headerEnd < 0) {
+      throw reportCorruption("it has only " + byteCount + " bytes");
+    }
+    ByteReader trailer = new ByteReader(readBytes(file, headerEnd, byteCount - headerEnd));
+    int checksum = trailer.readInt();
+    int headerLength = trailer.readInt();
+    int formatVersion = trailer.readInt();
+    if (trailer.readInt() != MAGIC || headerLength < 0 || headerLength > headerEnd) {
+      throw reportCorruption("its trailer is invalid");
+    }
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw reportCorruption(
+          "its format version is " + formatVersion + ", expected at most " + FORMAT_VERSION);
+    }
+    byte[] bytes = readBytes(file, headerEnd - headerLength, headerLength);
+    if (checksum != Chunk.computeChecksum(bytes, 0, headerLength)) {
+      throw reportCorruption("its header has a wrong checksum");
+    }
+    return bytes;
+  }
+
+  private static byte[] readBytes(RandomAccessFile file, int offset, int length)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    file.seek(offset);
+    file.readFully(bytes);
+    return bytes;
+  }
+
+  private SegmentHeader getHeader() {
+    SegmentHeader current = header;
+    if (current == null) {
+      current = SegmentHeader.decode(encodedHeader);
+      header = current;
+      OpenSegments.PROCESS.add(this);
+    }
+    return current;
+  }
+
+  /** Another thread may unmap the result, whose methods then throw IllegalStateException. */
+  private MemorySegment getMemory() {
+    Mapping current = mapping;
+    if (current == null || !current.arena().scope().isAlive()) {
+      current = mapFile();
+      OpenSegments.PROCESS.add(this);
+    }
+    return current.memory();
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
+  private synchronized Mapping mapFile() {
+    if (isClosed) {
+      throw new IllegalStateException("segment " + getPath() + " is closed");
+    }
+    Mapping current = mapping;
+    if (current != null) {
+      return current;
+    }
+    Arena arena = Arena.ofShared();
+    try (FileChannel channel = FileChannel.open(getPath())) {
+      if (channel.size() != byteCount) {
+        throw reportCorruption("it has " + channel.size() + " bytes, expected " + byteCount);
+      }
+      current = new Mapping(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena));
+    } catch (NoSuchFileException e) {
+      throw reportCorruption("it is missing");
+    } catch (IOException e) {
+      arena.close();
+      throw new SqlException(SqlState.IO_ERROR, "cannot map segment " + getPath() + ": " + e, e);
+    }
+    PagePrefetcher.disableReadAhead(current.memory());
+    mapping = current;
+    return current;
   }
 
   /**
-   * Maps the file at {@code path}. Every failed check raises XX001 and is reported to {@code
-   * corruptionListener}.
+   * Frees the mapping and the decoded header. Returns false while a system call uses the mapping.
    */
-  @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
-  public static Segment open(Path path, Consumer<SqlException> corruptionListener)
-      throws IOException {
-    Arena arena = Arena.ofShared();
-    try (FileChannel channel = FileChannel.open(path)) {
-      return new Segment(
-          path,
-          arena,
-          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
-          corruptionListener);
-    } catch (IOException | RuntimeException e) {
-      arena.close();
-      throw e;
+  synchronized boolean tryRelease() {
+    Mapping current = mapping;
+    try {
+      if (current != null) {
+        current.arena().close();
+      }
+    } catch (IllegalStateException e) {
+      return false;
     }
-  }
-
-  private ByteReader readHeader() {
-    int trailerOffset = getByteCount() - TRAILER_BYTES;
-    if (trailerOffset < 0) {
-      throw reportCorruption("it has only " + getByteCount() + " bytes");
-    }
-    ByteReader trailer =
-        new ByteReader(mapping.asSlice(trailerOffset).toArray(ValueLayout.JAVA_BYTE));
-    int headerLength = trailer.readInt();
-    int formatVersion = trailer.readInt();
-    if (trailer.readInt() != MAGIC
-        || headerLength < 0
-        || headerLength > trailerOffset - Integer.BYTES) {
-      throw reportCorruption("its trailer is invalid");
-    }
-    if (formatVersion != FORMAT_VERSION) {
-      throw reportCorruption(
-          "its format version is " + formatVersion + ", expected " + FORMAT_VERSION);
-    }
-    return new ByteReader(
-        readChunk(new Chunk(trailerOffset - Integer.BYTES - headerLength, headerLength)));
+    mapping = null;
+    header = null;
+    return true;
   }
 
   /** Declares that the file is durable, so that {@link #sync} does nothing. */
@@ -117,21 +204,26 @@ public final class Segment implements AutoCloseable {
   /**
    * Makes the file durable, unless an earlier call did.
    *
+   * @param isIntact reads the file back. The kernel forgets a write-back error when it evicts the
+   *     inode, and with it the pages.
    * @throws SyncFailedException if this or an earlier fsync failed: the kernel may have dropped the
    *     pages, and a second fsync would succeed without them
    */
-  public synchronized void sync() throws IOException {
+  public void sync(Predicate<Path> isIntact) throws IOException {
     if (!isSynced && syncFailure == null) {
-      FileChannel channel = FileChannel.open(path);
+      FileChannel channel = FileChannel.open(getPath());
       try (channel) {
         channel.force(true);
+        if (!isIntact.test(getPath())) {
+          throw new IOException("its content has changed");
+        }
         isSynced = true;
       } catch (IOException e) {
         syncFailure = e;
       }
     }
     if (syncFailure != null) {
-      throw new SyncFailedException("cannot sync " + path + ": " + syncFailure);
+      throw new SyncFailedException("cannot sync " + getPath() + ": " + syncFailure);
     }
   }
 
@@ -140,12 +232,8 @@ public final class Segment implements AutoCloseable {
     return instanceId;
   }
 
-  public Path getPath() {
-    return path;
-  }
-
   public int getByteCount() {
-    return (int) mapping.byteSize();
+    return byteCount;
   }
 
   /** See {@link SegmentWriter#estimateDecodedBytes}. */
@@ -154,31 +242,32 @@ public final class Segment implements AutoCloseable {
   }
 
   public int getRowCount() {
-    return blockStarts[blockStarts.length - 1];
+    return rowCount;
   }
 
-  /** Includes the hidden columns. */
+  /** Excludes the hidden columns. */
   public int getColumnCount() {
-    return columns.length;
+    return getHeader().columns().length - HIDDEN_COLUMN_COUNT;
   }
 
   public void recordScan() {
-    scanCount.incrementAndGet();
+    scanCount += scanCount < Integer.MAX_VALUE ? 1 : 0;
   }
 
   public long getScanCount() {
-    return scanCount.get();
+    return scanCount;
   }
 
   public int getBlockCount() {
-    return blockStarts.length - 1;
+    return blockCount;
   }
 
   public int getBlockStart(int block) {
-    return blockStarts[block];
+    return getHeader().blockStarts()[block];
   }
 
   public int getBlockRowCount(int block) {
+    int[] blockStarts = getHeader().blockStarts();
     return blockStarts[block + 1] - blockStarts[block];
   }
 
@@ -187,14 +276,23 @@ public final class Segment implements AutoCloseable {
     return orderOrdinal;
   }
 
+  /** Returns the smallest code of the order column, or 0 without one. */
+  public long getOrderMinimum() {
+    return orderMinimum;
+  }
+
+  public long getOrderMaximum() {
+    return orderMaximum;
+  }
+
   /** Returns a superset of the row ids. */
   public ValueSet getRowIdRanges() {
     return rowIdRanges;
   }
 
-  /** Returns a table column, or one of the two hidden columns after them. */
+  /** Returns a table column, or one of the two hidden columns. */
   public ColumnHeader getColumn(int storedOrdinal) {
-    return columns[storedOrdinal];
+    return getHeader().getColumn(storedOrdinal);
   }
 
   /** Starts reading a column from disk, unless that was done in the last seconds. Does not wait. */
@@ -208,7 +306,7 @@ public final class Segment implements AutoCloseable {
     if ((prefetched & (1L << storedOrdinal)) == 0) {
       prefetchedColumns = prefetched | (1L << storedOrdinal);
       pendingColumns = pendingColumns | (1L << storedOrdinal);
-      PagePrefetcher.prefetch(getColumnPages(storedOrdinal));
+      adviseColumn(storedOrdinal, PagePrefetcher::prefetch);
     }
   }
 
@@ -218,7 +316,7 @@ public final class Segment implements AutoCloseable {
     if ((pending & (1L << storedOrdinal)) == 0) {
       return false;
     }
-    if (!getColumnPages(storedOrdinal).isLoaded()) {
+    if (testColumn(storedOrdinal, pages -> !pages.isLoaded())) {
       return true;
     }
     pendingColumns = pending & ~(1L << storedOrdinal);
@@ -227,19 +325,39 @@ public final class Segment implements AutoCloseable {
 
   /** Waits until a column has been read from disk. */
   public void loadColumn(int storedOrdinal) {
-    PagePrefetcher.load(getColumnPages(storedOrdinal));
+    adviseColumn(storedOrdinal, PagePrefetcher::load);
   }
 
-  private MemorySegment getColumnPages(int storedOrdinal) {
-    ColumnHeader column = columns[storedOrdinal];
-    return PagePrefetcher.slicePages(
-        mapping,
-        column.offset(),
-        column.directory().offset() + column.directory().length() + Integer.BYTES);
+  private void adviseColumn(int storedOrdinal, Consumer<MemorySegment> advice) {
+    var _ =
+        testColumn(
+            storedOrdinal,
+            pages -> {
+              advice.accept(pages);
+              return true;
+            });
+  }
+
+  /** Returns false if the segment was unmapped meanwhile. */
+  private boolean testColumn(int storedOrdinal, Predicate<MemorySegment> test) {
+    ColumnHeader column = getColumn(storedOrdinal);
+    MemorySegment memory = getMemory();
+    try {
+      return test.test(
+          PagePrefetcher.slicePages(
+              memory,
+              column.offset(),
+              column.directory().offset() + column.directory().length() + Integer.BYTES));
+    } catch (IllegalStateException e) {
+      if (memory.scope().isAlive()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   public byte[] readDistinctSketch(int ordinal) {
-    return readChunk(columns[ordinal].distinctSketch());
+    return readChunk(getColumn(ordinal).distinctSketch());
   }
 
   /**
@@ -247,7 +365,7 @@ public final class Segment implements AutoCloseable {
    * hashes}.
    */
   public boolean mayContainAny(int storedOrdinal, long[] hashes) {
-    ColumnHeader column = columns[storedOrdinal];
+    ColumnHeader column = getColumn(storedOrdinal);
     if (column.bloomPageCount() == 0) {
       return true;
     }
@@ -276,7 +394,9 @@ public final class Segment implements AutoCloseable {
     // A copy that SIGBUS cuts short must not leave the buffer's previous chunk valid.
     PackedLongs.INTS.set(bytes, length, 0);
     try {
-      MemorySegment.copy(mapping, ValueLayout.JAVA_BYTE, offset, bytes, 0, capacity);
+      while (!tryCopy(getMemory(), offset, bytes, capacity)) {
+        Thread.onSpinWait();
+      }
       if ((int) PackedLongs.INTS.get(bytes, length) == Chunk.computeChecksum(bytes, 0, length)) {
         return bytes;
       }
@@ -288,6 +408,16 @@ public final class Segment implements AutoCloseable {
     throw reportCorruption("the chunk at offset " + offset + " has a wrong checksum");
   }
 
+  /** Returns false if {@code memory} has been unmapped. */
+  private static boolean tryCopy(MemorySegment memory, int offset, byte[] bytes, int length) {
+    try {
+      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+      return true;
+    } catch (IllegalStateException e) {
+      return false;
+    }
+  }
+
   /** In compiled code, the JVM raises the error for a SIGBUS only after the next native call. */
   @SuppressWarnings("ThreadPriorityCheck") // Any native method would do.
   private static void receivePendingError() {
@@ -296,13 +426,19 @@ public final class Segment implements AutoCloseable {
 
   private SqlException reportCorruption(String reason) {
     SqlException failure =
-        new SqlException(SqlState.DATA_CORRUPTED, "segment " + path + " is corrupt: " + reason);
+        new SqlException(
+            SqlState.DATA_CORRUPTED, "segment " + getPath() + " is corrupt: " + reason);
     corruptionListener.accept(failure);
     return failure;
   }
 
   @Override
   public void close() {
-    arena.close();
+    synchronized (this) {
+      isClosed = true;
+    }
+    if (tryRelease()) {
+      OpenSegments.PROCESS.remove(this);
+    }
   }
 }

@@ -6,7 +6,9 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {
@@ -48,16 +50,14 @@ public final class SegmentWriter {
       columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
     }
     int offset = output.getSize();
-    output.writeVarLong(estimateDecodedBytes(rows));
-    output.writeVarLong(layout.orderOrdinal());
-    output.writeVarLong(layout.clusteringOrdinal());
-    output.writeVarLong(layout.blockEnds().length);
-    for (int end : layout.blockEnds()) {
-      output.writeVarLong(end);
-    }
-    rowIdRanges.write(output);
-    output.writeVarLong(columns.size());
-    columns.forEach(column -> column.write(output));
+    new SegmentHeader(
+            estimateDecodedBytes(rows),
+            layout.orderOrdinal(),
+            layout.clusteringOrdinal(),
+            IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
+            rowIdRanges,
+            columns.toArray(ColumnHeader[]::new))
+        .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
     output.writeInt(Segment.FORMAT_VERSION);
     output.writeInt(Segment.MAGIC);

@@ -1,0 +1,52 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The header of a segment file.
+ *
+ * @param blockStarts the first position of each block, and then the row count
+ * @param columns the table's columns, the row id and the version
+ */
+record SegmentHeader(
+    long decodedByteCount,
+    int orderOrdinal,
+    int clusteringOrdinal,
+    int[] blockStarts,
+    ValueSet rowIdRanges,
+    ColumnHeader[] columns) {
+  ColumnHeader getColumn(int storedOrdinal) {
+    return switch (storedOrdinal) {
+      case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
+      case Segment.VERSION_ORDINAL -> columns[columns.length - 1];
+      default -> columns[storedOrdinal];
+    };
+  }
+
+  void write(ByteWriter output) {
+    output.writeVarLong(decodedByteCount);
+    output.writeVarLong(orderOrdinal);
+    output.writeVarLong(clusteringOrdinal);
+    output.writeVarLong(blockStarts.length - 1L);
+    Arrays.stream(blockStarts).skip(1).forEach(output::writeVarLong);
+    rowIdRanges.write(output);
+    output.writeVarLong(columns.length);
+    Arrays.stream(columns).forEach(column -> column.write(output));
+  }
+
+  static SegmentHeader decode(byte[] bytes) {
+    ByteReader input = new ByteReader(bytes);
+    long decodedByteCount = input.readVarLong();
+    int orderOrdinal = input.readVarInt();
+    int clusteringOrdinal = input.readVarInt();
+    int[] blockStarts = new int[input.readLength() + 1];
+    Arrays.setAll(blockStarts, block -> block == 0 ? 0 : input.readVarInt());
+    ValueSet rowIdRanges = ValueSet.read(input);
+    ColumnHeader[] columns = new ColumnHeader[input.readLength()];
+    Arrays.setAll(columns, _ -> ColumnHeader.read(input));
+    return new SegmentHeader(
+        decodedByteCount, orderOrdinal, clusteringOrdinal, blockStarts, rowIdRanges, columns);
+  }
+}
