@@ -2,6 +2,7 @@ package dev.convoy.correctness;
 
 import dev.convoy.correctness.Fragment.Kind;
 import java.util.Random;
+import java.util.function.Supplier;
 
 /**
  * Generates integer values, predicates and aggregates that cannot fail and do not depend on row
@@ -61,7 +62,9 @@ final class ExpressionGenerator {
     if (queries.drawSubquery(scope, 0.5)) {
       return createSubqueryPredicate(scope);
     }
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
+      case 12 -> createReusingPredicate(() -> createValue(scope));
+      case 13 -> createTypedPredicate(scope);
       case 0, 1 ->
           Fragment.of(
               Kind.PREDICATE,
@@ -106,6 +109,50 @@ final class ExpressionGenerator {
     };
   }
 
+  /** Returns a predicate that reads its operands in several branches. */
+  Fragment createReusingPredicate(Supplier<Fragment> operands) {
+    return Fragment.of(
+        Kind.PREDICATE,
+        pick(
+            "$ BETWEEN SYMMETRIC $ AND $",
+            "$ NOT BETWEEN SYMMETRIC $ AND $",
+            "($, $) IN ((1, 1), (2, $), (0, 3), (3, 0))",
+            "($, $) NOT IN ((0, $), (1, 2))",
+            "($, $) BETWEEN (1, 1) AND (3, $)",
+            "$ IN (1, $, $)"),
+        operands.get(),
+        operands.get(),
+        operands.get());
+  }
+
+  /** Returns a predicate whose result depends on how its operands' types are resolved. */
+  private Fragment createTypedPredicate(Scope scope) {
+    Scope other = scope.drawOuter(random);
+    String row = scope.drawColumn(random, "*", "");
+    String date = scope.drawColumn(random, "d", "DATE '2026-01-03'");
+    String end = pick("INTERVAL '2 days'", "DATE '2026-01-06'");
+    return Fragment.of(
+        Kind.PREDICATE,
+        switch (random.nextInt(row.isEmpty() ? 2 : 3)) {
+          case 0 ->
+              "(%s / 10.0)::%s IN (%s, %s)"
+                  .formatted(
+                      scope.drawValue(random),
+                      pick("real", "float8", "numeric", "integer"),
+                      pick("0.1", "0.3"),
+                      pick("0.2", "'0.0'", "NULL", other.drawValue(random)));
+          case 1 ->
+              "(%s, %s) OVERLAPS (DATE '2026-01-04', %s)"
+                  .formatted(date, pick(end, date + " + 1"), end);
+          default ->
+              row
+                  + " "
+                  + pick(pickComparison(), "IS DISTINCT FROM")
+                  + " "
+                  + other.drawColumn(random, "*", row);
+        });
+  }
+
   /** Returns an equality, a range or both between the columns of two scopes. */
   Fragment createCorrelation(Scope left, Scope right) {
     return switch (random.nextInt(12)) {
@@ -113,6 +160,21 @@ final class ExpressionGenerator {
           Fragment.of(
               Kind.PREDICATE, "$ AND $", createEquality(left, right), createRange(left, right));
       case 3, 4 -> createRange(left, right);
+      case 6 ->
+          random.nextBoolean()
+              ? createEquality(left, right)
+              : Fragment.of(
+                  Kind.PREDICATE,
+                  pick(
+                          "(%1$s = %2$s OR (%1$s IS NULL AND %2$s IS NULL))",
+                          "abs(%1$s - %2$s) <= 1",
+                          "(%1$s = %2$s OR %3$s = %4$s)",
+                          "%2$s >= %1$s AND %2$s < %3$s")
+                      .formatted(
+                          left.drawValue(random),
+                          right.drawValue(random),
+                          left.drawValue(random),
+                          right.drawValue(random)));
       case 5 ->
           Fragment.of(
               Kind.PREDICATE,
@@ -160,6 +222,13 @@ final class ExpressionGenerator {
               new Fragment(Kind.SYNTAX, call, aggregate.children()),
               column,
               createPredicate(scope));
+    }
+    if (call.startsWith("cardinality") && random.nextBoolean()) {
+      return Fragment.of(
+          Kind.VALUE,
+          "(array_agg(DISTINCT $ ORDER BY $" + pickDirection() + "))[1]",
+          argument,
+          argument);
     }
     if (call.startsWith("avg") || call.startsWith("stddev")) {
       return Fragment.of(Kind.VALUE, "round($ * 2)", aggregate);

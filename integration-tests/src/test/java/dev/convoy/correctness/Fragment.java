@@ -3,11 +3,16 @@ package dev.convoy.correctness;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A piece of a generated query: text in which each {@code $} stands for the next child. */
 record Fragment(Kind kind, String template, List<Fragment> children) {
+  /** A dollar sign before a digit is a parameter. */
+  private static final Pattern CHILD_MARKER = Pattern.compile("\\$(?!\\d)");
+
   /** Fragments of one kind can replace each other when their column references stay valid. */
   enum Kind {
     VALUE,
@@ -23,14 +28,9 @@ record Fragment(Kind kind, String template, List<Fragment> children) {
 
   String toSql() {
     Iterator<Fragment> remaining = children.iterator();
-    StringBuilder sql = new StringBuilder();
-    template
-        .chars()
-        .forEach(
-            character ->
-                sql.append(
-                    character == '$' ? remaining.next().toSql() : Character.toString(character)));
-    return sql.toString();
+    return CHILD_MARKER
+        .matcher(template)
+        .replaceAll(_ -> Matcher.quoteReplacement(remaining.next().toSql()));
   }
 
   /**

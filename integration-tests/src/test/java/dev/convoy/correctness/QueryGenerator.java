@@ -46,6 +46,12 @@ final class QueryGenerator {
     if (random.nextInt(25) == 0) {
       return createWrite();
     }
+    if (random.nextInt(10) == 0) {
+      return new GuardedErrorGenerator(random, expressions).createStatement();
+    }
+    if (random.nextInt(15) == 0) {
+      return new BindingGenerator(random, expressions).createStatement();
+    }
     if (!prefersDepth && random.nextInt(3) == 0) {
       return createQuery(null, 2);
     }

@@ -181,11 +181,17 @@ final class RandomQueryTest {
 
   private static QueryOutcome execute(Connection connection, Fragment query) {
     String sql = query.toSql();
-    if (!sql.contains(" RETURNING ")) {
+    List<String> statements = sql.lines().toList();
+    if (statements.size() == 1 && !sql.contains(" RETURNING ")) {
       return QueryOutcome.execute(connection, sql).sortRows();
     }
     QueryOutcome.execute(connection, "BEGIN");
-    QueryOutcome outcome = QueryOutcome.execute(connection, sql).sortRows();
+    QueryOutcome outcome =
+        statements.stream()
+            .map(statement -> QueryOutcome.execute(connection, statement))
+            .toList()
+            .getLast()
+            .sortRows();
     QueryOutcome.execute(connection, "ROLLBACK");
     return outcome;
   }

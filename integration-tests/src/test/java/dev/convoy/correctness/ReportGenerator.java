@@ -108,6 +108,15 @@ final class ReportGenerator {
   }
 
   private Fragment createScalar() {
+    if (random.nextInt(10) == 0) {
+      String source = " FROM " + innerTable + " i WHERE $)";
+      return Fragment.of(
+          Kind.VALUE,
+          "(SELECT " + pick("count(*) FILTER (WHERE i.n > $)", "max(abs(i.n - $))") + source,
+          Fragment.of(
+              Kind.VALUE, "(SELECT " + pick("avg(i.n)", "min(i.x)") + source, sharedCorrelation),
+          sharedCorrelation);
+    }
     if (random.nextInt(4) == 0) {
       return Fragment.of(
           Kind.VALUE, "($)", createSubquery(pick("i.n", "i.id"), createOrder() + " LIMIT 1"));

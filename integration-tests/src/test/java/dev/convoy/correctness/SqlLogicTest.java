@@ -41,6 +41,8 @@ final class SqlLogicTest {
     return Stream.of(
             "subquery_traps",
             "reported_faults",
+            "conditional_evaluation",
+            "type_resolution",
             "range_correlation",
             "binding",
             "subquery_edge_cases")

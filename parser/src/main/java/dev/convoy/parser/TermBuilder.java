@@ -280,7 +280,10 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitString(PostgresParser.StringContext context) {
-    return new Term.StringLiteral(Lexemes.getString(context));
+    return new Term.StringLiteral(
+        Lexemes.getString(context),
+        context.getStart().getStartIndex(),
+        context.getStop().getStopIndex() + 1);
   }
 
   @Override

@@ -149,7 +149,7 @@ final class ScanFilter {
       this.predicate = predicate;
       this.columns = columns;
       columnIndexes = columns.stream().mapToInt(ScanFilter.this::getColumnIndex).toArray();
-      isPure = !ExpressionFailures.canFail(predicate) && !Expressions.isVolatile(predicate);
+      isPure = !ExpressionFailures.canRaise(predicate) && !Expressions.isVolatile(predicate);
     }
 
     Expression getPredicate() {

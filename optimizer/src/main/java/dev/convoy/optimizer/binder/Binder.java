@@ -17,6 +17,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -86,9 +87,9 @@ public final class Binder {
     return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
   }
 
-  /** Resolves a parameter type of PREPARE. */
+  /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */
   public static SqlType resolveType(TypeName name) {
-    return TypeResolver.resolveType(name);
+    return TypeCoercion.removeModifiers(TypeResolver.resolveType(name));
   }
 
   private BindingContext createContext(Parameters parameters) {

@@ -19,6 +19,7 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -43,6 +44,7 @@ final class BindingContext {
   final SqlFunctionProvider functions;
   final Parameters parameters;
   final ExpressionFactory factory;
+  final TimeLiterals timeLiterals;
   final IdAllocator ids = new IdAllocator();
   final PlanProperties properties = new PlanProperties();
   final DeferredValues deferredValues = new DeferredValues(ids, properties);
@@ -65,6 +67,9 @@ final class BindingContext {
    */
   final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
+  /** The constants that are the results of explicit casts, by identity. */
+  final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** How many rows have been turned into text so far. */
   int printedRowCount;
 
@@ -79,7 +84,8 @@ final class BindingContext {
     this.catalog = catalog;
     this.functions = functions;
     this.parameters = parameters;
-    this.factory = new ExpressionFactory(evaluation);
+    this.timeLiterals = new TimeLiterals(evaluation);
+    this.factory = new ExpressionFactory(evaluation, timeLiterals::recordValue);
   }
 
   void recordReference(Column column, Block owner) {

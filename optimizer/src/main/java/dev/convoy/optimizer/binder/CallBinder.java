@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.binder;
 
 import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.Coalesce;
@@ -124,7 +125,8 @@ final class CallBinder {
             context.deferredValues.bindIsolated(
                 () ->
                     context.resolveUnknown(
-                        body.bindTerm(SqlParser.parseExpression(function.bodySql())))));
+                        context.timeLiterals.bindOtherText(
+                            () -> body.bindTerm(SqlParser.parseExpression(function.bodySql()))))));
   }
 
   private Expression bindSetCall(String name, List<Expression> arguments) {
@@ -179,7 +181,8 @@ final class CallBinder {
     // The direct arguments of an ordered-set aggregate do not decide its level.
     int aggregatedReferenceIndex =
         call.isWithinGroup() ? context.referencedBlocks.size() : firstReferenceIndex;
-    List<Ordering> order = expressions.bindOrderings(call.orderBy());
+    List<Ordering> order =
+        call.orderBy().stream().map(item -> bindOrdering(item, call, arguments)).toList();
     Expression filter = expressions.bindCondition("FILTER", call.filter());
     List<Expression> orderValues = order.stream().map(Ordering::value).toList();
     if (call.isDistinct() && !arguments.containsAll(orderValues)) {
@@ -230,6 +233,18 @@ final class CallBinder {
             signature.resultType());
     context.recordReference(output, owner);
     return output;
+  }
+
+  /**
+   * A sort key that repeats an argument takes its value, because a subquery binds to new columns
+   * each time.
+   */
+  private Ordering bindOrdering(SortItem item, Term.FunctionCall call, List<Expression> arguments) {
+    int argumentIndex = call.isWithinGroup() ? -1 : call.arguments().indexOf(item.term());
+    return new Ordering(
+        context.resolveUnknown(
+            argumentIndex < 0 ? expressions.bindTerm(item.term()) : arguments.get(argumentIndex)),
+        item);
   }
 
   private Expression bindGroupingCall(Term.FunctionCall call) {

@@ -17,11 +17,15 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Binds infix operators and predicates. A scalar operand is a row of one value, so both take the
@@ -77,6 +81,9 @@ final class ComparisonBinder {
   }
 
   private List<Expression> bindSharedRow(Term term) {
+    if (term instanceof Term.Star) {
+      throw SqlException.createUnsupported("a whole row as an operand of BETWEEN, ANY or ALL");
+    }
     return shareValues(bindRow(term));
   }
 
@@ -101,7 +108,30 @@ final class ComparisonBinder {
     if (!OPERATORS.containsKey(symbol)) {
       return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));
     }
-    return compareRows(symbol, bindRow(left), bindRightRow(left, right));
+    return isWholeRow(left) || isWholeRow(right)
+        ? compareRecords(OPERATORS.get(symbol), left, right)
+        : compareRows(symbol, bindRow(left), bindRightRow(left, right));
+  }
+
+  private boolean isWholeRow(Term term) {
+    return CompositeValues.resolveWholeRow(scope, term) instanceof Term.Star;
+  }
+
+  private Expression compareRecords(ComparisonOperator operator, Term left, Term right) {
+    return bindRecord(left).compareWith(operator, bindRecord(right), context.factory);
+  }
+
+  private RecordValue bindRecord(Term term) {
+    return switch (CompositeValues.resolveWholeRow(scope, term)) {
+      case Term.Star star ->
+          new RecordValue(
+              bindRow(star),
+              new Not(new IsNull(new CompositeValues(scope, expressions).bindRowPresence(star))));
+      case Term.Row row -> new RecordValue(bindSharedRow(row), Constant.TRUE);
+      default ->
+          throw SqlException.createUnsupported(
+              "a comparison of a whole row with anything but a whole row or a row constructor");
+    };
   }
 
   private Expression compareRows(String symbol, List<Expression> left, List<Expression> right) {
@@ -186,6 +216,9 @@ final class ComparisonBinder {
   }
 
   Expression bindNotDistinct(Term.NotDistinct test) {
+    if (isWholeRow(test.left()) || isWholeRow(test.right())) {
+      return compareRecords(ComparisonOperator.NOT_DISTINCT, test.left(), test.right());
+    }
     return compareRows(
         ComparisonOperator.NOT_DISTINCT, bindRow(test.left()), bindRow(test.right()));
   }
@@ -206,15 +239,68 @@ final class ComparisonBinder {
   }
 
   Expression bindIn(Term.In in) {
+    if (isWholeRow(in.operand())) {
+      return new Or(
+          in.candidates().stream()
+              .map(candidate -> bindInfix("=", in.operand(), candidate))
+              .toList());
+    }
     List<Expression> operand = bindSharedRow(in.operand());
     if (in.operand() instanceof Term.Row) {
       List<Expression> matches =
           in.candidates().stream()
-              .map(candidate -> compareRows("=", operand, bindRightRow(in.operand(), candidate)))
+              .map(
+                  candidate ->
+                      isWholeRow(candidate)
+                          ? bindInfix("=", in.operand(), candidate)
+                          : compareRows("=", operand, bindRightRow(in.operand(), candidate)))
               .toList();
       return matches.size() == 1 ? matches.getFirst() : new Or(matches);
     }
-    return context.factory.createInList(operand.getFirst(), expressions.bindTerms(in.candidates()));
+    return context.factory.createInList(
+        operand.getFirst(), bindCandidates(operand.getFirst().type(), in.candidates()));
+  }
+
+  /**
+   * Binds an IN list. As in PostgreSQL, two or more entries that read no column of this block are
+   * converted to their common type with the operand, if there is one: a real is in {@code (0.1,
+   * 0.3)} although it does not equal 0.1.
+   */
+  private List<Expression> bindCandidates(SqlType operandType, List<Term> terms) {
+    List<Expression> candidates = new ArrayList<>();
+    List<Integer> constantIndexes = new ArrayList<>();
+    for (Term term : terms) {
+      int firstReferenceIndex = context.referencedBlocks.size();
+      candidates.add(expressions.bindTerm(term));
+      if (!context
+          .referencedBlocks
+          .subList(firstReferenceIndex, context.referencedBlocks.size())
+          .contains(scope.block())) {
+        constantIndexes.add(candidates.size() - 1);
+      }
+    }
+    List<SqlType> types =
+        Stream.concat(
+                Stream.of(operandType),
+                constantIndexes.stream().map(index -> candidates.get(index).type()))
+            .map(TypeCoercion::removeModifiers)
+            .filter(type -> type.kind() != TypeKind.UNKNOWN)
+            .distinct()
+            .toList();
+    boolean hasCommonType =
+        types.stream()
+            .anyMatch(
+                target ->
+                    types.stream()
+                        .allMatch(
+                            source ->
+                                TypeCoercion.canCoerce(source, target, CoercionContext.IMPLICIT)));
+    if (constantIndexes.size() > 1 && hasCommonType) {
+      SqlType commonType = TypeCoercion.removeModifiers(TypeCoercion.getCommonType("IN", types));
+      constantIndexes.forEach(
+          index -> candidates.set(index, context.coerce(candidates.get(index), commonType)));
+    }
+    return candidates;
   }
 
   Expression bindQuantified(Term.Quantified quantified) {

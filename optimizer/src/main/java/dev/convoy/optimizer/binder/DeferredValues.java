@@ -9,7 +9,9 @@ import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -161,5 +163,22 @@ final class DeferredValues {
       baseColumns.addAll(source == null ? Set.of(column) : getBaseColumns(getInputColumns(source)));
     }
     return baseColumns;
+  }
+
+  /**
+   * Returns the deferred columns outside {@code available} that {@code expression} reads, directly
+   * or through others.
+   */
+  Set<Column> getMissingColumns(Expression expression, Set<Column> available) {
+    Set<Column> missing = new LinkedHashSet<>();
+    Deque<Column> pending = new ArrayDeque<>(Expressions.getColumns(expression));
+    while (!pending.isEmpty()) {
+      Column column = pending.remove();
+      DeferredValue source = sources.get(column);
+      if (source != null && !available.contains(column) && missing.add(column)) {
+        pending.addAll(getInputColumns(source));
+      }
+    }
+    return missing;
   }
 }

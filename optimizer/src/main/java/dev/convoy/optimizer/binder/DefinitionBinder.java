@@ -8,14 +8,10 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -76,16 +72,14 @@ final class DefinitionBinder {
             .renameColumns(create.name().name(), create.columnNames())
             .removeOrder()
             .projectValues(context);
-    // The precision of a computed numeric is an internal bound, not a constraint on later rows.
-    Set<Column> storedColumns = new HashSet<>();
-    collectScanColumns(relation.plan(), storedColumns);
+    DeclaredModifiers modifiers = new DeclaredModifiers(context, relation.plan());
     List<Expression> values =
         relation.getColumns().stream()
             .map(
                 column ->
-                    column.type().kind() != TypeKind.NUMERIC || storedColumns.contains(column)
+                    modifiers.isDeclared(column)
                         ? column
-                        : context.coerce(column, SqlType.NUMERIC))
+                        : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
             .toList();
     List<ColumnDescriptor> columns =
         IntStream.range(0, values.size())
@@ -98,13 +92,6 @@ final class DefinitionBinder {
         createTable(getNewName(create.name()), columns, List.of(), create.options()),
         create.ifNotExists(),
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
-  }
-
-  private static void collectScanColumns(PlanNode plan, Set<Column> columns) {
-    if (plan instanceof Scan scan) {
-      columns.addAll(scan.columns());
-    }
-    plan.getInputs().forEach(input -> collectScanColumns(input, columns));
   }
 
   private static String getNewName(QualifiedName name) {
@@ -187,20 +174,21 @@ final class DefinitionBinder {
                         column.name(),
                         column.type(),
                         column.isNullable() && !primaryKeyNames.contains(column.name()),
-                        column.defaultSql()))
+                        column.defaultSql() == null
+                            ? null
+                            : context.timeLiterals.makeAbsolute(
+                                column.defaultSql(),
+                                () -> TargetTable.bindDefault(context, column))))
             .toList();
-    TableDescriptor table =
-        new TableDescriptor(
-            0,
-            BindingContext.USER_SCHEMA,
-            name,
-            constrainedColumns,
-            isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
-            shardOrdinal,
-            primaryKey,
-            sortKey);
-    IntStream.range(0, columns.size()).forEach(new TargetTable(context, table)::bindDefault);
-    return table;
+    return new TableDescriptor(
+        0,
+        BindingContext.USER_SCHEMA,
+        name,
+        constrainedColumns,
+        isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
+        shardOrdinal,
+        primaryKey,
+        sortKey);
   }
 
   private static SqlException createInvalidOption(String message) {
@@ -272,7 +260,8 @@ final class DefinitionBinder {
             BindingContext.USER_SCHEMA,
             name,
             columnNames,
-            create.querySql(),
+            context.timeLiterals.makeAbsolute(
+                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
             List.copyOf(context.dependencies)),
         create.orReplace());
   }

@@ -83,7 +83,7 @@ final class ExpressionBinder {
   private Expression translateTerm(Term term) {
     return switch (term) {
       case Term.NumberLiteral(String text) -> parseNumber(text);
-      case Term.StringLiteral(String value) -> new Constant(SqlType.UNKNOWN, value);
+      case Term.StringLiteral literal -> context.timeLiterals.bindLiteral(literal);
       case Term.BooleanLiteral(boolean value) -> value ? Constant.TRUE : Constant.FALSE;
       case Term.NullLiteral() -> new Constant(SqlType.UNKNOWN, null);
       case Term.DefaultValue() ->
@@ -249,6 +249,10 @@ final class ExpressionBinder {
           .bindScalarCall(
               typeName.name() + (value.type().isInteger() ? "out" : "in"), List.of(value));
     }
-    return context.coerce(value, type, CoercionContext.EXPLICIT);
+    Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
+    if (result instanceof Constant) {
+      context.castConstants.add(result);
+    }
+    return result;
   }
 }

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -175,7 +174,9 @@ final class FromBinder {
 
   private Relation expandView(ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    return QueryBinder.bindQuery(Scope.createRoot(context), SqlParser.parseQuery(view.querySql()))
+    return context
+        .timeLiterals
+        .bindOtherText(() -> QueryBinder.bindText(context, view.querySql()))
         .renameColumns(view.name(), view.columnNames());
   }
 
@@ -280,7 +281,12 @@ final class FromBinder {
           context.factory.createComparison(ComparisonOperator.EQUAL, leftColumn, rightColumn));
       mergedValues.add(
           switch (type) {
-            case INNER, LEFT -> unified.getFirst();
+            // An inner join prefers the side that needs no cast.
+            case INNER ->
+                !unified.getFirst().equals(leftColumn) && unified.getLast().equals(rightColumn)
+                    ? rightColumn
+                    : unified.getFirst();
+            case LEFT -> unified.getFirst();
             case RIGHT -> unified.getLast();
             case FULL -> new Coalesce(unified);
           });
@@ -288,8 +294,11 @@ final class FromBinder {
     PlanBuilder builder =
         new PlanBuilder(
             context, planner.createJoin(type, Expressions.createConjunction(equalities)));
-    Namespace merged =
-        Namespace.createTable(join.usingAlias(), names, builder.computeColumns(mergedValues));
+    List<Column> mergedColumns = builder.computeColumns(mergedValues);
+    for (int index = 0; index < mergedColumns.size(); index++) {
+      scope.block().grouping.addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
+    }
+    Namespace merged = Namespace.createTable(join.usingAlias(), names, mergedColumns);
     Namespace both = left.concatenate(right).concatenate(merged);
     List<Namespace.Field> fields = new ArrayList<>(merged.fields());
     both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
@@ -16,12 +18,14 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,11 @@ final class Grouping {
    */
   private final Map<Term, Column> keysBySyntax = new HashMap<>();
 
+  /**
+   * The columns of JOIN USING that are a cast or a COALESCE of the joined columns, by their values.
+   */
+  private final Map<Expression, Column> mergedColumns = new LinkedHashMap<>();
+
   private final Map<Column, Column> copiedKeys = new LinkedHashMap<>();
   private final Set<Column> keys = new LinkedHashSet<>();
   private final Map<Column, List<Column>> primaryKeys = new HashMap<>();
@@ -78,6 +87,13 @@ final class Grouping {
     columns.forEach(column -> primaryKeys.put(column, primaryKey));
   }
 
+  /** Records that {@code column}, a merged column of JOIN USING, stands for {@code value}. */
+  void addMergedColumn(Column column, Expression value) {
+    if (!column.equals(value)) {
+      mergedColumns.put(value, column);
+    }
+  }
+
   /** Sets the grouping sets of a block that has GROUP BY or HAVING. */
   void setSets(List<Set<Column>> newSets) {
     sets = newSets;
@@ -92,10 +108,11 @@ final class Grouping {
   }
 
   /**
-   * Returns the column of the key {@code value}. Repetitions of {@code term}, if that is not null,
-   * become this column too.
+   * Returns the column of the key {@code original}. Repetitions of {@code term}, if that is not
+   * null, become this column too.
    */
-  Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {
+  Column addKey(@Nullable Term term, Expression original, PlanBuilder input) {
+    Expression value = Objects.requireNonNullElse(mergedColumns.get(original), original);
     Column key = term == null ? null : findKeyBySyntax(term);
     if (key == null) {
       key =
@@ -123,6 +140,10 @@ final class Grouping {
    * already be replaced.
    */
   Expression replaceKey(Expression value) {
+    Column merged = mergedColumns.isEmpty() ? null : mergedColumns.get(value);
+    if (merged != null && keys.contains(merged)) {
+      return merged;
+    }
     if (computedKeys.isEmpty() || value instanceof Constant) {
       return value;
     }
@@ -186,7 +207,8 @@ final class Grouping {
    * an ungrouped input column.
    */
   void addToPlan(PlanBuilder builder, List<Expression> readers) {
-    checkGroupedColumns(builder, readers);
+    Map<Column, Expression> derivedColumns = findDerivedColumns();
+    checkGroupedColumns(builder, readers, derivedColumns.keySet());
     computedKeys.forEach(
         (value, key) -> builder.defineColumn(key, builder.prepareExpression(value)));
     copiedKeys.forEach(builder::defineColumn);
@@ -194,22 +216,61 @@ final class Grouping {
     aggregates.forEach((output, invocation) -> calls.add(computeCall(builder, output, invocation)));
     if (sets.size() > 1) {
       builder.setPlan(createUnion(builder.getPlan(), calls));
+      derivedColumns.forEach(builder::defineColumn);
       return;
     }
+    derivedColumns.keySet().retainAll(getGroupedReads(readers));
     builder.setPlan(
-        new Aggregate(builder.getPlan(), List.copyOf(sets.getFirst()), List.copyOf(calls), false));
+        new Aggregate(
+            builder.getPlan(),
+            List.copyOf(GroupingSets.uniteKeys(sets.getFirst(), derivedColumns.keySet())),
+            List.copyOf(calls),
+            false));
     groupingCalls
         .keySet()
         .forEach(output -> builder.defineColumn(output, new Constant(SqlType.INTEGER, 0L)));
   }
 
-  private void checkGroupedColumns(PlanBuilder input, List<Expression> readers) {
+  /** Returns the merged columns that are no keys themselves, and whose values read only keys. */
+  private Map<Column, Expression> findDerivedColumns() {
+    Map<Column, Expression> derived = new LinkedHashMap<>();
+    Set<Column> grouped = new HashSet<>(keys);
+    mergedColumns.forEach(
+        (value, column) -> {
+          if (grouped.containsAll(Expressions.getColumns(value)) && grouped.add(column)) {
+            derived.put(column, value);
+          }
+        });
+    return derived;
+  }
+
+  /**
+   * Returns the columns that are read once per group: by {@code readers} and by direct arguments.
+   */
+  private Set<Column> getGroupedReads(List<Expression> readers) {
     List<Expression> expressions = new ArrayList<>(readers);
-    aggregates.values().stream()
-        .filter(call -> AggregateRegistry.isOrderedSet(call.name()))
-        .forEach(call -> expressions.addAll(call.arguments()));
-    for (Column column : context.deferredValues.getBaseColumns(expressions)) {
-      if (input.containsColumn(column) && !keys.contains(column)) {
+    aggregates.values().forEach(call -> expressions.addAll(getDirectArguments(call)));
+    return context.deferredValues.getBaseColumns(expressions);
+  }
+
+  /**
+   * Returns the direct arguments of an ordered-set aggregate over the keys; none for another
+   * aggregate.
+   */
+  private List<Expression> getDirectArguments(Invocation call) {
+    return AggregateRegistry.isOrderedSet(call.name())
+        ? call.arguments().stream()
+            .map(argument -> Expressions.rewrite(argument, this::replaceKey))
+            .toList()
+        : List.of();
+  }
+
+  private void checkGroupedColumns(
+      PlanBuilder input, List<Expression> readers, Set<Column> derivedColumns) {
+    for (Column column : getGroupedReads(readers)) {
+      if (input.containsColumn(column)
+          && !keys.contains(column)
+          && !derivedColumns.contains(column)) {
         List<Column> primaryKey = primaryKeys.getOrDefault(column, List.of());
         if (primaryKey.isEmpty() || !sets.stream().allMatch(set -> set.containsAll(primaryKey))) {
           throw new SqlException(
@@ -268,13 +329,43 @@ final class Grouping {
       keys.forEach(key -> values.add(set.contains(key) ? key : new Constant(key.type(), null)));
       values.addAll(aggregates.keySet());
       groupingCalls.values().forEach(arguments -> values.add(createGroupingMask(arguments, set)));
-      PlanNode aggregate =
-          new Aggregate(sharedInput.createReader(), List.copyOf(set), List.copyOf(calls), false);
+      PlanBuilder reader = new PlanBuilder(context, sharedInput.createReader());
+      List<AggregateCall> setCalls =
+          calls.stream().map(call -> adaptDirectArguments(call, set, reader)).toList();
+      PlanNode aggregate = new Aggregate(reader.getPlan(), List.copyOf(set), setCalls, false);
       branches.add(
           new Relation(aggregate, outputs.stream().map(Column::name).toList(), values, List.of())
               .createUnorderedPlan(context));
     }
     return sharedInput.addDefinition(SharedInput.createUnion(context, branches, outputs));
+  }
+
+  /** Returns {@code call} with direct arguments that read NULL for each key outside {@code set}. */
+  private AggregateCall adaptDirectArguments(
+      AggregateCall call, Set<Column> set, PlanBuilder input) {
+    List<Expression> arguments = getDirectArguments(requireNonNull(aggregates.get(call.output())));
+    Map<Column, Constant> nullKeys =
+        context.deferredValues.getBaseColumns(arguments).stream()
+            .filter(column -> keys.contains(column) && !set.contains(column))
+            .collect(Collectors.toMap(key -> key, key -> new Constant(key.type(), null)));
+    if (nullKeys.isEmpty()) {
+      return call;
+    }
+    List<Expression> adapted =
+        arguments.stream().map(argument -> Expressions.substitute(argument, nullKeys)).toList();
+    if (adapted.stream().anyMatch(context.deferredValues::containsDeferredValue)) {
+      throw SqlException.createUnsupported(
+          "a direct argument of "
+              + call.name()
+              + " with both a subquery and a key that a grouping set omits");
+    }
+    return new AggregateCall(
+        call.output(),
+        call.name(),
+        input.computeColumns(adapted),
+        call.isDistinct(),
+        call.filter(),
+        call.order());
   }
 
   private static Constant createGroupingMask(List<Column> arguments, Set<Column> set) {

@@ -208,22 +208,51 @@ final class PlanBuilder {
               guard,
               PlanBuilder::createNotTrue,
               context.deferredValues::containsFailingValue);
-      default ->
-          expression.withOperands(
-              expression.getOperands().stream().map(operand -> prepare(operand, guard)).toList());
+      default -> {
+        List<Expression> operands = expression.getOperands();
+        findReusedValues(operands).forEach(values -> prepareAll(values, guard));
+        yield expression.withOperands(prepareAll(operands, guard));
+      }
     };
+  }
+
+  private List<Expression> prepareAll(List<? extends Expression> values, Expression guard) {
+    return values.stream().map(value -> prepare(value, guard)).toList();
+  }
+
+  /**
+   * Returns, for each operand, the missing deferred values that it is the first of several operands
+   * to read. A value is added once, so its guard must hold for the rows of all readers, not only
+   * for those that reach it inside the first.
+   */
+  private List<List<Column>> findReusedValues(List<Expression> operands) {
+    List<List<Column>> reusedValues = new ArrayList<>();
+    Map<Column, Integer> firstReaderIndexes = new HashMap<>();
+    for (Expression operand : operands) {
+      for (Column column : context.deferredValues.getMissingColumns(operand, columns)) {
+        Integer firstIndex = firstReaderIndexes.putIfAbsent(column, reusedValues.size());
+        if (firstIndex != null) {
+          reusedValues.get(firstIndex).add(column);
+        }
+      }
+      reusedValues.add(new ArrayList<>());
+    }
+    return reusedValues;
   }
 
   private Expression prepareCase(List<Expression> operands, Expression guard) {
     int lastIndex = findLastIndex(operands, this::isIncomplete);
     List<Expression> prepared = new ArrayList<>(operands);
     List<Expression> conditions = new ArrayList<>(List.of(guard));
+    List<List<Column>> reusedValues = findReusedValues(operands);
     for (int index = 0; index <= lastIndex; index += 2) {
       Expression operandGuard = createGuard(conditions);
+      prepareAll(reusedValues.get(index), operandGuard);
       prepared.set(index, prepare(operands.get(index), operandGuard));
       if (index < lastIndex) {
         Expression condition = makeRepeatable(prepared.get(index), operandGuard);
         prepared.set(index, condition);
+        prepareAll(reusedValues.get(index + 1), operandGuard);
         prepared.set(
             index + 1,
             prepare(operands.get(index + 1), createGuard(List.of(operandGuard, condition))));
@@ -245,8 +274,10 @@ final class PlanBuilder {
     List<Expression> prepared = new ArrayList<>(expression.getOperands());
     int lastIndex = findLastIndex(prepared, needsGuard);
     List<Expression> conditions = new ArrayList<>(List.of(guard));
+    List<List<Column>> reusedValues = findReusedValues(prepared);
     for (int index = 0; index < prepared.size(); index++) {
       Expression operandGuard = index <= lastIndex ? createGuard(conditions) : guard;
+      prepareAll(reusedValues.get(index), operandGuard);
       prepared.set(index, prepare(prepared.get(index), operandGuard));
       if (index < lastIndex) {
         prepared.set(index, makeRepeatable(prepared.get(index), operandGuard));

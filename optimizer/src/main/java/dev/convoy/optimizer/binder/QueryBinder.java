@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -24,6 +25,11 @@ final class QueryBinder {
   }
 
   private QueryBinder() {}
+
+  /** Binds the stored text of a view. */
+  static Relation bindText(BindingContext context, String querySql) {
+    return bindQuery(Scope.createRoot(context), SqlParser.parseQuery(querySql));
+  }
 
   static Relation bindQuery(Scope outerScope, Query query) {
     return bindQuery(outerScope, query, Usage.COMPUTED);

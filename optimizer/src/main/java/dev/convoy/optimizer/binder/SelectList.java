@@ -111,6 +111,9 @@ final class SelectList {
             && Namespace.findColumn(scope.namespace().fields(), parts.getFirst()) != null;
     int index = isInputColumn ? -1 : findItem("GROUP BY", term);
     if (index < 0) {
+      index = findRepeatedItem(term);
+    }
+    if (index < 0) {
       return addKey(
           term, scope.context().resolveUnknown(new ExpressionBinder(scope).bindTerm(term)), input);
     }
@@ -123,6 +126,38 @@ final class SelectList {
     keyItemIndexes.put(key, index);
     values.set(index, key);
     return key;
+  }
+
+  /**
+   * Returns the index of the first item that is the same expression or column as {@code term}, or
+   * -1.
+   */
+  private int findRepeatedItem(Term term) {
+    Column column = findOwnColumn(term);
+    return IntStream.range(0, names.size())
+        .filter(
+            index ->
+                column == null
+                    ? term.equals(terms.get(index))
+                    : column.equals(
+                        terms.get(index) == null
+                            ? values.get(index)
+                            : findOwnColumn(terms.get(index))))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Returns the column of this block's FROM clause that {@code term} names, or null. */
+  private @Nullable Column findOwnColumn(@Nullable Term term) {
+    if (!(term instanceof Term.Name(List<String> parts))) {
+      return null;
+    }
+    Namespace namespace = scope.namespace();
+    return Namespace.findColumn(
+        parts.size() == 1
+            ? namespace.fields()
+            : namespace.tables().getOrDefault(parts.get(parts.size() - 2), List.of()),
+        parts.getLast());
   }
 
   private Column addKey(@Nullable Term term, Expression value, PlanBuilder input) {

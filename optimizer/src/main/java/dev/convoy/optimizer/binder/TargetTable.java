@@ -50,7 +50,11 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
   }
 
   Expression assignValue(int ordinal, Expression value) {
-    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    return assignValue(context, descriptor.columns().get(ordinal), value);
+  }
+
+  private static Expression assignValue(
+      BindingContext context, ColumnDescriptor column, Expression value) {
     if (!TypeCoercion.canCoerce(value.type(), column.type(), CoercionContext.ASSIGNMENT)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
@@ -65,7 +69,10 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
   }
 
   Expression bindDefault(int ordinal) {
-    ColumnDescriptor column = descriptor.columns().get(ordinal);
+    return bindDefault(context, descriptor.columns().get(ordinal));
+  }
+
+  static Expression bindDefault(BindingContext context, ColumnDescriptor column) {
     if (column.defaultSql() == null) {
       return new Constant(column.type(), null);
     }
@@ -76,7 +83,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
     if (context.deferredValues.containsDeferredValue(value)) {
       throw SqlException.createUnsupported("a subquery in a DEFAULT expression");
     }
-    return assignValue(ordinal, value);
+    return assignValue(context, column, value);
   }
 
   /**

@@ -7,7 +7,9 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -21,7 +23,6 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
-import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +88,16 @@ final class WriteBinder {
                 isSameKey,
                 null));
       } else {
-        rejectDuplicateKeys(builder, key);
+        boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
         builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
-        row = bindConflictUpdate(builder, onConflict, row, existing);
+        Scope conflictScope =
+            scope.withNamespace(
+                createNamespace(targetName, getRow(existing))
+                    .concatenate(createNamespace("excluded", row)));
+        Expression isWritten = bindConflictCondition(conflictScope, onConflict, existing);
+        builder.addFilter(
+            hasUniqueKey ? isWritten : rejectSecondWrite(builder, key, source.order(), isWritten));
+        row = bindConflictUpdate(builder, conflictScope, onConflict, row, existing);
         deletedRow = getRowAddress(existing);
       }
     }
@@ -186,30 +195,47 @@ final class WriteBinder {
   }
 
   /**
-   * Raises 21000, as PostgreSQL does, if two proposed rows have one key: such a row reads a scalar
-   * subquery of two rows.
+   * Returns {@code isWritten} as a predicate that raises 21000, as PostgreSQL does, for a proposed
+   * row that follows a written one with the same key. Among rows that {@code order} does not
+   * distinguish, the written ones come last.
    */
-  private void rejectDuplicateKeys(PlanBuilder builder, List<Column> key) {
-    if (context.properties.isUnique(builder.getPlan(), Set.copyOf(key))) {
-      return;
-    }
-    Column count = context.ids.createColumn("count", SqlType.BIGINT);
+  private Expression rejectSecondWrite(
+      PlanBuilder builder, List<Column> key, List<SortKey> order, Expression isWritten) {
+    Column written = builder.computeColumn(new Coalesce(List.of(isWritten, Constant.FALSE)));
+    Column followsWrite = context.ids.createColumn("follows_write", SqlType.BOOLEAN);
     builder.setPlan(
         new Window(
             builder.getPlan(),
             key.stream().distinct().toList(),
-            List.of(),
-            List.of(new WindowCall(count, "count", List.of(), null, WindowFrame.DEFAULT))));
-    Values twoRows =
-        new Values(
-            List.of(context.ids.createColumn("duplicate", SqlType.BOOLEAN)),
-            List.of(List.of(Constant.TRUE), List.of(Constant.FALSE)));
-    builder.addFilter(
-        new Case(
+            isWritten.equals(Constant.TRUE)
+                ? List.of()
+                : Stream.concat(order.stream(), Stream.of(new SortKey(written, false, false)))
+                    .toList(),
             List.of(
-                new Comparison(ComparisonOperator.GREATER, count, new Constant(SqlType.BIGINT, 1L)),
-                context.deferredValues.addSingleRowSubquery(twoRows).getFirst(),
-                Constant.TRUE)));
+                new WindowCall(followsWrite, "lag", List.of(written), null, WindowFrame.DEFAULT))));
+    return new Coalesce(
+        List.of(
+            DeferredErrors.createRaise(
+                followsWrite,
+                SqlState.CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect a row of \""
+                    + table.name()
+                    + "\" a second time"),
+            written));
+  }
+
+  /** Returns whether a proposed row is inserted or updates the existing row. */
+  private static Expression bindConflictCondition(
+      Scope conflictScope, Statement.OnConflict onConflict, Scan existing) {
+    return onConflict.where() == null
+        ? Constant.TRUE
+        : new Case(
+            List.of(
+                new IsNull(existing.columns().getLast()),
+                Constant.TRUE,
+                conflictScope
+                    .enterClause(Clause.WHERE)
+                    .bindCondition("WHERE", onConflict.where())));
   }
 
   /**
@@ -218,27 +244,13 @@ final class WriteBinder {
    */
   private List<Column> bindConflictUpdate(
       PlanBuilder builder,
+      Scope conflictScope,
       Statement.OnConflict onConflict,
       List<Column> proposedRow,
       Scan existing) {
-    List<Column> oldRow = getRow(existing);
-    Scope conflictScope =
-        scope.withNamespace(
-            createNamespace(targetName, oldRow)
-                .concatenate(createNamespace("excluded", proposedRow)));
     Expression isNew = new IsNull(existing.columns().getLast());
-    if (onConflict.where() != null) {
-      builder.addFilter(
-          new Case(
-              List.of(
-                  isNew,
-                  Constant.TRUE,
-                  conflictScope
-                      .enterClause(Clause.WHERE)
-                      .bindCondition("WHERE", onConflict.where()))));
-    }
     List<Expression> updatedRow =
-        target.bindAssignments(conflictScope, onConflict.assignments(), oldRow);
+        target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
     return computeRow(
         builder,
         IntStream.range(0, updatedRow.size())

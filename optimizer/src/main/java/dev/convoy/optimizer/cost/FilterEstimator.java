@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.cost;
 
 import dev.convoy.plan.catalog.ColumnStatistics;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -116,7 +117,7 @@ public final class FilterEstimator {
               && call.arguments().getLast() instanceof Constant(_, Double fraction)
               && !fraction.isNaN() ->
           fraction;
-      case Call _ -> FUNCTION_SELECTIVITY;
+      case Call call -> ExpressionFailures.isSpeculativeCheck(call) ? 1 : FUNCTION_SELECTIVITY;
       case Column column when input.getColumn(column).statistics() != null ->
           estimateValue(input.getColumn(column), true);
       case Coalesce(List<Expression> operands)

@@ -30,7 +30,7 @@ final class SampleEstimator {
     if (!table.isTable()
         || columns.isEmpty()
         || Expressions.isVolatile(predicate)
-        || ExpressionFailures.canFail(predicate)) {
+        || ExpressionFailures.canRaise(predicate)) {
       return OptionalDouble.empty();
     }
     Vector[] vectors = new Vector[columns.size()];

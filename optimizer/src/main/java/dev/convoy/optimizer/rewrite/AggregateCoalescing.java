@@ -38,6 +38,9 @@ final class AggregateCoalescing {
 
   /** Returns {@code node} with the outputs of {@code added}, if an Apply in it can compute them. */
   private Optional<PlanNode> absorb(PlanNode node, Apply apply, Aggregate added) {
+    if (node.getInputs().isEmpty() || definesInputOf(node, added)) {
+      return Optional.empty();
+    }
     if (node instanceof Apply earlier
         && earlier.guard().equals(apply.guard())
         && Plans.findScalarAggregate(earlier) instanceof Aggregate existing) {
@@ -64,6 +67,12 @@ final class AggregateCoalescing {
                 node instanceof Project project
                     ? Plans.extendProject(project, input, added.getOutputColumns())
                     : Plans.replaceFirstInput(node, input));
+  }
+
+  /** Returns whether {@code reader} reads a column that {@code node} adds to its first input. */
+  private boolean definesInputOf(PlanNode node, PlanNode reader) {
+    return context.properties.getFreeColumns(reader).stream()
+        .anyMatch(column -> context.isAppendedBy(column, node));
   }
 
   /**

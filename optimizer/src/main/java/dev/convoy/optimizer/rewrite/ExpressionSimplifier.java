@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.evaluation.ExpressionFactory;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
@@ -17,6 +18,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.property.Nullability;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
@@ -118,7 +120,7 @@ final class ExpressionSimplifier {
 
   /**
    * {@code a - b op d} becomes {@code a op b + d} for dates and timestamps, which is a range of
-   * either. Where the difference of infinite values raises an error, this compares them.
+   * either. Checks of a and b raise the error of a difference of infinite values.
    */
   private Expression separateTimes(Comparison comparison, Constant distance) {
     if (!(comparison.left() instanceof Call difference)
@@ -131,13 +133,17 @@ final class ExpressionSimplifier {
     Expression start = difference.arguments().getLast();
     Constant shift =
         end.type().kind() == start.type().kind() ? findShift(start.type(), distance) : null;
-    return shift == null
-        ? comparison
-        : simplify(
-            new Comparison(
-                comparison.operator(),
-                end,
-                new ExpressionFactory(evaluation).createCall("+", List.of(start, shift))));
+    if (shift == null) {
+      return comparison;
+    }
+    ExpressionFactory factory = new ExpressionFactory(evaluation);
+    return simplify(
+        new And(
+            List.of(
+                factory.createCall("require_finite", List.of(end)),
+                factory.createCall("require_finite", List.of(start)),
+                new Comparison(
+                    comparison.operator(), end, factory.createCall("+", List.of(start, shift))))));
   }
 
   /**
@@ -179,13 +185,32 @@ final class ExpressionSimplifier {
               ? new Constant(SqlType.BOOLEAN, !value)
               : constant;
       case Not not -> not.operand();
-      case And and -> simplifyNode(new Or(and.operands().stream().map(this::negate).toList()));
+      case And and -> negateConjunction(and.operands());
       case Or or -> simplifyNode(new And(or.operands().stream().map(this::negate).toList()));
       case Comparison comparison when !comparison.operator().isNullSafe() ->
           new Comparison(
               Predicates.negate(comparison.operator()), comparison.left(), comparison.right());
       default -> new Not(operand);
     };
+  }
+
+  /**
+   * The checks of {@link #separateTimes} are never false, and NULL only if their comparison is, so
+   * they stay conjuncts.
+   */
+  private Expression negateConjunction(List<Expression> conjuncts) {
+    List<Expression> leading = conjuncts.subList(0, conjuncts.size() - 1);
+    boolean areChecks =
+        leading.stream()
+            .allMatch(
+                check ->
+                    ExpressionFailures.isSpeculativeCheck(check)
+                        && check.getOperands().getFirst() instanceof Column column
+                        && Nullability.isNullOn(conjuncts.getLast(), Set.of(column)));
+    return simplifyNode(
+        areChecks
+            ? new And(Plans.concatenate(leading, List.of(negate(conjuncts.getLast()))))
+            : new Or(conjuncts.stream().map(this::negate).toList()));
   }
 
   private static Expression simplifyJunction(

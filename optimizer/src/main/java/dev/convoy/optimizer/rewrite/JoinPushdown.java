@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -20,10 +21,12 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +118,9 @@ final class JoinPushdown {
       if (filtersLeft) {
         leftConjuncts.addAll(removeMovable(condition, this::belongsToLeft, !isDependent));
       }
-      leftConjuncts.addAll(removeMovable(above, this::belongsToLeft, true));
+      // A conjunct that can fail stays above EXCEPT, which may remove the rows that it fails on.
+      leftConjuncts.addAll(
+          removeMovable(above, this::belongsToLeft, isDependent || kind != JoinKind.ANTI));
       // A comparison with an uncorrelated value joins the condition, where it becomes a runtime
       // filter.
       boolean isCorrelatedValue =
@@ -147,6 +152,9 @@ final class JoinPushdown {
           pushdown.infer(condition, context.ranges.getRanges(left), original.right()));
       rightConjuncts.addAll(deriveFromDisjunctions(original.right()));
       rightConjuncts.addAll(deriveNotNull(original.right()));
+      if (kind == JoinKind.SEMI && !isDependent && movesFailingConjuncts) {
+        rightConjuncts.addAll(copyToIntersectedInput(leftConjuncts));
+      }
       PlanNode right = pushdown.push(original.right(), rightConjuncts, rightScope);
 
       List<Expression> inferred =
@@ -161,6 +169,26 @@ final class JoinPushdown {
               kind, reducedLeft, right, Expressions.createConjunction(condition), mark, guard);
       return pushdown.createFilter(
           Plans.appendColumns(isDependent ? result : Plans.toJoin(result), constantMark), above);
+    }
+
+    /** A filter of INTERSECT precedes the select lists of both operands. */
+    private List<Expression> copyToIntersectedInput(List<Expression> leftConjuncts) {
+      Map<Column, Column> rightColumns = new HashMap<>();
+      for (Expression conjunct : condition) {
+        if (conjunct instanceof Comparison(ComparisonOperator operator, Column left, Column right)
+            && operator == ComparisonOperator.NOT_DISTINCT
+            && left.type().equals(right.type())
+            && left.type().isEqualityIdentity()) {
+          rightColumns.put(left, right);
+        }
+      }
+      return leftConjuncts.stream()
+          .map(conjunct -> Expressions.substitute(conjunct, rightColumns))
+          .filter(
+              copy ->
+                  context.isComputable(copy, original.right())
+                      && pushdown.canMoveBelow(copy, original.right()))
+          .toList();
     }
 
     private void weakenKind() {

@@ -29,6 +29,10 @@ public final class LogicalRewriter {
     List<Column> required =
         boundPlan.getOutputColumns().stream().map(canonicalizer::getSource).toList();
     plan = normalize(plan, required, context);
+    PlanNode late = new LateEvaluation(context).rewrite(plan);
+    if (!Plans.isSameNode(late, plan)) {
+      plan = ColumnPruning.pruneColumns(late, required, context);
+    }
     if (Plans.containsMatch(plan, Apply.class::isInstance)) {
       plan = normalize(new SubqueryNormalizer(context).rewrite(plan), required, context);
       plan = new PerKeyEvaluation(context).moveExpressions(plan);

@@ -14,6 +14,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -188,5 +189,15 @@ final class Plans {
             .filter(item -> !item.column().equals(item.expression()))
             .map(item -> new Assignment(item.column(), mapper.apply(item.expression())))
             .toList());
+  }
+
+  static int countScans(PlanNode node, int spoolId) {
+    return isScan(node, spoolId)
+        ? 1
+        : node.getInputs().stream().mapToInt(input -> countScans(input, spoolId)).sum();
+  }
+
+  static boolean isScan(PlanNode node, int spoolId) {
+    return node instanceof SpoolScan scan && scan.spoolId() == spoolId;
   }
 }

@@ -102,7 +102,10 @@ final class PredicatePushdown {
       case UnionAll union -> pushIntoUnion(union, conjuncts, scope);
       case Sort _, Expand _, RangeGroupJoin _, AsOfJoin _ ->
           pushIntoFirstInput(
-              node, conjuncts, conjunct -> !readsAppendedColumn(conjunct, node), scope);
+              node,
+              conjuncts,
+              conjunct -> Predicates.isPure(conjunct) && !readsAppendedColumn(conjunct, node),
+              scope);
       case With with -> {
         PlanNode producer = push(with.producer(), List.of(), scope);
         context.properties.registerSpool(with.spoolId(), producer);
@@ -140,12 +143,15 @@ final class PredicatePushdown {
     }
     List<Expression> kept = new ArrayList<>();
     List<Expression> impure = new ArrayList<>();
+    Map<Column, ValueRange> ranges = new HashMap<>(context.ranges.getRanges(input));
+    RangeAnalysis.addRanges(conjuncts, ranges);
     for (Expression conjunct :
         RangeAnalysis.mergeRanges(conjuncts, context.ranges.getRanges(input))) {
       List<Expression> target = Predicates.isPure(conjunct) ? kept : impure;
       boolean isImplied =
-          conjunct instanceof Not(IsNull(Column column))
-              && context.properties.getNonNullColumns(input).contains(column);
+          context.ranges.isImpliedCheck(conjunct, ranges)
+              || (conjunct instanceof Not(IsNull(Column column))
+                  && context.properties.getNonNullColumns(input).contains(column));
       if (!isImplied && (!target.contains(conjunct) || Expressions.isVolatile(conjunct))) {
         target.add(conjunct);
       }
@@ -165,10 +171,7 @@ final class PredicatePushdown {
       Predicate<Expression> isMovable,
       OuterScope scope) {
     Map<Boolean, List<Expression>> parts =
-        conjuncts.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    conjunct -> Predicates.isPure(conjunct) && isMovable.test(conjunct)));
+        conjuncts.stream().collect(Collectors.partitioningBy(isMovable));
     List<PlanNode> inputs = new ArrayList<>();
     for (PlanNode input : node.getInputs()) {
       inputs.add(
@@ -178,10 +181,8 @@ final class PredicatePushdown {
   }
 
   private boolean readsAppendedColumn(Expression conjunct, PlanNode node) {
-    PlanNode input = node.getInputs().getFirst();
     return Expressions.getColumns(conjunct).stream()
-        .anyMatch(
-            column -> context.isComputable(column, node) && !context.isComputable(column, input));
+        .anyMatch(column -> context.isAppendedBy(column, node));
   }
 
   /**
@@ -190,9 +191,7 @@ final class PredicatePushdown {
    */
   private PlanNode pushByKeys(
       PlanNode node, List<Column> keys, List<Expression> conjuncts, OuterScope scope) {
-    return pushIntoFirstInput(
-        node,
-        conjuncts,
+    Predicate<Expression> keepsGroups =
         conjunct -> {
           boolean isPlainComparison =
               conjunct instanceof Comparison comparison
@@ -204,8 +203,30 @@ final class PredicatePushdown {
                       !context.isComputable(column, node)
                           || (keys.contains(column)
                               && (isPlainComparison || column.type().isEqualityIdentity())));
-        },
+        };
+    // A conjunct that stays above may protect one that can fail.
+    boolean movesAll = conjuncts.stream().allMatch(keepsGroups);
+    return pushIntoFirstInput(
+        node,
+        conjuncts,
+        conjunct ->
+            movesAll
+                ? canMoveBelow(conjunct, node)
+                : Predicates.isPure(conjunct) && keepsGroups.test(conjunct),
         scope);
+  }
+
+  /**
+   * Returns whether {@code conjunct} may be evaluated on the input rows of {@code node}. One that
+   * can fail then precedes the select lists below, as in PostgreSQL, but must not precede a
+   * correlation.
+   */
+  boolean canMoveBelow(Expression conjunct, PlanNode node) {
+    return Predicates.isPure(conjunct)
+        || (movesFailingConjuncts
+            && !Expressions.isVolatile(conjunct)
+            && context.isComputable(conjunct, node)
+            && !context.properties.isCorrelated(node));
   }
 
   private PlanNode pushIntoProject(Project project, List<Expression> conjuncts, OuterScope scope) {
@@ -240,7 +261,8 @@ final class PredicatePushdown {
 
   private PlanNode pushIntoUnion(UnionAll union, List<Expression> conjuncts, OuterScope scope) {
     Expression moved =
-        Expressions.createConjunction(conjuncts.stream().filter(Predicates::isPure).toList());
+        Expressions.createConjunction(
+            conjuncts.stream().filter(conjunct -> canMoveBelow(conjunct, union)).toList());
     List<PlanNode> inputs = new ArrayList<>();
     for (int branch = 0; branch < union.inputs().size(); branch++) {
       Map<Column, Column> sources = new HashMap<>();
@@ -255,6 +277,6 @@ final class PredicatePushdown {
     }
     return createFilter(
         union.withInputs(List.copyOf(inputs)),
-        conjuncts.stream().filter(conjunct -> !Predicates.isPure(conjunct)).toList());
+        conjuncts.stream().filter(conjunct -> !canMoveBelow(conjunct, union)).toList());
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.optimizer.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.evaluation.ConstantEvaluator;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
@@ -51,6 +52,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives constant ranges of columns and expressions. A column with a range is not NULL. */
@@ -116,6 +118,9 @@ final class RangeAnalysis {
         : Expressions.rewrite(
             expression,
             node -> {
+              if (isImpliedCheck(node, ranges)) {
+                return Constant.TRUE;
+              }
               ValueRange range =
                   !Predicates.isLeaf(node) && isTemporalType(node.type())
                       ? findRange(node, ranges)
@@ -123,6 +128,20 @@ final class RangeAnalysis {
               Object value = range == null ? null : range.findSingleValue();
               return value == null ? node : new Constant(node.type(), value);
             });
+  }
+
+  /**
+   * Returns whether {@code expression} checks that a time is finite, which {@code ranges} prove.
+   */
+  boolean isImpliedCheck(Expression expression, Map<Column, ValueRange> ranges) {
+    if (!ExpressionFailures.isSpeculativeCheck(expression)) {
+      return false;
+    }
+    Expression time = expression.getOperands().getFirst();
+    ValueRange range = findRange(time, ranges);
+    return range != null
+        && Stream.of(range.lower(), range.upper())
+            .allMatch(end -> end != null && isInteriorTime(time.type(), (Long) end.value()));
   }
 
   /**

@@ -69,4 +69,9 @@ final class RewriteContext {
   boolean readsOutput(Expression expression, PlanNode node) {
     return Predicates.readsAny(expression, properties.getOutputColumns(node));
   }
+
+  /** Returns whether {@code column} is an output of {@code node} and not of its first input. */
+  boolean isAppendedBy(Column column, PlanNode node) {
+    return isComputable(column, node) && !isComputable(column, node.getInputs().getFirst());
+  }
 }

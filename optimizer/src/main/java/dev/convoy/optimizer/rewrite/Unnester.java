@@ -199,8 +199,8 @@ final class Unnester {
           ColumnPruning.pruneColumns(
               new PredicatePushdown(context, false).rewrite(form.plan()), columns, context);
       boolean isSpooled =
-          countScans(body, outerRows.spoolId()) != 1
-              || !isScan(getFirstLeaf(body), outerRows.spoolId());
+          Plans.countScans(body, outerRows.spoolId()) != 1
+              || !Plans.isScan(getFirstLeaf(body), outerRows.spoolId());
       body = Plans.selectColumns(unnest(body, new HashSet<>(columns), nestedMode), columns);
       PlanNode plan =
           isSpooled
@@ -231,16 +231,6 @@ final class Unnester {
       return Math.max(getNestingDepth(apply.left()), 1 + getNestingDepth(apply.right()));
     }
     return node.getInputs().stream().mapToInt(Unnester::getNestingDepth).max().orElse(0);
-  }
-
-  private static int countScans(PlanNode node, int spoolId) {
-    return isScan(node, spoolId)
-        ? 1
-        : node.getInputs().stream().mapToInt(input -> countScans(input, spoolId)).sum();
-  }
-
-  private static boolean isScan(PlanNode node, int spoolId) {
-    return node instanceof SpoolScan scan && scan.spoolId() == spoolId;
   }
 
   private static PlanNode getFirstLeaf(PlanNode node) {

@@ -11,8 +11,26 @@ public sealed interface Term {
   /** A number as written, with its sign. */
   record NumberLiteral(String text) implements Term {}
 
-  /** A quoted string, with escapes resolved. */
-  record StringLiteral(String value) implements Term {}
+  /**
+   * A quoted string, with escapes resolved. It occupies the code points from {@code start} to
+   * before {@code end} of the parsed text, which equality ignores.
+   */
+  record StringLiteral(String value, int start, int end) implements Term {
+    /** Creates a literal that other syntax implies. */
+    public StringLiteral(String value) {
+      this(value, 0, 0);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof StringLiteral literal && literal.value.equals(value);
+    }
+
+    @Override
+    public int hashCode() {
+      return value.hashCode();
+    }
+  }
 
   /** TRUE or FALSE. */
   record BooleanLiteral(boolean value) implements Term {}

@@ -1,6 +1,8 @@
 package dev.convoy.plan.evaluation;
 
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -39,6 +41,22 @@ public final class DeferredErrors {
    */
   public static Expression createRaise(Expression error) {
     return createCall(RAISE, error, SqlType.BOOLEAN, true);
+  }
+
+  /**
+   * Returns a boolean that raises an error where {@code condition} is true, and is NULL elsewhere.
+   */
+  public static Expression createRaise(Expression condition, SqlState state, String message) {
+    return createRaise(
+        new Case(
+            List.of(
+                condition,
+                new Constant(SqlType.TEXT, encodeError(state, message)),
+                new Constant(SqlType.TEXT, null))));
+  }
+
+  private static String encodeError(SqlState state, String message) {
+    return state.name() + " " + message;
   }
 
   static boolean catchesErrors(Expression expression) {
@@ -85,7 +103,7 @@ public final class DeferredErrors {
         result.appendValue(returnsValue ? value.getValue(0) : null);
       } catch (SqlException failure) {
         result.appendValue(
-            returnsValue ? null : failure.getState().name() + " " + failure.getMessage());
+            returnsValue ? null : encodeError(failure.getState(), failure.getMessage()));
       }
     }
   }

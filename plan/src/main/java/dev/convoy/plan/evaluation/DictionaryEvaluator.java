@@ -37,7 +37,7 @@ final class DictionaryEvaluator implements CompiledExpression {
     Column column = columns.size() == 1 ? columns.iterator().next() : null;
     return column != null
             && column.type().getPhysicalType() == PhysicalType.TEXT
-            && !ExpressionFailures.canFail(expression)
+            && !ExpressionFailures.canRaise(expression)
             && !Expressions.isVolatile(expression)
         ? column
         : null;

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,9 +36,17 @@ import java.util.stream.IntStream;
  */
 public final class ExpressionFactory {
   private final EvaluationContext context;
+  private final BiConsumer<Constant, Constant> literalListener;
 
   public ExpressionFactory(EvaluationContext context) {
+    this(context, (_, _) -> {});
+  }
+
+  /** {@code literalListener} receives each untyped literal that gets a type, and its value. */
+  public ExpressionFactory(
+      EvaluationContext context, BiConsumer<Constant, Constant> literalListener) {
     this.context = context;
+    this.literalListener = literalListener;
   }
 
   /** Calls a function or operator. Raises 42883 or 42725. */
@@ -158,9 +167,11 @@ public final class ExpressionFactory {
       return operand;
     }
     Cast cast = new Cast(operand, type, isExplicit);
-    if (operand instanceof Constant && operand.type().kind() == TypeKind.UNKNOWN) {
+    if (operand instanceof Constant literal && operand.type().kind() == TypeKind.UNKNOWN) {
       // A malformed literal is an error even if no row reaches it.
-      return new Constant(type, ConstantEvaluator.evaluate(cast, context));
+      Constant value = new Constant(type, ConstantEvaluator.evaluate(cast, context));
+      literalListener.accept(literal, value);
+      return value;
     }
     return ConstantEvaluator.foldNode(cast, context);
   }

@@ -3,6 +3,7 @@ package dev.convoy.plan.evaluation;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.function.Casts;
 import java.util.Set;
 
@@ -17,6 +18,22 @@ public final class ExpressionFailures {
 
   public static boolean canFail(Expression expression) {
     return containsFailure(expression, Set.of());
+  }
+
+  /**
+   * Returns whether an evaluator must keep {@code expression} from the rows that do not reach it.
+   */
+  public static boolean canRaise(Expression expression) {
+    return canFail(expression)
+        || Expressions.containsMatch(expression, ExpressionFailures::isSpeculativeCheck);
+  }
+
+  /**
+   * Returns whether {@code expression} is a predicate that is true unless it raises an error, and
+   * that the optimizer moves as if it could not fail. A strict plan confirms its error.
+   */
+  public static boolean isSpeculativeCheck(Expression expression) {
+    return expression instanceof Call call && call.function().name().equals("require_finite");
   }
 
   /**

@@ -60,7 +60,7 @@ final class PredicateFlags {
    * less than gathering the others.
    */
   static boolean isCheap(Expression expression) {
-    return !ExpressionFailures.canFail(expression)
+    return !ExpressionFailures.canRaise(expression)
         && !Expressions.containsMatch(
             expression,
             node ->

@@ -84,7 +84,8 @@ public record QueryRunner(StatementContext context) {
   BatchSource openQuery(BoundQuery query) {
     return LiteralPlans.isLiteral(query.plan())
         ? LiteralPlans.openPlan(query.plan(), context.evaluation())
-        : openPlan(optimizeQuery(query), false);
+        : new StrictRetry(
+            query, context.evaluation(), bound -> openPlan(optimizeQuery(bound), false));
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {

@@ -10,14 +10,19 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
+import dev.convoy.types.vector.LongVector;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -58,31 +63,29 @@ final class DateTimeOperators {
               List.of(type, type),
               call -> Timestamps.subtract(call.getLong(0), call.getLong(1)))
           .markFailing();
-      table
-          .define(
-              "overlaps",
-              BOOLEAN,
-              List.of(type, type, type, type),
-              call ->
-                  testOverlap(
-                      (Long) call.getValue(0),
-                      (Long) call.getValue(1),
-                      (Long) call.getValue(2),
-                      (Long) call.getValue(3)))
-          .acceptNulls();
-      table
-          .define(
-              "overlaps",
-              BOOLEAN,
-              List.of(type, INTERVAL, type, INTERVAL),
-              call ->
-                  testOverlap(
-                      (Long) call.getValue(0),
-                      computeEnd(call, 0),
-                      (Long) call.getValue(2),
-                      computeEnd(call, 2)))
-          .acceptNulls()
-          .markFailing();
+      for (SqlType firstEnd : List.of(type, INTERVAL)) {
+        for (SqlType secondEnd : List.of(type, INTERVAL)) {
+          table
+              .define(
+                  "overlaps",
+                  BOOLEAN,
+                  List.of(type, firstEnd, type, secondEnd),
+                  call ->
+                      testOverlap(
+                          (Long) call.getValue(0),
+                          computeEnd(call, 0),
+                          (Long) call.getValue(2),
+                          computeEnd(call, 2)))
+              .acceptNulls()
+              .markFailingUnless(_ -> firstEnd.equals(type) && secondEnd.equals(type));
+        }
+      }
+    }
+    defineFiniteCheck(
+        table, DATE, Timestamps::isInfiniteDate, Timestamps.MIN_DATE, Timestamps.MAX_DATE);
+    for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      defineFiniteCheck(
+          table, type, Timestamps::isInfinite, Timestamps.MIN_TIMESTAMP, Timestamps.MAX_TIMESTAMP);
     }
     table
         .define(
@@ -220,7 +223,45 @@ final class DateTimeOperators {
     return LongPaths.restrictArgument(index, Timestamps.MIN_DATE, Timestamps.MAX_DATE, path);
   }
 
+  /**
+   * Defines the internal predicate that is true for a finite value, and raises the error of
+   * subtracting an infinite one.
+   */
+  private static void defineFiniteCheck(
+      FunctionTable table, SqlType type, LongPredicate isInfinite, long minimum, long maximum) {
+    table
+        .define(
+            "require_finite",
+            BOOLEAN,
+            List.of(type),
+            call -> {
+              if (isInfinite.test(call.getLong(0))) {
+                throw new SqlException(
+                    SqlState.DATETIME_FIELD_OVERFLOW,
+                    "cannot subtract infinite values of type " + type);
+              }
+              return true;
+            })
+        .withFastPath(
+            _ ->
+                LongPaths.restrictArgument(
+                    0,
+                    minimum,
+                    maximum,
+                    (_, result) -> {
+                      Arrays.fill(((LongVector) result).getValues(), 0, result.getRowCount(), 1);
+                      return true;
+                    }));
+  }
+
+  /**
+   * Returns the end of the period that starts at argument {@code index}; the next argument is its
+   * end or its length.
+   */
   private static @Nullable Long computeEnd(Arguments call, int index) {
+    if (call.getValue(index + 1) instanceof Long end) {
+      return end;
+    }
     return call.hasValue(index) && call.hasValue(index + 1)
         ? Timestamps.addInterval(
             call.getLong(index), call.getInterval(index + 1), call.getZoneOf(index))

@@ -1,0 +1,89 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.UnionAll;
+import dev.convoy.plan.node.Values;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether the length, precision and scale in the type of a query's column constrain a table
+ * that is created from it. As in PostgreSQL they do if every source of the column declares them.
+ * Otherwise they are only a bound that the binder derived.
+ */
+final class DeclaredModifiers {
+  private final BindingContext context;
+  private final Set<Column> declaredColumns = new HashSet<>();
+
+  DeclaredModifiers(BindingContext context, PlanNode plan) {
+    this.context = context;
+    collectColumns(plan);
+  }
+
+  boolean isDeclared(Expression value) {
+    List<Expression> operands = value.getOperands();
+    return switch (value) {
+      case Column column -> declaredColumns.contains(column);
+      case Constant _ -> context.castConstants.contains(value);
+      case Cast cast -> cast.isExplicit();
+      case Coalesce _ -> operands.stream().allMatch(this::isDeclared);
+      case Case _ ->
+          IntStream.range(0, operands.size() / 2)
+                  .allMatch(pair -> isDeclared(operands.get(2 * pair + 1)))
+              && isDeclared(operands.getLast());
+      case Call call ->
+          switch (call.function().name()) {
+            case "greatest", "least", "array" -> operands.stream().allMatch(this::isDeclared);
+            case "nullif", "array_element", "array_slice" -> isDeclared(operands.getFirst());
+            default -> false;
+          };
+      case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> false;
+    };
+  }
+
+  private void collectColumns(PlanNode node) {
+    node.getInputs().forEach(this::collectColumns);
+    switch (node) {
+      case Scan scan -> declaredColumns.addAll(scan.columns());
+      case Project project ->
+          addOutputs(node, index -> Stream.of(project.assignments().get(index).expression()));
+      case SpoolScan scan ->
+          addOutputs(node, index -> Stream.of(scan.producerColumns().get(index)));
+      case Values values ->
+          addOutputs(node, index -> values.rows().stream().map(row -> row.get(index)));
+      case UnionAll union ->
+          addOutputs(
+              node, index -> union.inputColumns().stream().map(columns -> columns.get(index)));
+      default -> {}
+    }
+  }
+
+  private void addOutputs(PlanNode node, IntFunction<Stream<Expression>> getSources) {
+    List<Column> outputs = node.getOutputColumns();
+    for (int index = 0; index < outputs.size(); index++) {
+      if (getSources.apply(index).allMatch(this::isDeclared)) {
+        declaredColumns.add(outputs.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.Nullability;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Evaluates a select-list item of a view or derived table that can fail only on the rows that the
+ * enclosing query keeps, as PostgreSQL does by merging the two queries. The item moves above the
+ * joins, filters and limits that do not read it, and into the CASE branches and FILTER clauses that
+ * are its only readers.
+ */
+final class LateEvaluation {
+  /**
+   * A plan as {@code rest}, followed by {@code steps}, which keep all rows and append {@code
+   * columns}.
+   */
+  private record Split(PlanNode rest, List<UnaryOperator<PlanNode>> steps, Set<Column> columns) {
+    Split(PlanNode whole) {
+      this(whole, List.of(), Set.of());
+    }
+
+    Split withRest(PlanNode newRest) {
+      return new Split(newRest, steps, columns);
+    }
+
+    Split addStep(UnaryOperator<PlanNode> step, Collection<Column> outputs) {
+      return new Split(
+          rest,
+          Plans.concatenate(steps, List.of(step)),
+          Set.copyOf(Plans.concatenate(columns, outputs)));
+    }
+
+    PlanNode applySteps(PlanNode input) {
+      PlanNode plan = input;
+      for (UnaryOperator<PlanNode> step : steps) {
+        plan = step.apply(plan);
+      }
+      return plan;
+    }
+  }
+
+  private final RewriteContext context;
+  private final PlanProperties properties;
+
+  LateEvaluation(RewriteContext context) {
+    this.context = context;
+    this.properties = context.properties;
+  }
+
+  /** Returns {@code plan} itself if nothing moves. */
+  PlanNode rewrite(PlanNode plan) {
+    return Plans.rewriteBottomUp(
+        plan,
+        node ->
+            switch (node) {
+              case Filter _, Limit _ -> moveAbove(node, JoinKind.SEMI);
+              case Join join -> moveAbove(node, join.kind());
+              case Apply apply when !keepsEachRowOnce(apply) -> moveAbove(node, apply.kind());
+              case Project project when project.input() instanceof Project lower ->
+                  moveIntoBranches(project, lower);
+              case Aggregate aggregate when aggregate.input() instanceof Project lower ->
+                  moveIntoFilters(aggregate, lower);
+              default -> node;
+            });
+  }
+
+  private boolean keepsEachRowOnce(Apply apply) {
+    return apply.kind() == JoinKind.SINGLE
+        || apply.kind() == JoinKind.MARK
+        || (apply.kind() == JoinKind.LEFT
+            && properties.hasAtMostOneMatch(apply.right(), apply.condition()));
+  }
+
+  /** {@code node} treats its inputs as a join of {@code kind} does. */
+  private PlanNode moveAbove(PlanNode node, JoinKind kind) {
+    Set<Column> readColumns = getReadColumns(node);
+    boolean returnsPairs = kind == JoinKind.INNER || kind == JoinKind.LEFT || kind == JoinKind.FULL;
+    List<Split> splits = new ArrayList<>();
+    for (PlanNode input : node.getInputs()) {
+      boolean isFirst = splits.isEmpty();
+      // PostgreSQL evaluates a grouped query as a whole, and a join may repeat each group often.
+      boolean isMovable = returnsPairs ? !isGrouped(input) : isFirst;
+      boolean isNullExtended = kind == JoinKind.FULL || (kind == JoinKind.LEFT && !isFirst);
+      splits.add(isMovable ? splitSteps(input, readColumns, isNullExtended) : new Split(input));
+    }
+    if (splits.stream().allMatch(split -> split.steps().isEmpty())) {
+      return node;
+    }
+    PlanNode plan = node.withInputs(splits.stream().map(Split::rest).toList());
+    for (Split split : splits) {
+      plan = split.applySteps(plan);
+    }
+    return plan;
+  }
+
+  private static boolean isGrouped(PlanNode node) {
+    return node instanceof Aggregate
+        || ((node instanceof Project || node instanceof Filter)
+            && isGrouped(node.getInputs().getFirst()));
+  }
+
+  private Set<Column> getReadColumns(PlanNode node) {
+    Set<Column> columns = NodeExpressions.getReadColumns(node);
+    if (node instanceof Apply apply) {
+      columns.addAll(properties.getFreeColumns(apply.right()));
+    }
+    return columns;
+  }
+
+  /**
+   * Separates the failing computations at the top of {@code node} that {@code required} does not
+   * depend on. If {@code isNullExtended}, they must be NULL for a row of NULLs.
+   */
+  private Split splitSteps(PlanNode node, Set<Column> required, boolean isNullExtended) {
+    if (!properties.canFail(node) || properties.isVolatile(node)) {
+      return new Split(node);
+    }
+    Split split =
+        switch (node) {
+          case Project project -> splitProject(project, required, isNullExtended);
+          case Apply apply when keepsEachRowOnce(apply) && !isNullExtended ->
+              splitApply(apply, required);
+          default -> new Split(node);
+        };
+    return split.steps().isEmpty() ? new Split(node) : split;
+  }
+
+  private Split splitProject(Project project, Set<Column> required, boolean isNullExtended) {
+    List<Assignment> computed =
+        project.assignments().stream()
+            .filter(item -> !item.column().equals(item.expression()))
+            .toList();
+    Predicate<Assignment> isPinned =
+        item ->
+            required.contains(item.column())
+                || (isNullExtended
+                    && !Nullability.isNullOn(
+                        item.expression(), properties.getOutputColumns(project.input())));
+    Set<Column> requiredBelow = new HashSet<>(required);
+    computed.stream()
+        .filter(isPinned)
+        .forEach(item -> Expressions.collectColumns(item.expression(), requiredBelow));
+    Split input = splitSteps(project.input(), requiredBelow, isNullExtended);
+    List<Assignment> early = new ArrayList<>();
+    List<Assignment> late = new ArrayList<>();
+    for (Assignment item : computed) {
+      boolean isLate =
+          !isPinned.test(item)
+              && (ExpressionFailures.canFail(item.expression())
+                  || Predicates.readsAny(item.expression(), input.columns()));
+      (isLate ? late : early).add(item);
+    }
+    Split split = input.withRest(Plans.appendColumns(input.rest(), early));
+    return late.isEmpty()
+        ? split
+        : split.addStep(
+            plan -> Plans.appendColumns(plan, late),
+            late.stream().map(Assignment::column).toList());
+  }
+
+  private Split splitApply(Apply apply, Set<Column> required) {
+    List<Column> outputs =
+        apply.getOutputColumns().stream()
+            .filter(column -> context.isAppendedBy(column, apply))
+            .toList();
+    Set<Column> readColumns = getReadColumns(apply);
+    boolean isPinned = !Collections.disjoint(outputs, required);
+    Split input =
+        splitSteps(
+            apply.left(),
+            isPinned ? Set.copyOf(Plans.concatenate(required, readColumns)) : required,
+            false);
+    boolean isLate =
+        !isPinned
+            && (PlanProperties.canNodeFail(apply)
+                || properties.canFail(apply.right())
+                || !Collections.disjoint(readColumns, input.columns()));
+    return isLate
+        ? input.addStep(plan -> Plans.replaceFirstInput(apply, plan), outputs)
+        : input.withRest(Plans.replaceFirstInput(apply, input.rest()));
+  }
+
+  /** Inlines the failing columns of {@code lower} that {@code upper} reads only conditionally. */
+  private static PlanNode moveIntoBranches(Project upper, Project lower) {
+    Map<Column, Expression> definitions = getFailingDefinitions(lower);
+    NodeExpressions.getExpressions(upper)
+        .forEach(expression -> removeUnconditionalReads(expression, definitions.keySet()));
+    if (definitions.isEmpty()) {
+      return upper;
+    }
+    PlanNode input = Plans.extendProject(lower, lower.input(), lower.input().getOutputColumns());
+    return NodeExpressions.mapExpressions(
+        Plans.replaceFirstInput(upper, input),
+        expression -> Expressions.substitute(expression, definitions));
+  }
+
+  private static void removeUnconditionalReads(Expression expression, Set<Column> columns) {
+    switch (expression) {
+      case Column column -> columns.remove(column);
+      case Case _, Coalesce _, And _, Or _ ->
+          removeUnconditionalReads(expression.getOperands().getFirst(), columns);
+      default ->
+          expression.getOperands().forEach(operand -> removeUnconditionalReads(operand, columns));
+    }
+  }
+
+  /**
+   * Guards the failing columns of {@code lower} where they are arguments of calls with a FILTER
+   * clause.
+   */
+  private PlanNode moveIntoFilters(Aggregate aggregate, Project lower) {
+    Map<Column, Expression> definitions = getFailingDefinitions(lower);
+    // The binder has guarded the arguments of its own block.
+    definitions
+        .values()
+        .removeIf(
+            definition ->
+                definition instanceof Case(List<Expression> operands)
+                    && operands.size() == 3
+                    && operands.getLast() instanceof Constant constant
+                    && constant.value() == null);
+    Projection input =
+        context.createProjection(
+            Plans.extendProject(lower, lower.input(), lower.input().getOutputColumns()));
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateCall call : aggregate.aggregates()) {
+      Column filter = call.filter();
+      List<Column> arguments = new ArrayList<>();
+      for (Column argument : call.arguments()) {
+        Expression definition = definitions.get(argument);
+        arguments.add(
+            filter == null || definition == null
+                ? argument
+                : input.addColumn(argument.name(), Predicates.createGuarded(filter, definition)));
+      }
+      calls.add(
+          new AggregateCall(
+              call.output(),
+              call.name(),
+              List.copyOf(arguments),
+              call.isDistinct(),
+              filter,
+              call.order()));
+    }
+    return calls.equals(aggregate.aggregates())
+        ? aggregate
+        : Plans.createAggregate(input.build(), aggregate.keys(), calls);
+  }
+
+  private static Map<Column, Expression> getFailingDefinitions(Project project) {
+    Map<Column, Expression> definitions = Plans.getDefinitions(project);
+    definitions
+        .values()
+        .removeIf(
+            definition ->
+                !ExpressionFailures.canFail(definition)
+                    || Expressions.isVolatile(definition)
+                    || !Expressions.isSmall(definition));
+    return definitions;
+  }
+}

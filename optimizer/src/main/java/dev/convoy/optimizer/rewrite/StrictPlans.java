@@ -1,0 +1,257 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanCopier;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.Determinism;
+import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Derives the plan that confirms an error. The optimizer speculates that some rare errors do not
+ * occur, and evaluates their sources on rows that the query may never read:
+ *
+ * <ul>
+ *   <li>the overflow of a floating-point or interval aggregate;
+ *   <li>the overflow of the inner operand of a correlation;
+ *   <li>an infinite operand of a difference of times that is compared with a constant;
+ *   <li>any error of a WITH query that only subqueries read.
+ * </ul>
+ *
+ * <p>A strict plan is an equivalent bound plan in which the optimizer recognizes none of these.
+ */
+public final class StrictPlans {
+  /** Bounds the copies of WITH queries that read each other, which grow exponentially. */
+  private static final int MAX_COPY_COUNT = 64;
+
+  private final RewriteContext context;
+  private final Set<Integer> failingSpoolIds = new HashSet<>();
+  private int copyCount;
+
+  private StrictPlans(RewriteContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns the strict form of {@code boundPlan}, unless no speculation can have raised {@code
+   * state}.
+   */
+  public static Optional<PlanNode> findPlan(
+      PlanNode boundPlan, SqlState state, IdAllocator ids, EvaluationContext evaluation) {
+    if (state != SqlState.CARDINALITY_VIOLATION && !state.getCode().startsWith("22")) {
+      return Optional.empty();
+    }
+    StrictPlans plans = new StrictPlans(new RewriteContext(ids, evaluation));
+    PlanNode plan = plans.moveSpoolsToReaders(boundPlan);
+    if (state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW) {
+      plan = Plans.rewriteBottomUp(plan, plans::exposeOverflows);
+    }
+    return plan.equals(boundPlan) ? Optional.empty() : Optional.of(plan);
+  }
+
+  /**
+   * Gives each reader of a failing WITH query its own copy, which is evaluated only if the reader
+   * is.
+   */
+  private PlanNode moveSpoolsToReaders(PlanNode original) {
+    if (original instanceof With with
+        && Plans.containsMatch(
+            with.producer(),
+            part ->
+                part instanceof SpoolScan scan
+                    ? failingSpoolIds.contains(scan.spoolId())
+                    : PlanProperties.canNodeFail(part))) {
+      failingSpoolIds.add(with.spoolId());
+    }
+    PlanNode node = Plans.mapInputs(original, this::moveSpoolsToReaders);
+    if (!(node instanceof With with)
+        || !failingSpoolIds.contains(with.spoolId())
+        || isAlwaysRead(with.body(), with.spoolId())) {
+      return node;
+    }
+    int readerCount = Plans.countScans(with.body(), with.spoolId());
+    copyCount += readerCount;
+    if (copyCount > MAX_COPY_COUNT
+        || context.properties.isVolatile(with.producer())
+        || (readerCount > 1
+            && Plans.containsMatch(with.producer(), part -> !Determinism.isDeterministic(part)))) {
+      return node;
+    }
+    return Plans.rewriteBottomUp(
+        with.body(),
+        part -> {
+          if (!(part instanceof SpoolScan scan) || scan.spoolId() != with.spoolId()) {
+            return part;
+          }
+          PlanCopier.Copy producer = PlanCopier.copy(with.producer(), context.ids);
+          int spoolId = context.ids.allocateId();
+          return new With(
+              spoolId,
+              producer.plan(),
+              new SpoolScan(
+                  spoolId,
+                  scan.columns(),
+                  scan.producerColumns().stream().map(producer::getColumn).toList()));
+        });
+  }
+
+  private static boolean isAlwaysRead(PlanNode node, int spoolId) {
+    return node instanceof Apply apply
+        ? isAlwaysRead(apply.left(), spoolId)
+        : Plans.isScan(node, spoolId)
+            || node.getInputs().stream().anyMatch(input -> isAlwaysRead(input, spoolId));
+  }
+
+  private PlanNode exposeOverflows(PlanNode original) {
+    PlanNode node =
+        NodeExpressions.mapExpressions(
+            original,
+            expression ->
+                Expressions.rewrite(
+                    expression, part -> isTimeDifference(part) ? createOpaque(part) : part));
+    return switch (node) {
+      case Aggregate aggregate -> {
+        Projection input = context.createProjection(aggregate.input());
+        List<AggregateCall> calls =
+            aggregate.aggregates().stream()
+                .map(
+                    call ->
+                        call.order().isEmpty()
+                            ? new AggregateCall(
+                                call.output(),
+                                call.name(),
+                                createFailingArguments(call.arguments(), node, input),
+                                call.isDistinct(),
+                                call.filter(),
+                                call.order())
+                            : call)
+                .toList();
+        yield new Aggregate(input.build(), aggregate.keys(), calls, false);
+      }
+      case Window window -> {
+        Projection input = context.createProjection(window.input());
+        List<WindowCall> calls =
+            window.calls().stream()
+                .map(
+                    call ->
+                        new WindowCall(
+                            call.output(),
+                            call.name(),
+                            createFailingArguments(call.arguments(), node, input),
+                            call.filter(),
+                            call.frame()))
+                .toList();
+        yield Plans.selectColumns(
+            new Window(input.build(), window.partitionKeys(), window.order(), calls),
+            window.getOutputColumns());
+      }
+      case Filter filter when context.properties.isCorrelated(filter) ->
+          hideFailingComparisons(filter);
+      default -> node;
+    };
+  }
+
+  /**
+   * Subtracts zero from each argument of {@code node} whose aggregate can overflow. The difference
+   * can fail and reads the outer columns, so it is computed only after the join with the domain.
+   */
+  private List<Column> createFailingArguments(
+      List<Column> arguments, PlanNode node, Projection input) {
+    List<IsNull> outerReads =
+        context.properties.getFreeColumns(node).stream().map(IsNull::new).toList();
+    return arguments.stream()
+        .map(
+            argument -> {
+              SqlType type = argument.type();
+              if (type.getPhysicalType() != PhysicalType.DOUBLE
+                  && type.kind() != TypeKind.INTERVAL) {
+                return argument;
+              }
+              Expression zero =
+                  context.factory.coerce(
+                      new Constant(SqlType.UNKNOWN, "0"), type, CoercionContext.IMPLICIT);
+              Expression value =
+                  context.createCall(
+                      "-",
+                      argument,
+                      Predicates.createGuarded(
+                          new Or(
+                              Plans.concatenate(
+                                  List.of(Predicates.createIsNotNull(argument)), outerReads)),
+                          zero));
+              return input.addColumn(argument.name(), value);
+            })
+        .toList();
+  }
+
+  /**
+   * Makes the failing conjuncts residual, except for equalities if no other correlation selects the
+   * rows.
+   */
+  private PlanNode hideFailingComparisons(Filter filter) {
+    List<Expression> conjuncts = Expressions.getConjuncts(filter.predicate());
+    boolean hasSafeKey =
+        context.properties.isCorrelated(filter.input())
+            || Correlation.classify(conjuncts, context.properties.getOutputColumns(filter))
+                .equalities()
+                .stream()
+                .anyMatch(key -> Predicates.isPure(key.left()));
+    return Plans.createFilter(
+        filter.input(),
+        conjuncts.stream()
+            .map(
+                conjunct -> {
+                  boolean isOnlyKey =
+                      !hasSafeKey
+                          && conjunct instanceof Comparison comparison
+                          && Predicates.isEquality(comparison.operator());
+                  return isOnlyKey || !ExpressionFailures.canFail(conjunct)
+                      ? conjunct
+                      : createOpaque(conjunct);
+                })
+            .toList());
+  }
+
+  private static boolean isTimeDifference(Expression expression) {
+    return expression instanceof Call call
+        && call.function().name().equals("-")
+        && call.arguments().stream().allMatch(RangeCorrelation::isTime);
+  }
+
+  /**
+   * Returns an expression with the value of {@code value}, in which no rewrite finds a comparison
+   * or a difference.
+   */
+  private static Expression createOpaque(Expression value) {
+    return Expressions.isVolatile(value) || !Expressions.isSmall(value)
+        ? value
+        : Predicates.createGuarded(Predicates.createIsNotNull(value), value);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.rewrite.StrictPlans;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a query, which runs again as its {@link StrictPlans strict plan} if it raises a data
+ * error before its first row.
+ */
+final class StrictRetry implements BatchSource {
+  private final BoundQuery query;
+  private final EvaluationContext evaluation;
+  private final Function<BoundQuery, BatchSource> openQuery;
+  private volatile BatchSource source;
+  private boolean canRetry = true;
+
+  StrictRetry(
+      BoundQuery query, EvaluationContext evaluation, Function<BoundQuery, BatchSource> openQuery) {
+    this.query = query;
+    this.evaluation = evaluation;
+    this.openQuery = openQuery;
+    source = openQuery.apply(query);
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (canRetry) {
+      canRetry = false;
+      try {
+        return source.readBatch();
+      } catch (SqlException failure) {
+        PlanNode strictPlan =
+            StrictPlans.findPlan(query.plan(), failure.getState(), query.ids(), evaluation)
+                .orElseThrow(() -> failure);
+        source.close();
+        source = openQuery.apply(new BoundQuery(strictPlan, query.columnNames(), query.ids()));
+      }
+    }
+    return source.readBatch();
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}
