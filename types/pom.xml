@@ -7,4 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>convoy-types</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+    </dependency>
+  </dependencies>
 </project>

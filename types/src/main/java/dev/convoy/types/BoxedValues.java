@@ -24,7 +24,8 @@ public final class BoxedValues {
       case BigDecimal value -> value.compareTo((BigDecimal) right);
       case String value ->
           Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
-      case Interval value -> compareIntervals(value, (Interval) right);
+      case PaddedText value -> compare(value.text(), ((PaddedText) right).text());
+case Interval value -> compareIntervals(value, (Interval) right);
       case UUID value -> compareUuids(value, (UUID) right);
       case List<?> value ->
           Arrays.compare(value.toArray(), ((List<?>) right).toArray(), BoxedValues::compare);

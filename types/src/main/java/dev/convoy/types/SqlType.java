@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
  *     unconstrained
- * @param scale the fraction digit count of a constrained numeric, else 0
+ * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
  * @param elementType the element type of an array, else null
  */
 public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
@@ -33,9 +33,13 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public static final SqlType UUID = of(TypeKind.UUID);
   public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
-  public static SqlType of(TypeKind kind) {
-    return new SqlType(kind, -1, 0, null);
-  }
+  /** A char without a length. Each value is a {@link PaddedText} and keeps its own padding. */
+public static final SqlType BPCHAR = of(TypeKind.CHAR);
+
+/** Text without trailing spaces: the type in which chars are compared. */
+public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);
+
+public static SqlType of(TypeKind kind) { return new SqlType(kind, -1, kind == TypeKind.CHAR ? 1 : 0, null); }
 
   public static SqlType createNumeric(int precision, int scale) {
     return new SqlType(TypeKind.NUMERIC, precision, scale, null);
@@ -57,7 +61,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
               ? PhysicalType.LONG
               : PhysicalType.NUMERIC;
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> PhysicalType.TEXT;
+      case TEXT, VARCHAR, UNKNOWN -> PhysicalType.TEXT;
+case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
       case INTERVAL, UUID, ARRAY -> PhysicalType.OBJECT;
     };
   }
@@ -82,6 +87,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public boolean isEqualityIdentity() {
     return switch (kind) {
       case NUMERIC -> precision > 0;
+case CHAR -> scale == 0;
       case REAL, DOUBLE, INTERVAL -> false;
       case ARRAY -> requireNonNull(elementType).isEqualityIdentity();
       case BOOLEAN,
@@ -89,9 +95,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
           INTEGER,
           BIGINT,
           TEXT,
-          VARCHAR,
-          CHAR,
-          DATE,
+          VARCHAR, DATE,
           TIMESTAMP,
           TIMESTAMPTZ,
           UUID,

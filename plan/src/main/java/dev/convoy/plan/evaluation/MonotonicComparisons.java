@@ -1,5 +1,6 @@
 package dev.convoy.plan.evaluation;
 
+import dev.convoy.types.time.ZoneHistory;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.And;
@@ -124,15 +125,10 @@ final class MonotonicComparisons {
    */
   private static boolean isOnlyBound(long bound, LongPredicate predicate, ZoneId zone) {
     long second = Timestamps.MICROSECONDS_PER_SECOND;
-    ZoneOffsetTransition change =
-        zone.getRules().nextTransition(Instant.ofEpochSecond((bound - MAX_DISORDER) / second));
-    for (;
-        change != null && change.toEpochSecond() <= (bound + MAX_DISORDER) / second;
-        change = zone.getRules().nextTransition(change.getInstant())) {
+    for (long change = ZoneHistory.findNextTransition(zone, (bound - MAX_DISORDER) / second); change <= (bound + MAX_DISORDER) / second; change = ZoneHistory.findNextTransition(zone, change)) {
       // The change as an instant, and as the local times before and after it.
-      for (ZoneOffset offset :
-          List.of(ZoneOffset.UTC, change.getOffsetBefore(), change.getOffsetAfter())) {
-        long point = (change.toEpochSecond() + offset.getTotalSeconds()) * second;
+      for (int offset : List.of(0, ZoneHistory.getOffset(zone, change - 1), ZoneHistory.getOffset(zone, change))) {
+long point = (change + offset) * second;
         if (predicate.test(point - 1) != (point > bound)
             || predicate.test(point) != (point >= bound)) {
           return false;

@@ -1,5 +1,7 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -127,7 +129,7 @@ public final class AggregateRegistry {
     }
     if (types.size() == 2
         && name.equals("string_agg")
-        && types.stream().allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)) {
+        && types.stream().allMatch(type -> TypeCoercion.canCoerce(type, SqlType.TEXT, CoercionContext.IMPLICIT))) {
       return new AggregateSignature(
           name, List.of(SqlType.TEXT, SqlType.TEXT), orderTypes, SqlType.TEXT);
     }

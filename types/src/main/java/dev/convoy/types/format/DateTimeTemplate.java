@@ -1,5 +1,6 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -67,7 +68,7 @@ public final class DateTimeTemplate {
   }
 
   /** Formats a timestamp, or a timestamptz if {@code zone} is given. Infinity gives NULL. */
-  public @Nullable String formatTimestamp(long timestamp, @Nullable ZoneId zone) {
+  public @Nullable String formatTimestamp(long timestamp, @Nullable ZoneId zone, String zoneName) {
     if (Timestamps.isInfinite(timestamp)) {
       return null;
     }
@@ -76,7 +77,7 @@ public final class DateTimeTemplate {
         token ->
             switch (token.field()) {
               case "TZ" ->
-                  zone == null ? "" : matchCase(getZoneAbbreviation(timestamp, zone), token.text());
+                  zone == null ? "" : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
               case "TZH", "TZM", "OF" ->
                   formatOffset(
                       token.field(),
@@ -300,13 +301,7 @@ public final class DateTimeTemplate {
     return field.equals("OF") && offsetSeconds % 3600 != 0 ? hours + ":" + minutes : hours;
   }
 
-  private static String getZoneAbbreviation(long instant, ZoneId zone) {
-    return zone.equals(ZoneOffset.UTC)
-        ? "UTC"
-        : DateTimeFormatter.ofPattern("z", Locale.US)
-            .format(
-                Instant.ofEpochSecond(instant / Timestamps.MICROSECONDS_PER_SECOND).atZone(zone));
-  }
+  
 
   private static String formatYear(Token token, long year) {
     int width = token.field().length();

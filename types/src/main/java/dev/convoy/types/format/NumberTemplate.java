@@ -48,10 +48,22 @@ public final class NumberTemplate {
         isPadded ? fractionDigitCount : Math.max(0, digits.lastIndexOf('0') - integerDigitCount);
   }
 
-  public String format(BigDecimal value) {
-    BigDecimal rounded = value.setScale(fractionDigitCount, RoundingMode.HALF_UP);
-    boolean isNegative = rounded.signum() < 0;
-    String digits = layOutDigits(rounded.abs());
+  public String formatDecimal(BigDecimal value) {
+BigDecimal rounded = value.setScale(fractionDigitCount, RoundingMode.HALF_UP);
+return formatRounded(rounded, rounded.signum() < 0);
+}
+
+/** Rounds the exact binary value, to no more fraction digits than give {@code precision} digits in all. */
+public String formatFloat(double value, int precision) {
+if (!Double.isFinite(value)) { throw SqlException.createUnsupported("to_char of " + value); }
+BigDecimal exact = new BigDecimal(value);
+int scale = Math.clamp((long) precision - exact.setScale(0, RoundingMode.HALF_EVEN).precision(), 0, fractionDigitCount);
+return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0);
+}
+
+private String formatRounded(BigDecimal rounded, boolean isNegative) {
+String digits = layOutDigits(rounded.abs().setScale(fractionDigitCount, RoundingMode.UNNECESSARY));
+boolean isOverflow = digits.startsWith("#");
     boolean hasTrailingSign =
         tokens.indexOf("S") > Math.max(tokens.lastIndexOf("9"), tokens.lastIndexOf("0"));
     StringBuilder result = new StringBuilder();
@@ -59,7 +71,13 @@ public final class NumberTemplate {
     int digitIndex = 0;
     for (String token : tokens) {
       if (isDigit(token) || token.equals(".")) {
-        char digit = token.equals(".") ? '.' : digits.charAt(digitIndex++);
+        boolean isBeyondScale = token.equals(".") ? rounded.scale() == 0 && !isOverflow : digitIndex >= integerDigitCount + rounded.scale() && (isPadded || isOverflow || token.equals("0"));
+if (isBeyondScale) {
+// PostgreSQL ends the output at the first position for which the number has no character.
+String bracket = isNegative ? ">" : getBlank();
+return result + (tokens.contains("PR") ? bracket : hasTrailingSign ? getSign(isNegative) : "");
+}
+char digit = token.equals(".") ? '.' : digits.charAt(digitIndex++);
         if (digit != ' ' && !hasStarted) {
           result.append(hasTrailingSign ? "" : getLeadingSign(isNegative));
           hasStarted = true;

@@ -1,5 +1,7 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.PaddedText;
+import dev.convoy.types.PhysicalType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlException;
@@ -45,10 +47,10 @@ public final class Strings {
   }
 
   /**
-   * Returns the stored form of {@code text} in a string type. Raises 22001 if more than spaces
+   * Returns the boxed value of {@code text} in a string type. Raises 22001 if more than spaces
    * would be cut and {@code canTruncate} is false.
    */
-  public static String constrain(String text, SqlType type, boolean canTruncate) {
+  public static Object constrain(String text, SqlType type, boolean canTruncate) {
     String result = text;
     if (type.precision() >= 0 && getLength(text) > type.precision()) {
       if (!canTruncate && getLength(stripPadding(text)) > type.precision()) {
@@ -57,7 +59,9 @@ public final class Strings {
       }
       result = slice(text, 0, type.precision());
     }
-    return type.kind() == TypeKind.CHAR ? stripPadding(result) : result;
+    if (type.kind() != TypeKind.CHAR) { return result; }
+String stripped = stripPadding(result);
+return type.equals(SqlType.BPCHAR) ? new PaddedText(stripped, result.length() - stripped.length()) : stripped;
   }
 
   /** Restores the trailing spaces of a char(n) value. */
@@ -69,6 +73,7 @@ public final class Strings {
 
   static ValueParser createParser(SqlType type) {
     int maxLength = type.precision() < 0 ? Integer.MAX_VALUE : type.precision();
+boolean isText = type.getPhysicalType() == PhysicalType.TEXT;
     boolean isPadded = type.kind() == TypeKind.CHAR;
     return (bytes, offset, length, target) -> {
       int signs = 0;
@@ -76,7 +81,7 @@ public final class Strings {
         signs |= bytes[i] | (bytes[i] - 1);
       }
       boolean isAsciiWithoutZero = signs >= 0;
-      if (isAsciiWithoutZero
+      if (isText && isAsciiWithoutZero
           && length <= maxLength
           && !(isPadded && length > 0 && bytes[offset + length - 1] == ' ')) {
         ((TextVector) target).appendBytes(bytes, offset, length);
@@ -89,7 +94,7 @@ public final class Strings {
   static ValueWriter createWriter(SqlType type) {
     if (type.kind() == TypeKind.CHAR) {
       return (vector, row, output) ->
-          write(pad(((TextVector) vector).getString(row), type), output);
+          write(pad(TextFormat.getObject(vector, row).toString(), type), output);
     }
     return (vector, row, output) -> {
       TextVector text = (TextVector) vector;

@@ -64,7 +64,7 @@ final class Arguments {
   }
 
   String getText(int index) {
-    return (String) requireNonNull(values[index]);
+    return requireNonNull(values[index]).toString();
   }
 
   String getText(int index, String defaultValue) {

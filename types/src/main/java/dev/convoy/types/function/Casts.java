@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.PaddedText;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.PhysicalType;
@@ -58,7 +59,7 @@ public final class Casts {
               && source.precision() >= 0
               && source.precision() <= target.precision());
     }
-    if (source.getPhysicalType() == PhysicalType.TEXT) {
+    if (source.getPhysicalType() == PhysicalType.TEXT || source.kind() == TypeKind.CHAR) {
       return true;
     }
     SqlType number = TypeCoercion.toNumeric(source);
@@ -99,10 +100,9 @@ public final class Casts {
   static Object convertValue(
       Object value, SqlType source, SqlType target, boolean isExplicit, Arguments call) {
     if (TypeCoercion.isString(target)) {
-      return Strings.constrain(convertToText(value, source, call.getContext()), target, isExplicit);
-    }
-    if (value instanceof String text) {
-      return TextFormat.parse(target, text, call.getContext());
+      String text = source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR) ? Strings.pad(value.toString(), source) : convertToText(value, source, call.getContext());
+return Strings.constrain(text, target, isExplicit); }
+if (value instanceof String || value instanceof PaddedText) { return TextFormat.parse(target, value.toString(), call.getContext());
     }
     return switch (target.kind()) {
       case BOOLEAN -> value instanceof Long number ? (Object) (number != 0) : value;
@@ -130,7 +130,8 @@ public final class Casts {
   }
 
   static String convertToText(Object value, SqlType source, EvaluationContext context) {
-    return value instanceof String || value instanceof Boolean || source.isInteger()
+    if (value instanceof PaddedText padded) { return padded.text(); }
+return value instanceof String || value instanceof Boolean || source.isInteger()
         ? value.toString()
         : TextFormat.format(source, value, context);
   }

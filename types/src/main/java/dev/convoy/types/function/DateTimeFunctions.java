@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import org.jspecify.annotations.Nullable;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -91,7 +92,7 @@ final class DateTimeFunctions {
           call ->
               getTemplate(call)
                   .formatTimestamp(
-                      call.getLong(0), type.equals(TIMESTAMPTZ) ? call.getZone() : null));
+                      call.getLong(0), type.equals(TIMESTAMPTZ) ? call.getZone() : null, call.getContext().timeZone()));
       for (SqlType zoneType : List.of(TEXT, INTERVAL)) {
         table
             .define(
@@ -190,7 +191,7 @@ final class DateTimeFunctions {
               !type.equals(INTERVAL)
                   && hasField(call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
       table
-          .define("extract", NUMERIC, List.of(TEXT, type), call -> extractField(call, isDate))
+          .define("extract", NUMERIC, List.of(TEXT, type), call -> extractNumeric(call, isDate))
           .markFailingUnless(hasIntegerField)
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
@@ -201,7 +202,7 @@ final class DateTimeFunctions {
               "date_part",
               DOUBLE,
               List.of(TEXT, type),
-              call -> extractField(call, false).doubleValue())
+              call -> extractField(call, false) instanceof Number field ? field.doubleValue() : null)
           .markFailingUnless(hasIntegerField)
           .withFastPath(
               call ->
@@ -404,21 +405,30 @@ final class DateTimeFunctions {
                 - Math.floorMod(timestamp - Timestamps.checkTimestamp(call.getLong(2)), length));
   }
 
-  private static BigDecimal extractField(Arguments call, boolean isDateOnly) {
+  private static @Nullable Number extractNumeric(Arguments call, boolean isDateOnly) {
+Number field = extractField(call, isDateOnly);
+if (field instanceof Double) { throw SqlException.createUnsupported("the numeric value " + field); }
+return field;
+}
+
+/** Returns a BigDecimal. A field of infinity is an infinite Double if it grows with time, else NULL. */
+private static @Nullable Number extractField(Arguments call, boolean isDateOnly) {
     TimeField field = getField(call);
     if (call.getValue(1) instanceof Interval interval) {
       return extractFromInterval(call, field, interval);
     }
     long local = call.getLocalTimestamp(1);
-    if (Timestamps.isInfinite(local)) {
-      throw SqlException.createUnsupported("extracting a field from infinity");
-    }
+    
     boolean hasZone = call.getType(1).equals(TIMESTAMPTZ);
     if ((isDateOnly && field.isTimeOfDay())
         || (!hasZone && field.compareTo(TimeField.TIMEZONE) >= 0)) {
       throw createUnsupportedUnit(call);
     }
-    long instant = hasZone ? call.getLong(1) : local;
+    if (Timestamps.isInfinite(local)) {
+return switch (field) {
+case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH -> Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
+default -> null; };}
+long instant = hasZone ? call.getLong(1) : local;
     long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
     return switch (field) {
       case MILLISECOND, SECOND -> extractSeconds(field, Timestamps.getTime(local));

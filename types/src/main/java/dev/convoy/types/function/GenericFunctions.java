@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.PaddedText;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -126,12 +127,7 @@ final class GenericFunctions {
               "to_char",
               TEXT,
               List.of(type, TEXT),
-              call ->
-                  call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new)
-                      .format(
-                          (BigDecimal)
-                              Casts.convertValue(
-                                  requireNonNull(call.getValue(0)), type, NUMERIC, true, call)))
+              GenericFunctions::formatNumber)
           .markFailing();
     }
   }
@@ -267,7 +263,7 @@ final class GenericFunctions {
             || first.equals(DATE)
             || first.equals(TIMESTAMP);
     SqlType type = keepsType ? first : TypeCoercion.removeModifiers(compared);
-    SqlType boxed = TypeCoercion.removeModifiers(compared);
+    SqlType boxed = compared.kind() == TypeKind.CHAR ? compared : TypeCoercion.removeModifiers(compared);
     return new Overload(
             type,
             List.of(type, compared),
@@ -275,7 +271,7 @@ final class GenericFunctions {
               Object value = call.getValue(0);
               return value == null
                       || BoxedValues.compare(
-                              type.kind() == boxed.kind()
+                              type.hasSameRepresentation(boxed)
                                   ? value
                                   : Casts.convertValue(value, type, boxed, false, call),
                               call.getValue(1))
@@ -304,7 +300,8 @@ final class GenericFunctions {
     return switch (value) {
       case BigDecimal decimal -> decimal.scale();
       case Double number -> Double.doubleToLongBits(number);
-      case Interval interval -> ((long) interval.months() << 32) + interval.days();
+      case PaddedText padded -> padded.spaceCount();
+case Interval interval -> ((long) interval.months() << 32) + interval.days();
       case List<?> elements -> {
         long hash = 0;
         for (Object element : elements) {
@@ -315,4 +312,12 @@ final class GenericFunctions {
       case null, default -> 0;
     };
   }
+
+private static String formatNumber(Arguments call) {
+NumberTemplate template = call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new);
+return switch (requireNonNull(call.getValue(0))) {
+case Double number -> template.formatFloat(number, call.getType(0).equals(REAL) ? 6 : 15);
+case Long number -> template.formatDecimal(BigDecimal.valueOf(number));
+default -> template.formatDecimal(call.getDecimal(0));
+};}
 }

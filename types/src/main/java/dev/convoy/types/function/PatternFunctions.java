@@ -32,16 +32,14 @@ final class PatternFunctions {
 
   static void register(FunctionTable table) {
     for (boolean ignoresCase : new boolean[] {false, true}) {
-      for (SqlType type : List.of(TEXT, SqlType.of(TypeKind.CHAR))) {
+      for (SqlType type : List.of(TEXT, SqlType.BPCHAR)) {
         registerOperators(table, type, ignoresCase, false);
-        registerOperators(table, type, ignoresCase, true);
-      }
-      for (boolean isAll : new boolean[] {false, true}) {
+        registerOperators(table, type, ignoresCase, true); for (boolean isAll : new boolean[] {false, true}) {
         table
             .define(
                 (ignoresCase ? "ilike" : "like") + (isAll ? "_all" : "_any"),
                 BOOLEAN,
-                List.of(TEXT, TEXT_ARRAY),
+                List.of(type, TEXT_ARRAY),
                 call ->
                     ArrayFunctions.quantify(
                         call,
@@ -51,7 +49,7 @@ final class PatternFunctions {
                                 .matches(foldCase(call.getText(0), ignoresCase))))
             .acceptNulls()
             .markFailing();
-      }
+      }}
     }
     table
         .define(
@@ -73,7 +71,7 @@ final class PatternFunctions {
             "regexp_like",
             BOOLEAN,
             THREE_TEXTS,
-            call -> compileRegex(call, call.getText(2, "")).hasMatch(getSubject(call)))
+            call -> compileRegex(call, call.getText(2, "")).hasMatch(call.getText(0)))
         .requireOnly(2)
         .markFailing();
     table
@@ -133,7 +131,7 @@ final class PatternFunctions {
                             foldCase(call.getText(1), ignoresCase),
                             LikePattern.class,
                             LikePattern::new)
-                        .matches(foldCase(getSubject(call), ignoresCase))
+                        .matches(foldCase(call.getText(0), ignoresCase))
                     != isNegated)
         .markFailingUnless(PatternFunctions::hasValidLikePattern)
         .withFastPath(
@@ -154,7 +152,7 @@ final class PatternFunctions {
             BOOLEAN,
             List.of(type, TEXT),
             call ->
-                compileRegex(call, ignoresCase ? "i" : "").hasMatch(getSubject(call)) != isNegated)
+                compileRegex(call, ignoresCase ? "i" : "").hasMatch(call.getText(0)) != isNegated)
         .markFailingUnless(PatternFunctions::hasValidRegex);
   }
 
@@ -170,9 +168,7 @@ final class PatternFunctions {
     }
   }
 
-  private static String getSubject(Arguments call) {
-    return Strings.pad(call.getText(0), call.getType(0));
-  }
+  
 
   private static String foldCase(String text, boolean ignoresCase) {
     return ignoresCase ? StringFunctions.toLowerCase(text) : text;
@@ -184,7 +180,7 @@ final class PatternFunctions {
   }
 
   private static List<MatchResult> findMatches(Arguments call, String flags, int limit) {
-    return compileRegex(call, flags).findMatches(getSubject(call), limit);
+    return compileRegex(call, flags).findMatches(call.getText(0), limit);
   }
 
   private static @Nullable Object mapFirstMatch(

@@ -64,12 +64,12 @@ final class StringFunctions {
             ONE_TEXT,
             call -> (long) Strings.getLength(call.getText(0)))
         .withFastPath(call -> TextPaths.createMapping(TextPaths::countCodePoints));
-    for (SqlType type : List.of(TEXT, SqlType.of(TypeKind.CHAR))) {
+    for (SqlType type : List.of(TEXT, SqlType.BPCHAR)) {
       table.define(
           "octet_length",
           INTEGER,
           List.of(type),
-          call -> (long) Strings.pad(call.getText(0), call.getType(0)).getBytes(UTF_8).length);
+          call -> (long) call.getText(0).getBytes(UTF_8).length);
     }
     table.define(
         "bit_length", INTEGER, ONE_TEXT, call -> 8L * call.getText(0).getBytes(UTF_8).length);

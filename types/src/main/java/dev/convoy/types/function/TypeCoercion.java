@@ -98,7 +98,7 @@ public final class TypeCoercion {
           (left.kind() == TypeKind.CHAR || right.kind() == TypeKind.CHAR)
               && left.kind() != TypeKind.TEXT
               && right.kind() != TypeKind.TEXT;
-      return isPadded ? SqlType.of(TypeKind.CHAR) : SqlType.TEXT;
+      return isPadded ? SqlType.TRIMMED_CHAR : SqlType.TEXT;
     }
     SqlType merged = mergeTypes(left, right);
     if (merged == null) {

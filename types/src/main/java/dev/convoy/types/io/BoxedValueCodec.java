@@ -1,5 +1,6 @@
 package dev.convoy.types.io;
 
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -21,6 +22,7 @@ public final class BoxedValueCodec {
   private static final int INTERVAL = 6;
   private static final int UNIQUE_ID = 7;
   private static final int LIST = 8;
+private static final int PADDED_TEXT = 9;
 
   private BoxedValueCodec() {}
 
@@ -48,7 +50,8 @@ public final class BoxedValueCodec {
         output.writeByte(STRING);
         output.writeString(text);
       }
-      case Interval interval -> {
+      case PaddedText padded -> { output.writeByte(PADDED_TEXT); output.writeString(padded.text()); output.writeVarLong(padded.spaceCount()); }
+case Interval interval -> {
         output.writeByte(INTERVAL);
         output.writeVarLong(interval.months());
         output.writeVarLong(interval.days());
@@ -77,7 +80,8 @@ public final class BoxedValueCodec {
       case DOUBLE -> Double.longBitsToDouble(input.readLong());
       case DECIMAL -> new BigDecimal(new BigInteger(input.readByteArray()), input.readVarInt());
       case STRING -> input.readString();
-      case INTERVAL -> new Interval(input.readVarInt(), input.readVarInt(), input.readVarLong());
+      case PADDED_TEXT -> new PaddedText(input.readString(), input.readVarInt());
+case INTERVAL -> new Interval(input.readVarInt(), input.readVarInt(), input.readVarLong());
       case UNIQUE_ID -> new UUID(input.readLong(), input.readLong());
       case LIST -> {
         List<@Nullable Object> elements = new ArrayList<>();

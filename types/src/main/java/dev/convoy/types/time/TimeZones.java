@@ -20,7 +20,7 @@ public final class TimeZones {
           "(?<sign>[+-])(?<hours>\\d{1,2})(?::?(?<minutes>\\d\\d)(?::?(?<seconds>\\d\\d))?)?");
   private static final Pattern POSIX_OFFSET =
       Pattern.compile(
-          "(?:<[^>]+>|[^\\d,+-]*)(?<sign>[+-]?)(?<hours>\\d{1,2})(?::(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d))?)?");
+          "(?<abbreviation><[^>]+>|[^\\d,+-]*)(?<sign>[+-]?)(?<hours>\\d{1,2})(?::(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d))?)?");
   private static final Pattern HOUR_COUNT = Pattern.compile("[+-]?\\d{1,2}(?:\\.\\d+)?");
 
   /** Each line holds an offset and its abbreviations. */
@@ -63,7 +63,7 @@ public final class TimeZones {
   /** Loads the zone database on first use. */
   private static final class Regions {
     static final Map<String, String> NAMES =
-        ZoneId.getAvailableZoneIds().stream()
+        ZoneId.getAvailableZoneIds().stream().filter(ZoneHistory.getRegionNames()::contains)
             .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
   }
 
@@ -124,7 +124,15 @@ public final class TimeZones {
     return Regions.NAMES.getOrDefault(name.toLowerCase(Locale.ROOT), name);
   }
 
-  private static @Nullable ZoneId findRegion(String key) {
+  /** Returns the abbreviation of the TimeZone setting {@code name} at a timestamptz. */
+public static String getAbbreviation(String name, long instant) {
+String region = Regions.NAMES.get(name.toLowerCase(Locale.ROOT));
+if (region != null) { return ZoneHistory.getAbbreviation(region, Math.floorDiv(instant, Timestamps.MICROSECONDS_PER_SECOND)); }
+Matcher offset = POSIX_OFFSET.matcher(normalizeSessionZone(name));
+return (offset.matches() ? offset.group("abbreviation").replaceAll("[<>]", "") : name).toUpperCase(Locale.ROOT);
+}
+
+private static @Nullable ZoneId findRegion(String key) {
     String region = Regions.NAMES.get(key);
     return region == null ? null : ZoneId.of(region).normalized();
   }

@@ -131,11 +131,7 @@ public final class Timestamps {
 
   /** Returns the seconds by which {@code zone} is ahead of UTC at {@code instant}. */
   public static int getOffsetSeconds(long instant, ZoneId zone) {
-    return zone instanceof ZoneOffset offset
-        ? offset.getTotalSeconds()
-        : zone.getRules()
-            .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROSECONDS_PER_SECOND)))
-            .getTotalSeconds();
+    return ZoneHistory.getOffset(zone, Math.floorDiv(instant, MICROSECONDS_PER_SECOND));
   }
 
   /** Converts a timestamptz to the local timestamp in {@code zone}. */
@@ -156,13 +152,7 @@ public final class Timestamps {
     if (zone instanceof ZoneOffset offset) {
       return local - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND;
     }
-    long second =
-        LocalDateTime.ofEpochSecond(
-                Math.floorDiv(local, MICROSECONDS_PER_SECOND), 0, ZoneOffset.UTC)
-            .atZone(zone)
-            .withLaterOffsetAtOverlap()
-            .toEpochSecond();
-    return second * MICROSECONDS_PER_SECOND + Math.floorMod(local, MICROSECONDS_PER_SECOND);
+    return local - ZoneHistory.getOffsetOfLocal(zone, Math.floorDiv(local, MICROSECONDS_PER_SECOND)) * MICROSECONDS_PER_SECOND;
   }
 
   /**

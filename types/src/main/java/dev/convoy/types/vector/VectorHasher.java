@@ -1,5 +1,6 @@
 package dev.convoy.types.vector;
 
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import java.lang.invoke.MethodHandles;
@@ -179,7 +180,8 @@ public final class VectorHasher {
       case Double number -> hashDouble(number);
       case BigDecimal decimal -> hashDecimal(decimal);
       case String text -> hashLong(text.hashCode());
-      case Interval interval ->
+      case PaddedText padded -> hashObject(padded.text());
+case Interval interval ->
           hashLong(
               interval.getSpanDays() * Interval.MICROSECONDS_PER_DAY
                   + interval.getSpanMicroseconds());
