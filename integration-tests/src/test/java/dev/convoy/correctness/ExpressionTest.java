@@ -86,11 +86,15 @@ final class ExpressionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Infinity", "NaN"})
-  void refusesNumericValuesThatAreNotFinite(String value) {
-    assertThat(
-            QueryOutcome.execute(convoy, "SELECT '" + value + "'::float8::numeric").getSqlState())
-        .isEqualTo("0A000");
+  @ValueSource(
+      strings = {
+        "SELECT 'Infinity'::float8::numeric",
+        "SELECT 'NaN'::float8::numeric",
+        "SELECT extract(year FROM date 'infinity')",
+        "SELECT 'a' ~ '(?e)a'"
+      })
+  void refusesUnsupportedConstructs(String sql) {
+    assertThat(QueryOutcome.execute(convoy, sql).getSqlState()).isEqualTo("0A000");
   }
 
   /** If some rows fail, checks the others together, and one failing row per SQLSTATE. */

@@ -41,9 +41,11 @@ final class SqlLogicTest {
     return Stream.of(
             "subquery_traps",
             "reported_faults",
+            "reported_faults_2",
             "conditional_evaluation",
             "type_resolution",
             "range_correlation",
+            "regular_expressions",
             "binding",
             "subquery_edge_cases")
         .flatMap(

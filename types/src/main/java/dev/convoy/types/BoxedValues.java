@@ -25,7 +25,7 @@ public final class BoxedValues {
       case String value ->
           Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
       case PaddedText value -> compare(value.text(), ((PaddedText) right).text());
-case Interval value -> compareIntervals(value, (Interval) right);
+      case Interval value -> compareIntervals(value, (Interval) right);
       case UUID value -> compareUuids(value, (UUID) right);
       case List<?> value ->
           Arrays.compare(value.toArray(), ((List<?>) right).toArray(), BoxedValues::compare);

@@ -34,12 +34,14 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
   public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
 
   /** A char without a length. Each value is a {@link PaddedText} and keeps its own padding. */
-public static final SqlType BPCHAR = of(TypeKind.CHAR);
+  public static final SqlType BPCHAR = of(TypeKind.CHAR);
 
-/** Text without trailing spaces: the type in which chars are compared. */
-public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);
+  /** Text without trailing spaces: the type in which chars are compared. */
+  public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);
 
-public static SqlType of(TypeKind kind) { return new SqlType(kind, -1, kind == TypeKind.CHAR ? 1 : 0, null); }
+  public static SqlType of(TypeKind kind) {
+    return new SqlType(kind, -1, kind == TypeKind.CHAR ? 1 : 0, null);
+  }
 
   public static SqlType createNumeric(int precision, int scale) {
     return new SqlType(TypeKind.NUMERIC, precision, scale, null);
@@ -62,7 +64,7 @@ public static SqlType of(TypeKind kind) { return new SqlType(kind, -1, kind == T
               : PhysicalType.NUMERIC;
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
       case TEXT, VARCHAR, UNKNOWN -> PhysicalType.TEXT;
-case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
+      case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
       case INTERVAL, UUID, ARRAY -> PhysicalType.OBJECT;
     };
   }
@@ -87,7 +89,7 @@ case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
   public boolean isEqualityIdentity() {
     return switch (kind) {
       case NUMERIC -> precision > 0;
-case CHAR -> scale == 0;
+      case CHAR -> scale == 0;
       case REAL, DOUBLE, INTERVAL -> false;
       case ARRAY -> requireNonNull(elementType).isEqualityIdentity();
       case BOOLEAN,
@@ -95,7 +97,8 @@ case CHAR -> scale == 0;
           INTEGER,
           BIGINT,
           TEXT,
-          VARCHAR, DATE,
+          VARCHAR,
+          DATE,
           TIMESTAMP,
           TIMESTAMPTZ,
           UUID,

@@ -1,6 +1,5 @@
 package dev.convoy.plan.evaluation;
 
-import dev.convoy.types.time.ZoneHistory;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.And;
@@ -22,12 +21,11 @@ import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.Timestamps;
+import dev.convoy.types.time.ZoneHistory;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
-import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -125,10 +123,14 @@ final class MonotonicComparisons {
    */
   private static boolean isOnlyBound(long bound, LongPredicate predicate, ZoneId zone) {
     long second = Timestamps.MICROSECONDS_PER_SECOND;
-    for (long change = ZoneHistory.findNextTransition(zone, (bound - MAX_DISORDER) / second); change <= (bound + MAX_DISORDER) / second; change = ZoneHistory.findNextTransition(zone, change)) {
+    for (long change = ZoneHistory.findNextTransition(zone, (bound - MAX_DISORDER) / second);
+        change <= (bound + MAX_DISORDER) / second;
+        change = ZoneHistory.findNextTransition(zone, change)) {
       // The change as an instant, and as the local times before and after it.
-      for (int offset : List.of(0, ZoneHistory.getOffset(zone, change - 1), ZoneHistory.getOffset(zone, change))) {
-long point = (change + offset) * second;
+      for (int offset :
+          List.of(
+              0, ZoneHistory.getOffset(zone, change - 1), ZoneHistory.getOffset(zone, change))) {
+        long point = (change + offset) * second;
         if (predicate.test(point - 1) != (point > bound)
             || predicate.test(point) != (point >= bound)) {
           return false;

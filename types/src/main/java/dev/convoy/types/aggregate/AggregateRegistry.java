@@ -1,12 +1,12 @@
 package dev.convoy.types.aggregate;
 
-import dev.convoy.types.function.TypeCoercion;
-import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -129,7 +129,9 @@ public final class AggregateRegistry {
     }
     if (types.size() == 2
         && name.equals("string_agg")
-        && types.stream().allMatch(type -> TypeCoercion.canCoerce(type, SqlType.TEXT, CoercionContext.IMPLICIT))) {
+        && types.stream()
+            .allMatch(
+                type -> TypeCoercion.canCoerce(type, SqlType.TEXT, CoercionContext.IMPLICIT))) {
       return new AggregateSignature(
           name, List.of(SqlType.TEXT, SqlType.TEXT), orderTypes, SqlType.TEXT);
     }

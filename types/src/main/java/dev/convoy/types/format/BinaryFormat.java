@@ -199,10 +199,22 @@ public final class BinaryFormat {
   private static List<@Nullable Object> readArray(SqlType elementType, ByteBuffer input) {
     int dimensionCount = input.getInt();
     // Skips the NULL flag.
-input.getInt();
-int elementOid = input.getInt();
-if (elementOid != PostgresTypes.getOid(elementType)) {
-throw new SqlException(SqlState.DATATYPE_MISMATCH, "binary data has array element type " + elementOid + " instead of expected " + PostgresTypes.getOid(elementType) + " (" + elementType + ")"); }
+    input.getInt();
+    int elementOid = input.getInt();
+    // The types "char" and name have the binary form of text.
+    boolean isTextAlias =
+        elementType.equals(SqlType.TEXT) && (elementOid == 18 || elementOid == 19);
+    if (!isTextAlias && elementOid != PostgresTypes.getOid(elementType)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "binary data has array element type "
+              + elementOid
+              + " instead of expected "
+              + PostgresTypes.getOid(elementType)
+              + " ("
+              + elementType
+              + ")");
+    }
     List<@Nullable Object> elements = new ArrayList<>();
     if (dimensionCount == 0) {
       return elements;

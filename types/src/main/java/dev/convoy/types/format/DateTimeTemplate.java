@@ -1,20 +1,17 @@
 package dev.convoy.types.format;
 
-import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.time.TimeField;
+import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,7 +74,9 @@ public final class DateTimeTemplate {
         token ->
             switch (token.field()) {
               case "TZ" ->
-                  zone == null ? "" : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
+                  zone == null
+                      ? ""
+                      : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
               case "TZH", "TZM", "OF" ->
                   formatOffset(
                       token.field(),
@@ -300,8 +299,6 @@ public final class DateTimeTemplate {
     }
     return field.equals("OF") && offsetSeconds % 3600 != 0 ? hours + ":" + minutes : hours;
   }
-
-  
 
   private static String formatYear(Token token, long year) {
     int width = token.field().length();

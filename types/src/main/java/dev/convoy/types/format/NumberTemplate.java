@@ -21,11 +21,14 @@ public final class NumberTemplate {
   private final int integerDigitCount;
   private final int fractionDigitCount;
 
-  /** The index of the first digit that is shown even as a leading zero. */
+  private final boolean hasPoint;
+  private final boolean hasTrailingSign;
+
+  /** The index of the first integer digit that is shown even as a leading zero. */
   private final int firstZeroIndex;
 
-  /** The count of fraction digits that are shown even as trailing zeros. */
-  private final int fixedFractionCount;
+  /** The count of digits up to the last one that is shown even as a trailing zero. */
+  private final int fixedDigitCount;
 
   public NumberTemplate(String template) {
     TOKEN.matcher(template).results().forEach(token -> tokens.add(normalizeToken(token.group())));
@@ -43,110 +46,151 @@ public final class NumberTemplate {
     }
     integerDigitCount = digits.contains(".") ? digits.indexOf('.') : digits.length();
     fractionDigitCount = Math.max(0, digits.length() - integerDigitCount - 1);
-    firstZeroIndex = digits.contains("0") ? digits.indexOf('0') : Integer.MAX_VALUE;
-    fixedFractionCount =
-        isPadded ? fractionDigitCount : Math.max(0, digits.lastIndexOf('0') - integerDigitCount);
+    hasPoint = digits.contains(".");
+    hasTrailingSign =
+        tokens.contains("S")
+            && tokens.subList(0, tokens.indexOf("S")).stream()
+                    .filter(NumberTemplate::isDigit)
+                    .count()
+                >= integerDigitCount;
+    firstZeroIndex =
+        digits.substring(0, integerDigitCount).contains("0")
+            ? digits.indexOf('0')
+            : Integer.MAX_VALUE;
+    fixedDigitCount = digits.replace(".", "").lastIndexOf('0') + 1;
   }
 
   public String formatDecimal(BigDecimal value) {
-BigDecimal rounded = value.setScale(fractionDigitCount, RoundingMode.HALF_UP);
-return formatRounded(rounded, rounded.signum() < 0);
-}
+    BigDecimal rounded = value.setScale(fractionDigitCount, RoundingMode.HALF_UP);
+    return new Layout(rounded.abs().toPlainString(), fractionDigitCount, rounded.signum() < 0)
+        .formatTokens();
+  }
 
-/** Rounds the exact binary value, to no more fraction digits than give {@code precision} digits in all. */
-public String formatFloat(double value, int precision) {
-if (!Double.isFinite(value)) { throw SqlException.createUnsupported("to_char of " + value); }
-BigDecimal exact = new BigDecimal(value);
-int scale = Math.clamp((long) precision - exact.setScale(0, RoundingMode.HALF_EVEN).precision(), 0, fractionDigitCount);
-return formatRounded(exact.setScale(scale, RoundingMode.HALF_EVEN), Math.copySign(1, value) < 0);
-}
+  /**
+   * Rounds the exact binary value, to no more fraction digits than give {@code precision} digits in
+   * all.
+   */
+  public String formatFloat(double value, int precision) {
+    int scale =
+        Math.clamp((long) precision - formatMagnitude(value, 0).length(), 0, fractionDigitCount);
+    return new Layout(formatMagnitude(value, scale), scale, Double.compare(value, 0) < 0)
+        .formatTokens();
+  }
 
-private String formatRounded(BigDecimal rounded, boolean isNegative) {
-String digits = layOutDigits(rounded.abs().setScale(fractionDigitCount, RoundingMode.UNNECESSARY));
-boolean isOverflow = digits.startsWith("#");
-    boolean hasTrailingSign =
-        tokens.indexOf("S") > Math.max(tokens.lastIndexOf("9"), tokens.lastIndexOf("0"));
-    StringBuilder result = new StringBuilder();
-    boolean hasStarted = false;
-    int digitIndex = 0;
-    for (String token : tokens) {
-      if (isDigit(token) || token.equals(".")) {
-        boolean isBeyondScale = token.equals(".") ? rounded.scale() == 0 && !isOverflow : digitIndex >= integerDigitCount + rounded.scale() && (isPadded || isOverflow || token.equals("0"));
-if (isBeyondScale) {
-// PostgreSQL ends the output at the first position for which the number has no character.
-String bracket = isNegative ? ">" : getBlank();
-return result + (tokens.contains("PR") ? bracket : hasTrailingSign ? getSign(isNegative) : "");
-}
-char digit = token.equals(".") ? '.' : digits.charAt(digitIndex++);
-        if (digit != ' ' && !hasStarted) {
-          result.append(hasTrailingSign ? "" : getLeadingSign(isNegative));
-          hasStarted = true;
-        }
-        result.append(digit == ' ' ? getBlank() : String.valueOf(digit));
-        continue;
+  private static String formatMagnitude(double value, int scale) {
+    return Double.isFinite(value)
+        ? new BigDecimal(Math.abs(value)).setScale(scale, RoundingMode.HALF_EVEN).toPlainString()
+        : Double.toString(Math.abs(value));
+  }
+
+  /** The output for one number. A <i>position</i> is a digit or the point of the template. */
+  private final class Layout {
+    private final StringBuilder result = new StringBuilder();
+    private final String number;
+    private final boolean isNegative;
+
+    /** The positions before the first character of the number. */
+    private final int leadingCount;
+
+    /** The index of the last character that fill mode shows; -1 if all are shown. */
+    private final int lastShownIndex;
+
+    /** Whether the number starts with a zero before its point that is not shown. */
+    private final boolean hidesZero;
+
+    /** The count of positions before a trailing sign. */
+    private final int signPosition;
+
+    private boolean needsLeadingSign;
+    private boolean isAfterDigit;
+    private int position;
+
+    Layout(String magnitude, int scale, boolean isNegative) {
+      this.isNegative = isNegative;
+      int integerLength = magnitude.contains(".") ? magnitude.indexOf('.') : magnitude.length();
+      number =
+          integerLength > integerDigitCount
+              ? "#".repeat(integerDigitCount) + "." + "#".repeat(scale)
+              : magnitude;
+      leadingCount = Math.max(0, integerDigitCount - integerLength);
+      int lastIndex = isPadded || !hasPoint || !number.contains(".") ? -1 : number.length() - 1;
+      while (lastIndex > Math.max(0, fixedDigitCount - leadingCount)
+          && number.charAt(lastIndex) == '0') {
+        lastIndex--;
       }
+      lastShownIndex = lastIndex;
+      hidesZero = firstZeroIndex == Integer.MAX_VALUE && number.startsWith("0") && scale > 0;
+      needsLeadingSign =
+          !tokens.contains("MI")
+              && !tokens.contains("SG")
+              && (isNegative || isPadded || tokens.contains("S"));
+      signPosition =
+          integerDigitCount
+              + scale
+              + (hasPoint ? 1 : 0)
+              - (needsLeadingSign || leadingCount > 0 ? 0 : 1);
+    }
+
+    String formatTokens() {
+      for (String token : tokens) {
+        switch (token) {
+          case "9", "0", "." -> appendPosition(token);
+          case "," -> result.append(isAfterDigit ? "," : getBlank());
+          case "L" -> result.append(' ');
+          case "S", "PR" -> {}
+          case "SG" -> result.append(getSign(isNegative));
+          case "MI" -> result.append(isNegative ? "-" : getBlank());
+          case "PL" -> result.append(isNegative ? getBlank() : "+");
+          case "TH" -> result.append(getOrdinalSuffix());
+          case "th" -> result.append(getOrdinalSuffix().toLowerCase(Locale.ROOT));
+          default ->
+              result.append(
+                  token.length() == 1
+                      ? token.replace("\"", "")
+                      : token.replaceAll("\\\\(.)|\"", "$1"));
+        }
+      }
+      // PostgreSQL ends the output at the first position for which the number has no character.
+      return result.substring(0, result.append('\0').indexOf("\0"));
+    }
+
+    private void appendPosition(String token) {
+      int index = position - leadingCount;
+      boolean isHiddenZero = hidesZero && index <= 0;
+      boolean endsAtPoint = lastShownIndex >= 0 && number.charAt(lastShownIndex) == '.';
+      if (needsLeadingSign
+          && !hasTrailingSign
+          && (index >= 0 || position == firstZeroIndex)
+          && (!isHiddenZero || endsAtPoint)) {
+        result.append(
+            tokens.contains("S")
+                ? getSign(isNegative)
+                : !isNegative ? getBlank() : tokens.contains("PR") ? "<" : "-");
+        needsLeadingSign = false;
+      }
+      char character = index < 0 ? '0' : index < number.length() ? number.charAt(index) : '\0';
+      boolean isShown =
+          index < 0
+              ? position >= firstZeroIndex
+              : !isHiddenZero
+                  && (lastShownIndex < 0 || index <= lastShownIndex || token.equals("0"));
       result.append(
-          switch (token) {
-            case "," -> hasStarted ? "," : getBlank();
-            case "L" -> " ";
-            case "S" -> hasTrailingSign ? getSign(isNegative) : "";
-            case "SG" -> getSign(isNegative);
-            case "MI" -> isNegative ? "-" : getBlank();
-            case "PL" -> isNegative ? getBlank() : "+";
-            case "PR" -> isNegative ? ">" : getBlank();
-            case "TH" ->
-                isNegative || fractionDigitCount > 0
-                    ? ""
-                    : DateTimeTemplate.getOrdinalSuffix(rounded.longValue());
-            case "th" ->
-                isNegative || fractionDigitCount > 0
-                    ? ""
-                    : DateTimeTemplate.getOrdinalSuffix(rounded.longValue())
-                        .toLowerCase(Locale.ROOT);
-            default ->
-                token.length() == 1
-                    ? token.replace("\"", "")
-                    : token.replaceAll("\\\\(.)|\"", "$1");
-          });
+          isShown || (index == 0 && endsAtPoint) ? String.valueOf(character) : getBlank());
+      isAfterDigit = isShown && character != '.';
+      if (++position == signPosition) {
+        result.append(
+            hasTrailingSign
+                ? getSign(isNegative)
+                : needsLeadingSign || !tokens.contains("PR") ? "" : isNegative ? ">" : getBlank());
+      }
     }
-    return result.toString();
-  }
 
-  /** Returns one character per digit position, a space where none is shown. */
-  private String layOutDigits(BigDecimal magnitude) {
-    String integer =
-        magnitude.toBigInteger().signum() == 0 ? "" : magnitude.toBigInteger().toString();
-    if (integer.length() > integerDigitCount) {
-      return "#".repeat(integerDigitCount + fractionDigitCount);
+    private String getOrdinalSuffix() {
+      return isNegative || hasPoint || !Character.isDigit(number.charAt(0))
+          ? ""
+          : DateTimeTemplate.getOrdinalSuffix(
+              Long.parseLong(number.substring(Math.max(0, number.length() - 2))));
     }
-    int shownFractionCount = Math.max(fixedFractionCount, magnitude.stripTrailingZeros().scale());
-    int firstShownIndex =
-        Math.min(
-            firstZeroIndex, shownFractionCount == 0 ? integerDigitCount - 1 : integerDigitCount);
-    StringBuilder digits = new StringBuilder();
-    for (int i = 0; i < integerDigitCount - integer.length(); i++) {
-      digits.append(i >= firstShownIndex ? '0' : ' ');
-    }
-    String plain = magnitude.toPlainString();
-    int fractionStart = plain.length() - fractionDigitCount;
-    return digits
-        .append(integer)
-        .append(plain, fractionStart, fractionStart + shownFractionCount)
-        .repeat(' ', fractionDigitCount - shownFractionCount)
-        .toString();
-  }
-
-  private String getLeadingSign(boolean isNegative) {
-    if (tokens.contains("S")) {
-      return getSign(isNegative);
-    }
-    if (tokens.contains("MI") || tokens.contains("SG")) {
-      return "";
-    }
-    if (!isNegative) {
-      return getBlank();
-    }
-    return tokens.contains("PR") ? "<" : "-";
   }
 
   private String getBlank() {

@@ -1,8 +1,5 @@
 package dev.convoy.types.format;
 
-import java.math.RoundingMode;
-import java.util.List;
-import java.math.MathContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -14,7 +11,10 @@ import dev.convoy.types.numeric.ScaledLongs;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -172,11 +172,12 @@ final class NumberText {
         new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value))
             .stripTrailingZeros();
     double magnitude = Math.abs(value);
-if (magnitude >= (isReal ? 0x1p24 : 0x1p53) || magnitude < (isReal ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
-digits = findShortestDigits(magnitude, isReal, digits.precision() - 1);
-digits = value < 0 ? digits.negate() : digits;
-}
-int exponent = digits.precision() - digits.scale() - 1;
+    if (magnitude >= (isReal ? 0x1p24 : 0x1p53)
+        || magnitude < (isReal ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      digits = findShortestDigits(magnitude, isReal, digits.precision() - 1);
+      digits = value < 0 ? digits.negate() : digits;
+    }
+    int exponent = digits.precision() - digits.scale() - 1;
     if (exponent >= -4 && exponent < (isReal ? 6 : 15)) {
       return digits.toPlainString();
     }
@@ -187,20 +188,28 @@ int exponent = digits.precision() - digits.scale() - 1;
   }
 
   /**
- * Returns the shortest decimal that is strictly nearer to {@code magnitude} than to its neighbours. The JDK also accepts a midpoint, and prints at least two digits.
- */
-private static BigDecimal findShortestDigits(double magnitude, boolean isReal, int minPrecision) {
-BigDecimal exact = new BigDecimal(magnitude);
-BigDecimal gapAbove = new BigDecimal(isReal ? Math.ulp((float) magnitude) : Math.ulp(magnitude));
-BigDecimal gapBelow = new BigDecimal(magnitude - (isReal ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude)));
-for (int precision = Math.max(1, minPrecision); ; precision++) {
-for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
-BigDecimal candidate = exact.round(new MathContext(precision, mode));
-BigDecimal twiceError = candidate.subtract(exact).multiply(BigDecimal.TWO);
-if (twiceError.compareTo(gapAbove) < 0 && twiceError.negate().compareTo(gapBelow) < 0) { return candidate.stripTrailingZeros(); }
-}}}
+   * Returns the shortest decimal that is strictly nearer to {@code magnitude} than to its
+   * neighbours. The JDK also accepts a midpoint, and prints at least two digits.
+   */
+  private static BigDecimal findShortestDigits(double magnitude, boolean isReal, int minPrecision) {
+    BigDecimal exact = new BigDecimal(magnitude);
+    BigDecimal gapAbove =
+        new BigDecimal(isReal ? Math.ulp((float) magnitude) : Math.ulp(magnitude));
+    BigDecimal gapBelow =
+        new BigDecimal(
+            magnitude - (isReal ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude)));
+    for (int precision = Math.max(1, minPrecision); ; precision++) {
+      for (RoundingMode mode : List.of(RoundingMode.HALF_EVEN, RoundingMode.UP)) {
+        BigDecimal candidate = exact.round(new MathContext(precision, mode));
+        BigDecimal twiceError = candidate.subtract(exact).multiply(BigDecimal.TWO);
+        if (twiceError.compareTo(gapAbove) < 0 && twiceError.negate().compareTo(gapBelow) < 0) {
+          return candidate.stripTrailingZeros();
+        }
+      }
+    }
+  }
 
-/** Writes {@code unscaled * 10^-scale}. */
+  /** Writes {@code unscaled * 10^-scale}. */
   static void writeScaled(long unscaled, int scale, ByteWriter output) {
     if (unscaled < 0) {
       output.writeByte('-');

@@ -1,9 +1,9 @@
 package dev.convoy.types.format;
 
-import dev.convoy.types.PaddedText;
-import dev.convoy.types.PhysicalType;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.types.PaddedText;
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -59,9 +59,13 @@ public final class Strings {
       }
       result = slice(text, 0, type.precision());
     }
-    if (type.kind() != TypeKind.CHAR) { return result; }
-String stripped = stripPadding(result);
-return type.equals(SqlType.BPCHAR) ? new PaddedText(stripped, result.length() - stripped.length()) : stripped;
+    if (type.kind() != TypeKind.CHAR) {
+      return result;
+    }
+    String stripped = stripPadding(result);
+    return type.equals(SqlType.BPCHAR)
+        ? new PaddedText(stripped, result.length() - stripped.length())
+        : stripped;
   }
 
   /** Restores the trailing spaces of a char(n) value. */
@@ -73,7 +77,7 @@ return type.equals(SqlType.BPCHAR) ? new PaddedText(stripped, result.length() - 
 
   static ValueParser createParser(SqlType type) {
     int maxLength = type.precision() < 0 ? Integer.MAX_VALUE : type.precision();
-boolean isText = type.getPhysicalType() == PhysicalType.TEXT;
+    boolean isText = type.getPhysicalType() == PhysicalType.TEXT;
     boolean isPadded = type.kind() == TypeKind.CHAR;
     return (bytes, offset, length, target) -> {
       int signs = 0;
@@ -81,7 +85,8 @@ boolean isText = type.getPhysicalType() == PhysicalType.TEXT;
         signs |= bytes[i] | (bytes[i] - 1);
       }
       boolean isAsciiWithoutZero = signs >= 0;
-      if (isText && isAsciiWithoutZero
+      if (isText
+          && isAsciiWithoutZero
           && length <= maxLength
           && !(isPadded && length > 0 && bytes[offset + length - 1] == ' ')) {
         ((TextVector) target).appendBytes(bytes, offset, length);

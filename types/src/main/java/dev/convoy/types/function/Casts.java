@@ -1,8 +1,8 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.PaddedText;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -100,9 +100,14 @@ public final class Casts {
   static Object convertValue(
       Object value, SqlType source, SqlType target, boolean isExplicit, Arguments call) {
     if (TypeCoercion.isString(target)) {
-      String text = source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR) ? Strings.pad(value.toString(), source) : convertToText(value, source, call.getContext());
-return Strings.constrain(text, target, isExplicit); }
-if (value instanceof String || value instanceof PaddedText) { return TextFormat.parse(target, value.toString(), call.getContext());
+      String text =
+          source.kind() == TypeKind.CHAR && target.equals(SqlType.BPCHAR)
+              ? Strings.pad(value.toString(), source)
+              : convertToText(value, source, call.getContext());
+      return Strings.constrain(text, target, isExplicit);
+    }
+    if (value instanceof String || value instanceof PaddedText) {
+      return TextFormat.parse(target, value.toString(), call.getContext());
     }
     return switch (target.kind()) {
       case BOOLEAN -> value instanceof Long number ? (Object) (number != 0) : value;
@@ -130,8 +135,10 @@ if (value instanceof String || value instanceof PaddedText) { return TextFormat.
   }
 
   static String convertToText(Object value, SqlType source, EvaluationContext context) {
-    if (value instanceof PaddedText padded) { return padded.text(); }
-return value instanceof String || value instanceof Boolean || source.isInteger()
+    if (value instanceof PaddedText padded) {
+      return padded.text();
+    }
+    return value instanceof String || value instanceof Boolean || source.isInteger()
         ? value.toString()
         : TextFormat.format(source, value, context);
   }

@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import org.jspecify.annotations.Nullable;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -34,6 +33,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Fields, truncation, zones, construction and formatting of dates, timestamps and intervals. */
 final class DateTimeFunctions {
@@ -92,7 +92,9 @@ final class DateTimeFunctions {
           call ->
               getTemplate(call)
                   .formatTimestamp(
-                      call.getLong(0), type.equals(TIMESTAMPTZ) ? call.getZone() : null, call.getContext().timeZone()));
+                      call.getLong(0),
+                      type.equals(TIMESTAMPTZ) ? call.getZone() : null,
+                      call.getContext().timeZone()));
       for (SqlType zoneType : List.of(TEXT, INTERVAL)) {
         table
             .define(
@@ -202,7 +204,10 @@ final class DateTimeFunctions {
               "date_part",
               DOUBLE,
               List.of(TEXT, type),
-              call -> extractField(call, false) instanceof Number field ? field.doubleValue() : null)
+              call -> {
+                Number field = extractField(call, false);
+                return field == null ? null : field.doubleValue();
+              })
           .markFailingUnless(hasIntegerField)
           .withFastPath(
               call ->
@@ -406,29 +411,37 @@ final class DateTimeFunctions {
   }
 
   private static @Nullable Number extractNumeric(Arguments call, boolean isDateOnly) {
-Number field = extractField(call, isDateOnly);
-if (field instanceof Double) { throw SqlException.createUnsupported("the numeric value " + field); }
-return field;
-}
+    Number field = extractField(call, isDateOnly);
+    if (field instanceof Double) {
+      throw SqlException.createUnsupported("the numeric value " + field);
+    }
+    return field;
+  }
 
-/** Returns a BigDecimal. A field of infinity is an infinite Double if it grows with time, else NULL. */
-private static @Nullable Number extractField(Arguments call, boolean isDateOnly) {
+  /**
+   * Returns a BigDecimal. A field of infinity is an infinite Double if it grows with time, else
+   * NULL.
+   */
+  private static @Nullable Number extractField(Arguments call, boolean isDateOnly) {
     TimeField field = getField(call);
     if (call.getValue(1) instanceof Interval interval) {
       return extractFromInterval(call, field, interval);
     }
     long local = call.getLocalTimestamp(1);
-    
+
     boolean hasZone = call.getType(1).equals(TIMESTAMPTZ);
     if ((isDateOnly && field.isTimeOfDay())
         || (!hasZone && field.compareTo(TimeField.TIMEZONE) >= 0)) {
       throw createUnsupportedUnit(call);
     }
     if (Timestamps.isInfinite(local)) {
-return switch (field) {
-case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH -> Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
-default -> null; };}
-long instant = hasZone ? call.getLong(1) : local;
+      return switch (field) {
+        case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH ->
+            Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
+        default -> null;
+      };
+    }
+    long instant = hasZone ? call.getLong(1) : local;
     long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
     return switch (field) {
       case MILLISECOND, SECOND -> extractSeconds(field, Timestamps.getTime(local));

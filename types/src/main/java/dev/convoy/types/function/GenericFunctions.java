@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.PaddedText;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -13,6 +12,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Interval;
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -123,11 +123,7 @@ final class GenericFunctions {
         .markVolatile();
     for (SqlType type : List.of(INTEGER, BIGINT, NUMERIC, REAL, DOUBLE)) {
       table
-          .define(
-              "to_char",
-              TEXT,
-              List.of(type, TEXT),
-              GenericFunctions::formatNumber)
+          .define("to_char", TEXT, List.of(type, TEXT), GenericFunctions::formatNumber)
           .markFailing();
     }
   }
@@ -263,7 +259,8 @@ final class GenericFunctions {
             || first.equals(DATE)
             || first.equals(TIMESTAMP);
     SqlType type = keepsType ? first : TypeCoercion.removeModifiers(compared);
-    SqlType boxed = compared.kind() == TypeKind.CHAR ? compared : TypeCoercion.removeModifiers(compared);
+    SqlType boxed =
+        compared.kind() == TypeKind.CHAR ? compared : TypeCoercion.removeModifiers(compared);
     return new Overload(
             type,
             List.of(type, compared),
@@ -301,7 +298,7 @@ final class GenericFunctions {
       case BigDecimal decimal -> decimal.scale();
       case Double number -> Double.doubleToLongBits(number);
       case PaddedText padded -> padded.spaceCount();
-case Interval interval -> ((long) interval.months() << 32) + interval.days();
+      case Interval interval -> ((long) interval.months() << 32) + interval.days();
       case List<?> elements -> {
         long hash = 0;
         for (Object element : elements) {
@@ -313,11 +310,13 @@ case Interval interval -> ((long) interval.months() << 32) + interval.days();
     };
   }
 
-private static String formatNumber(Arguments call) {
-NumberTemplate template = call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new);
-return switch (requireNonNull(call.getValue(0))) {
-case Double number -> template.formatFloat(number, call.getType(0).equals(REAL) ? 6 : 15);
-case Long number -> template.formatDecimal(BigDecimal.valueOf(number));
-default -> template.formatDecimal(call.getDecimal(0));
-};}
+  private static String formatNumber(Arguments call) {
+    NumberTemplate template =
+        call.getCompiled(call.getText(1), NumberTemplate.class, NumberTemplate::new);
+    return switch (requireNonNull(call.getValue(0))) {
+      case Double number -> template.formatFloat(number, call.getType(0).equals(REAL) ? 6 : 15);
+      case Long number -> template.formatDecimal(BigDecimal.valueOf(number));
+      default -> template.formatDecimal(call.getDecimal(0));
+    };
+  }
 }

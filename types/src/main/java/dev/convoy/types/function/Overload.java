@@ -103,7 +103,10 @@ final class Overload {
     for (int i = 0; i < types.size(); i++) {
       SqlType parameter = parameterTypes.get(i);
       SqlType type = types.get(i);
-      boolean keepsType = type.kind() == parameter.kind() && type.kind() != TypeKind.ARRAY && type.getPhysicalType() == parameter.getPhysicalType();
+      boolean keepsType =
+          type.kind() == parameter.kind()
+              && type.kind() != TypeKind.ARRAY
+              && type.getPhysicalType() == parameter.getPhysicalType();
       argumentTypes.add(
           parameter.kind() == TypeKind.NUMERIC
               ? TypeCoercion.toNumeric(type)

@@ -3,30 +3,31 @@ package dev.convoy.types.function;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LikePattern;
 import dev.convoy.types.kernel.TextPaths;
+import dev.convoy.types.regex.Regex;
+import dev.convoy.types.regex.RegexMatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and regular expressions. */
 final class PatternFunctions {
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
   private static final List<SqlType> THREE_TEXTS = List.of(TEXT, TEXT, TEXT);
-  private static final Pattern REFERENCE = Pattern.compile("\\\\([1-9&\\\\])");
 
   private PatternFunctions() {}
 
@@ -34,22 +35,24 @@ final class PatternFunctions {
     for (boolean ignoresCase : new boolean[] {false, true}) {
       for (SqlType type : List.of(TEXT, SqlType.BPCHAR)) {
         registerOperators(table, type, ignoresCase, false);
-        registerOperators(table, type, ignoresCase, true); for (boolean isAll : new boolean[] {false, true}) {
-        table
-            .define(
-                (ignoresCase ? "ilike" : "like") + (isAll ? "_all" : "_any"),
-                BOOLEAN,
-                List.of(type, TEXT_ARRAY),
-                call ->
-                    ArrayFunctions.quantify(
-                        call,
-                        isAll,
-                        pattern ->
-                            new LikePattern(foldCase((String) pattern, ignoresCase))
-                                .matches(foldCase(call.getText(0), ignoresCase))))
-            .acceptNulls()
-            .markFailing();
-      }}
+        registerOperators(table, type, ignoresCase, true);
+        for (boolean isAll : new boolean[] {false, true}) {
+          table
+              .define(
+                  (ignoresCase ? "ilike" : "like") + (isAll ? "_all" : "_any"),
+                  BOOLEAN,
+                  List.of(type, TEXT_ARRAY),
+                  call ->
+                      ArrayFunctions.quantify(
+                          call,
+                          isAll,
+                          pattern ->
+                              new LikePattern(foldCase((String) pattern, ignoresCase))
+                                  .matches(foldCase(call.getText(0), ignoresCase))))
+              .acceptNulls()
+              .markFailing();
+        }
+      }
     }
     table
         .define(
@@ -71,22 +74,19 @@ final class PatternFunctions {
             "regexp_like",
             BOOLEAN,
             THREE_TEXTS,
-            call -> compileRegex(call, call.getText(2, "")).hasMatch(call.getText(0)))
+            call -> hasMatch(call, getFlagsWithoutGlobal(call)))
         .requireOnly(2)
         .markFailing();
     table
         .define(
-            "regexp_count",
-            INTEGER,
-            List.of(TEXT, TEXT),
-            call -> (long) findMatches(call, "", Integer.MAX_VALUE).size())
+            "regexp_count", INTEGER, List.of(TEXT, TEXT), call -> streamMatches(call, "").count())
         .markFailing();
     table
         .define(
             "regexp_substr",
             TEXT,
             List.of(TEXT, TEXT),
-            call -> mapFirstMatch(call, MatchResult::group))
+            call -> mapFirstMatch(call, match -> match.getText(0)))
         .markFailing();
     table
         .define(
@@ -101,7 +101,7 @@ final class PatternFunctions {
             "substring",
             TEXT,
             List.of(TEXT, TEXT),
-            call -> mapFirstMatch(call, match -> getGroups(match).getFirst()))
+            call -> mapFirstMatch(call, match -> match.getText(Math.min(1, match.getGroupCount()))))
         .markFailing();
     table
         .define(
@@ -121,6 +121,7 @@ final class PatternFunctions {
       FunctionTable table, SqlType type, boolean ignoresCase, boolean isNegated) {
     String prefix = isNegated ? "!" : "";
     String suffix = ignoresCase ? "*" : "";
+    String flags = ignoresCase ? "i" : "";
     table
         .define(
             prefix + "~~" + suffix,
@@ -141,7 +142,7 @@ final class PatternFunctions {
               }
               LikePattern pattern = new LikePattern(foldCase(call.getText(1), ignoresCase));
               FastPath path =
-                  TextPaths.createMapping(
+                  TextPaths.createCancellableMapping(
                       (bytes, start, end) ->
                           pattern.matches(bytes, start, end) != isNegated ? 1 : 0);
               return ignoresCase ? TextPaths.ignoreCase(path) : path;
@@ -151,9 +152,17 @@ final class PatternFunctions {
             prefix + "~" + suffix,
             BOOLEAN,
             List.of(type, TEXT),
-            call ->
-                compileRegex(call, ignoresCase ? "i" : "").hasMatch(call.getText(0)) != isNegated)
-        .markFailingUnless(PatternFunctions::hasValidRegex);
+            call -> hasMatch(call, flags) != isNegated)
+        .markFailingUnless(PatternFunctions::hasValidRegex)
+        .withFastPath(
+            call -> {
+              if (!type.equals(TEXT) || !hasValidRegex(call)) {
+                return null;
+              }
+              Regex regex = compileRegex(call, flags);
+              return TextPaths.createCancellableMapping(
+                  (bytes, start, end) -> regex.hasMatch(bytes, start, end) != isNegated ? 1 : 0);
+            });
   }
 
   private static boolean hasValidLikePattern(Arguments call) {
@@ -161,14 +170,16 @@ final class PatternFunctions {
   }
 
   private static boolean hasValidRegex(Arguments call) {
+    if (!call.hasValue(1)) {
+      return false;
+    }
     try {
-      return call.hasValue(1) && compileRegex(call, "").findMatches("", 0).isEmpty();
+      compileRegex(call, "");
+      return true;
     } catch (SqlException invalid) {
       return false;
     }
   }
-
-  
 
   private static String foldCase(String text, boolean ignoresCase) {
     return ignoresCase ? StringFunctions.toLowerCase(text) : text;
@@ -179,68 +190,98 @@ final class PatternFunctions {
         List.of(call.getText(1), flags), Regex.class, key -> new Regex(key.get(0), key.get(1)));
   }
 
-  private static List<MatchResult> findMatches(Arguments call, String flags, int limit) {
-    return compileRegex(call, flags).findMatches(call.getText(0), limit);
+  private static boolean hasMatch(Arguments call, String flags) {
+    byte[] text = call.getText(0).getBytes(UTF_8);
+    return compileRegex(call, flags).hasMatch(text, 0, text.length);
+  }
+
+  private static String getFlagsWithoutGlobal(Arguments call) {
+    String flags = call.getText(2, "");
+    if (flags.contains("g")) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          call.getSignature().name() + "() does not support the \"global\" option");
+    }
+    return flags;
+  }
+
+  private static Stream<RegexMatch> streamMatches(Arguments call, String flags) {
+    return Stream.generate(compileRegex(call, flags).findMatches(call.getText(0).getBytes(UTF_8)))
+        .takeWhile(Objects::nonNull);
   }
 
   private static @Nullable Object mapFirstMatch(
-      Arguments call, Function<MatchResult, @Nullable Object> mapper) {
-    List<MatchResult> matches = findMatches(call, call.getText(2, ""), 1);
-    return matches.isEmpty() ? null : mapper.apply(matches.getFirst());
+      Arguments call, Function<RegexMatch, @Nullable Object> mapper) {
+    RegexMatch match =
+        compileRegex(call, getFlagsWithoutGlobal(call))
+            .findMatches(call.getText(0).getBytes(UTF_8))
+            .get();
+    return match == null ? null : mapper.apply(match);
   }
 
   /** Returns the capture groups, or the whole match if there is none. */
-  private static List<String> getGroups(MatchResult match) {
-    return IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
-        .mapToObj(match::group)
+  private static List<String> getGroups(RegexMatch match) {
+    return IntStream.rangeClosed(Math.min(1, match.getGroupCount()), match.getGroupCount())
+        .mapToObj(match::getText)
         .toList();
   }
 
   private static String replaceMatches(Arguments call) {
     String flags = call.getText(3, "");
-    StringBuilder result = new StringBuilder();
+    byte[] text = call.getText(0).getBytes(UTF_8);
+    byte[] replacement = call.getText(2).getBytes(UTF_8);
+    Supplier<@Nullable RegexMatch> matches = compileRegex(call, flags).findMatches(text);
+    ByteWriter result = new ByteWriter(text.length);
     int start = 0;
-    for (MatchResult match :
-        findMatches(call, flags, flags.contains("g") ? Integer.MAX_VALUE : 1)) {
-      result.append(call.getText(0), start, match.start());
-      result.append(
-          REFERENCE
-              .matcher(call.getText(2))
-              .replaceAll(
-                  reference ->
-                      Matcher.quoteReplacement(
-                          expandReference(reference.group(1).charAt(0), match))));
-      start = match.end();
+    for (RegexMatch match = matches.get();
+        match != null;
+        match = flags.contains("g") ? matches.get() : null) {
+      result.writeBytes(text, start, match.getStart(0) - start);
+      writeReplacement(replacement, text, match, result);
+      start = match.getEnd(0);
     }
-    return result.append(call.getText(0).substring(start)).toString();
+    result.writeBytes(text, start, text.length - start);
+    return new String(result.getBuffer(), 0, result.getSize(), UTF_8);
   }
 
-  private static String expandReference(char reference, MatchResult match) {
-    if (reference == '\\') {
-      return "\\";
+  private static void writeReplacement(
+      byte[] replacement, byte[] text, RegexMatch match, ByteWriter result) {
+    for (int i = 0; i < replacement.length; i++) {
+      int escaped = replacement[i] == '\\' && i + 1 < replacement.length ? replacement[i + 1] : 0;
+      if (escaped == '&' || (escaped >= '1' && escaped <= '9')) {
+        int group = escaped == '&' ? 0 : escaped - '0';
+        if (group <= match.getGroupCount() && match.getStart(group) >= 0) {
+          result.writeBytes(
+              text, match.getStart(group), match.getEnd(group) - match.getStart(group));
+        }
+        i++;
+      } else {
+        result.writeByte(replacement[i]);
+        i += escaped == '\\' ? 1 : 0;
+      }
     }
-    int group = reference == '&' ? 0 : reference - '0';
-    return group > match.groupCount() ? "" : Objects.requireNonNullElse(match.group(group), "");
   }
 
-  static List<List<String>> findGroups(Arguments call) {
+  static Stream<List<String>> findGroups(Arguments call) {
     String flags = call.getText(2, "");
-    return findMatches(call, flags, flags.contains("g") ? Integer.MAX_VALUE : 1).stream()
-        .map(PatternFunctions::getGroups)
-        .toList();
+    return streamMatches(call, flags)
+        .limit(flags.contains("g") ? Long.MAX_VALUE : 1)
+        .map(PatternFunctions::getGroups);
   }
 
   static List<String> splitAtMatches(Arguments call) {
-    String text = call.getText(0);
+    byte[] text = call.getText(0).getBytes(UTF_8);
+    Supplier<@Nullable RegexMatch> matches =
+        compileRegex(call, getFlagsWithoutGlobal(call)).findMatches(text);
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (MatchResult match : findMatches(call, call.getText(2, ""), Integer.MAX_VALUE)) {
-      if (match.end() > start && match.start() < text.length()) {
-        parts.add(text.substring(start, match.start()));
-        start = match.end();
+    for (RegexMatch match = matches.get(); match != null; match = matches.get()) {
+      if (match.getEnd(0) > start && match.getStart(0) < text.length) {
+        parts.add(new String(text, start, match.getStart(0) - start, UTF_8));
+        start = match.getEnd(0);
       }
     }
-    parts.add(text.substring(start));
+    parts.add(new String(text, start, text.length - start, UTF_8));
     return parts;
   }
 
@@ -268,15 +309,28 @@ final class PatternFunctions {
 
   private static String translateSimilar(String pattern) {
     StringBuilder regex = new StringBuilder("^(?:");
-    boolean isInBrackets = false;
+    int bracketDepth = 0;
+    int firstMemberIndex = 0;
+    int separatorCount = 0;
     for (int i = 0; i < pattern.length(); i++) {
       char character = pattern.charAt(i);
-      if (character == '\\') {
+      if (bracketDepth == 0 && pattern.startsWith("\\\"", i)) {
+        if (++separatorCount > 2) {
+          throw new SqlException(
+              SqlState.INVALID_USE_OF_ESCAPE_CHARACTER,
+              "SQL regular expression may not contain more than two escape-double-quote separators");
+        }
+        regex.append(separatorCount == 1 ? "){1,1}?(" : "){1,1}(?:");
+        i++;
+      } else if (character == '\\') {
         if (++i < pattern.length()) {
           regex.append('\\').append(pattern.charAt(i));
         }
-      } else if (isInBrackets || character == '[') {
-        isInBrackets = character != ']';
+      } else if (bracketDepth > 0 || character == '[') {
+        if (bracketDepth == 0) {
+          firstMemberIndex = i + (pattern.startsWith("[^", i) ? 2 : 1);
+        }
+        bracketDepth += character == '[' ? 1 : character == ']' && i > firstMemberIndex ? -1 : 0;
         regex.append(character);
       } else {
         regex.append(

@@ -7,6 +7,7 @@ import static dev.convoy.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -225,7 +226,8 @@ final class StringFunctions {
               ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
                   .withFastPath(
                       call ->
-                          operands.stream().allMatch(TypeCoercion::isString)
+                          operands.stream()
+                                  .allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)
                               ? TextPaths.createConcatenation()
                               : null)
               : null;

@@ -1,7 +1,7 @@
 package dev.convoy.types.io;
 
-import dev.convoy.types.PaddedText;
 import dev.convoy.types.Interval;
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.math.BigDecimal;
@@ -22,7 +22,7 @@ public final class BoxedValueCodec {
   private static final int INTERVAL = 6;
   private static final int UNIQUE_ID = 7;
   private static final int LIST = 8;
-private static final int PADDED_TEXT = 9;
+  private static final int PADDED_TEXT = 9;
 
   private BoxedValueCodec() {}
 
@@ -50,8 +50,12 @@ private static final int PADDED_TEXT = 9;
         output.writeByte(STRING);
         output.writeString(text);
       }
-      case PaddedText padded -> { output.writeByte(PADDED_TEXT); output.writeString(padded.text()); output.writeVarLong(padded.spaceCount()); }
-case Interval interval -> {
+      case PaddedText padded -> {
+        output.writeByte(PADDED_TEXT);
+        output.writeString(padded.text());
+        output.writeVarLong(padded.spaceCount());
+      }
+      case Interval interval -> {
         output.writeByte(INTERVAL);
         output.writeVarLong(interval.months());
         output.writeVarLong(interval.days());
@@ -81,7 +85,7 @@ case Interval interval -> {
       case DECIMAL -> new BigDecimal(new BigInteger(input.readByteArray()), input.readVarInt());
       case STRING -> input.readString();
       case PADDED_TEXT -> new PaddedText(input.readString(), input.readVarInt());
-case INTERVAL -> new Interval(input.readVarInt(), input.readVarInt(), input.readVarLong());
+      case INTERVAL -> new Interval(input.readVarInt(), input.readVarInt(), input.readVarLong());
       case UNIQUE_ID -> new UUID(input.readLong(), input.readLong());
       case LIST -> {
         List<@Nullable Object> elements = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
@@ -10,6 +11,8 @@ public final class TextPaths {
   public interface TextFunction {
     long apply(byte[] bytes, int start, int end);
   }
+
+  private static final int CHECKPOINT_BYTES = 8192;
 
   private TextPaths() {}
 
@@ -25,6 +28,20 @@ public final class TextPaths {
       }
       return true;
     };
+  }
+
+  /** As {@link #createMapping}, for a function that may take more than linear time. */
+  public static FastPath createCancellableMapping(TextFunction function) {
+    int[] uncheckedByteCount = {0};
+    return createMapping(
+        (bytes, start, end) -> {
+          uncheckedByteCount[0] += end - start;
+          if (uncheckedByteCount[0] > CHECKPOINT_BYTES) {
+            uncheckedByteCount[0] = 0;
+            Cancellation.checkCancellation();
+          }
+          return function.apply(bytes, start, end);
+        });
   }
 
   /**

@@ -63,7 +63,8 @@ public final class TimeZones {
   /** Loads the zone database on first use. */
   private static final class Regions {
     static final Map<String, String> NAMES =
-        ZoneId.getAvailableZoneIds().stream().filter(ZoneHistory.getRegionNames()::contains)
+        ZoneId.getAvailableZoneIds().stream()
+            .filter(ZoneHistory.getRegionNames()::contains)
             .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
   }
 
@@ -125,14 +126,18 @@ public final class TimeZones {
   }
 
   /** Returns the abbreviation of the TimeZone setting {@code name} at a timestamptz. */
-public static String getAbbreviation(String name, long instant) {
-String region = Regions.NAMES.get(name.toLowerCase(Locale.ROOT));
-if (region != null) { return ZoneHistory.getAbbreviation(region, Math.floorDiv(instant, Timestamps.MICROSECONDS_PER_SECOND)); }
-Matcher offset = POSIX_OFFSET.matcher(normalizeSessionZone(name));
-return (offset.matches() ? offset.group("abbreviation").replaceAll("[<>]", "") : name).toUpperCase(Locale.ROOT);
-}
+  public static String getAbbreviation(String name, long instant) {
+    String region = Regions.NAMES.get(name.toLowerCase(Locale.ROOT));
+    if (region != null) {
+      return ZoneHistory.getAbbreviation(
+          region, Math.floorDiv(instant, Timestamps.MICROSECONDS_PER_SECOND));
+    }
+    Matcher offset = POSIX_OFFSET.matcher(normalizeSessionZone(name));
+    return (offset.matches() ? offset.group("abbreviation").replaceAll("[<>]", "") : name)
+        .toUpperCase(Locale.ROOT);
+  }
 
-private static @Nullable ZoneId findRegion(String key) {
+  private static @Nullable ZoneId findRegion(String key) {
     String region = Regions.NAMES.get(key);
     return region == null ? null : ZoneId.of(region).normalized();
   }

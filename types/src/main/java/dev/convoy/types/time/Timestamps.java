@@ -5,9 +5,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
@@ -152,7 +150,9 @@ public final class Timestamps {
     if (zone instanceof ZoneOffset offset) {
       return local - offset.getTotalSeconds() * MICROSECONDS_PER_SECOND;
     }
-    return local - ZoneHistory.getOffsetOfLocal(zone, Math.floorDiv(local, MICROSECONDS_PER_SECOND)) * MICROSECONDS_PER_SECOND;
+    return local
+        - ZoneHistory.getOffsetOfLocal(zone, Math.floorDiv(local, MICROSECONDS_PER_SECOND))
+            * MICROSECONDS_PER_SECOND;
   }
 
   /**

@@ -1,46 +1,61 @@
 package dev.convoy.types.time;
 
-import java.util.Set;
-import java.time.ZoneOffset;
-import java.util.concurrent.ConcurrentHashMap;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.joda.time.DateTimeZone;
 
 /**
- * The offsets and abbreviations of a zone over time. They come from Joda-Time's zone database, because the JDK's has no historical abbreviations, and gives zones that agree since 1970 one history (Oslo has Berlin's). Instants are seconds since 1970.
+ * The offsets and abbreviations of a zone over time. They come from Joda-Time's zone database,
+ * because the JDK's has no historical abbreviations, and gives zones that agree since 1970 one
+ * history (Oslo has Berlin's). Instants are seconds since 1970.
  */
 public final class ZoneHistory {
-private static final long SECONDS_PER_DAY = 86_400;
-private static final Map<ZoneId, DateTimeZone> REGIONS = new ConcurrentHashMap<>();
+  private static final long SECONDS_PER_DAY = 86_400;
+  private static final Map<ZoneId, DateTimeZone> REGIONS = new ConcurrentHashMap<>();
 
-private ZoneHistory() {}
+  private ZoneHistory() {}
 
-static Set<String> getRegionNames() { return Set.copyOf(DateTimeZone.getAvailableIDs()); }
+  static Set<String> getRegionNames() {
+    return Set.copyOf(DateTimeZone.getAvailableIDs());
+  }
 
-/** Returns the seconds by which {@code zone} is ahead of UTC at {@code second}. */
-public static int getOffset(ZoneId zone, long second) {
-return zone instanceof ZoneOffset offset ? offset.getTotalSeconds() : getRegion(zone).getOffset(second * 1000) / 1000;
-}
+  /** Returns the seconds by which {@code zone} is ahead of UTC at {@code second}. */
+  public static int getOffset(ZoneId zone, long second) {
+    return zone instanceof ZoneOffset offset
+        ? offset.getTotalSeconds()
+        : getRegion(zone).getOffset(second * 1000) / 1000;
+  }
 
-/** Returns the offset of a local time. A skipped or repeated one gets the offset that gives the later instant. */
-static int getOffsetOfLocal(ZoneId zone, long localSecond) {
-long earlier = localSecond - SECONDS_PER_DAY;
-long transition = findNextTransition(zone, earlier);
-boolean isAfter = transition != Long.MAX_VALUE && localSecond - getOffset(zone, transition) >= transition;
-return getOffset(zone, isAfter ? transition : earlier);
-}
+  /**
+   * Returns the offset of a local time. A skipped or repeated one gets the offset that gives the
+   * later instant.
+   */
+  static int getOffsetOfLocal(ZoneId zone, long localSecond) {
+    long earlier = localSecond - SECONDS_PER_DAY;
+    long transition = findNextTransition(zone, earlier);
+    boolean isAfter =
+        transition != Long.MAX_VALUE && localSecond - getOffset(zone, transition) >= transition;
+    return getOffset(zone, isAfter ? transition : earlier);
+  }
 
-/** Returns the first change of offset after {@code second}; Long.MAX_VALUE if there is none. */
-public static long findNextTransition(ZoneId zone, long second) {
-long next = zone instanceof ZoneOffset ? second : getRegion(zone).nextTransition(second * 1000) / 1000;
-return next == second ? Long.MAX_VALUE : next;
-}
+  /** Returns the first change of offset after {@code second}; Long.MAX_VALUE if there is none. */
+  public static long findNextTransition(ZoneId zone, long second) {
+    long next =
+        zone instanceof ZoneOffset ? second : getRegion(zone).nextTransition(second * 1000) / 1000;
+    return next == second ? Long.MAX_VALUE : next;
+  }
 
-/** Returns the abbreviation of a region at {@code second}, such as {@code CEST} or {@code -03}. */
-static String getAbbreviation(String regionName, long second) {
-return DateTimeZone.forID(regionName).getNameKey(second * 1000);
-}
+  /**
+   * Returns the abbreviation of a region at {@code second}, such as {@code CEST} or {@code -03}.
+   */
+  static String getAbbreviation(String regionName, long second) {
+    return DateTimeZone.forID(regionName).getNameKey(second * 1000);
+  }
 
-private static DateTimeZone getRegion(ZoneId zone) { return REGIONS.computeIfAbsent(zone, key -> DateTimeZone.forID(key.getId())); }
+  private static DateTimeZone getRegion(ZoneId zone) {
+    return REGIONS.computeIfAbsent(zone, key -> DateTimeZone.forID(key.getId()));
+  }
 }

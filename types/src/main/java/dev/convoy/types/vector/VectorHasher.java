@@ -1,7 +1,7 @@
 package dev.convoy.types.vector;
 
-import dev.convoy.types.PaddedText;
 import dev.convoy.types.Interval;
+import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlType;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -181,7 +181,7 @@ public final class VectorHasher {
       case BigDecimal decimal -> hashDecimal(decimal);
       case String text -> hashLong(text.hashCode());
       case PaddedText padded -> hashObject(padded.text());
-case Interval interval ->
+      case Interval interval ->
           hashLong(
               interval.getSpanDays() * Interval.MICROSECONDS_PER_DAY
                   + interval.getSpanMicroseconds());

@@ -2,6 +2,7 @@ package dev.convoy.types.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -101,6 +102,18 @@ final class FormatTest {
       assertThat(getOutcome(() -> parseBytes(SqlType.TEXT, new byte[] {'a', value})))
           .isEqualTo(SqlState.CHARACTER_NOT_IN_REPERTOIRE);
     }
+  }
+
+  @Test
+  void rejectsBinaryArrayOfAnotherElementType() {
+    byte[] reals =
+        HexFormat.of()
+            .parseHex(
+                "00000001" + "00000000" + "000002bc" + "0000000100000001" + "000000043f800000");
+    assertThat(BinaryFormat.parse(SqlType.createArray(SqlType.REAL), reals))
+        .isEqualTo(List.of(1.0));
+    assertThatThrownBy(() -> BinaryFormat.parse(SqlType.createArray(SqlType.INTEGER), reals))
+        .hasFieldOrPropertyWithValue("state", SqlState.DATATYPE_MISMATCH);
   }
 
   private static FlatVector parseBytes(SqlType type, byte[] bytes) {
