@@ -45,7 +45,7 @@ record LocalCluster(
     String memory) {
   private static final String FILE_NAME = "cluster.properties";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MEMBERSHIP_CHECK_PERIOD = Duration.ofSeconds(3);
   private static final Duration POLL_PERIOD = Duration.ofMillis(50);
 

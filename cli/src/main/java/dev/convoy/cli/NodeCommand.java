@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground.")
 final class NodeCommand implements Callable<Integer> {
   private static final int OUT_OF_MEMORY_EXIT_STATUS = 3;
-  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(25);
 
   @Option(names = "--directory", required = true, description = "The data directory.")
   private Path directory = Path.of("");

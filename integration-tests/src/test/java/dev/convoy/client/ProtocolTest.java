@@ -67,7 +67,8 @@ class ProtocolTest {
       }
       Thread.sleep(50);
     }
-    assertThat(readTranscript()).isEqualTo("TEZ");
+    // The request may arrive during planning, before the RowDescription.
+    assertThat(readTranscript()).matches("T?EZ");
     assertThat(getLastError()).contains("57014");
   }
 

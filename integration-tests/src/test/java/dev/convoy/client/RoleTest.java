@@ -9,7 +9,6 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.InputStream;
 import java.net.URI;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -115,8 +114,60 @@ class RoleTest {
         .isEqualTo("1\n");
   }
 
+  @Test
+  void doesNotBecomeALaterRoleOfTheSameName() throws SQLException {
+    administrator.execute("DROP ROLE %s; CREATE USER %s SUPERUSER".formatted(role, role));
+    user.assertFails("28000", "TABLE " + table);
+  }
+
+  @Test
+  void canOnlyLowerTheLimitsOfTheAdministrator() throws SQLException {
+    user.execute("ALTER ROLE CURRENT_USER SET statement_timeout = '1h'");
+    administrator.execute(
+        "ALTER ROLE %s SET statement_timeout = '1min'; ALTER ROLE %s SET convoy.query_memory_limit = '64MB'"
+            .formatted(role, role));
+    try (SqlClient limited = connectUser()) {
+      assertThat(limited.queryValue("SHOW statement_timeout")).isEqualTo("1min");
+      for (String assignment :
+          List.of(
+              "statement_timeout = 0",
+              "statement_timeout = '61s'",
+              "convoy.query_memory_limit = '1GB'",
+              "convoy.memo_task_budget = 2000000000",
+              "convoy.cost_noise_seed = 1",
+              "convoy.replan_row_count = 1",
+              "convoy.false_distinct_count = 1")) {
+        limited.assertFails("42501", "SET " + assignment);
+        limited.assertFails("42501", "ALTER ROLE " + role + " SET " + assignment);
+      }
+      limited.execute("SET statement_timeout = '30s'; ALTER ROLE " + role + " RESET ALL");
+    }
+    try (SqlClient limited = connectUser()) {
+      assertThat(limited.queryValue("SHOW statement_timeout")).isEqualTo("1min");
+    }
+    assertThatThrownBy(() -> cluster.connectAs(2, role + "&options=-cstatement_timeout%3D0"))
+        .hasMessageContaining("the role's limit is 1min");
+  }
+
+  @Test
+  void limitsConnectionsAcrossNodes() throws SQLException {
+    administrator.execute("ALTER ROLE " + role + " CONNECTION LIMIT 2");
+    try (SqlClient second = cluster.connectAs(3, role)) {
+      assertThatThrownBy(() -> cluster.connectAs(1, role))
+          .hasMessageContaining("too many connections for role");
+      second.assertFails("42501", "ALTER ROLE " + role + " CONNECTION LIMIT -1");
+    }
+  }
+
+  @Test
+  void refusesAnExpiredRole() throws SQLException {
+    administrator.execute("ALTER ROLE " + role + " VALID UNTIL '2020-01-01'");
+    assertThatThrownBy(this::connectUser).hasMessageContaining("may not log in");
+    administrator.execute("ALTER ROLE " + role + " VALID UNTIL 'infinity'");
+    connectUser().close();
+  }
+
   private SqlClient connectUser() throws SQLException {
-    return new SqlClient(
-        DriverManager.getConnection(cluster.getJdbcUrl(2).replace("user=convoy", "user=" + role)));
+    return cluster.connectAs(2, role);
   }
 }

@@ -187,7 +187,7 @@ class SessionTest {
   @Test
   void enforcesRolesAndTheirSettings() throws SQLException {
     first.execute(
-        "DROP ROLE IF EXISTS session_analyst; CREATE USER session_analyst PASSWORD 'pässword'; ALTER ROLE session_analyst SET statement_timeout = '5s'");
+        "DROP ROLE IF EXISTS session_analyst; CREATE USER session_analyst PASSWORD 'pässword' IN ROLE pg_read_all_data; ALTER ROLE session_analyst SET statement_timeout = '5s'");
     String url = cluster.getJdbcUrl(3).replace("user=convoy", "user=session_analyst");
     assertThatThrownBy(() -> DriverManager.getConnection(url + "&password=wrong"))
         .hasMessageContaining("password authentication failed");

@@ -258,7 +258,10 @@ class TransferTest {
           CREATE TABLE credits (id bigint PRIMARY KEY, "Note" text DEFAULT 'a''b', ratio float8) WITH (sort_key = 'Note'); CREATE TABLE debits (id bigint) WITH (distribution = 'replicated');
           INSERT INTO credits SELECT id, E'line\\n' || id, 1.0::float8 / id FROM generate_series(1, 50000) id; INSERT INTO debits SELECT id FROM credits;
           CREATE VIEW z_counts AS SELECT (SELECT count(*) FROM credits) c, (SELECT count(*) FROM debits) d; CREATE VIEW a_balance AS SELECT c - d FROM z_counts;
-          CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET statement_timeout = '1min'""");
+          CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET statement_timeout = '1min';
+          CREATE ROLE z_team; GRANT z_team TO analyst; ALTER ROLE analyst CONNECTION LIMIT 5 VALID UNTIL '2099-01-01'; GRANT SELECT, INSERT ON credits TO z_team, PUBLIC;
+          ALTER VIEW a_balance OWNER TO analyst; GRANT CREATE ON SCHEMA public TO z_team; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO z_team;
+          ALTER ROLE ALL SET lock_timeout = '1min'; CREATE TEMP TABLE scratch (id integer)""");
       AtomicBoolean isDone = new AtomicBoolean();
       Future<?> writes =
           executor.submit(

@@ -141,4 +141,13 @@ public final class TestCluster implements AutoCloseable {
     CommandResult.run(Map.of(), List.of("rm", "-rf", directory.toString())).getCheckedOutput();
     ports.close();
   }
+
+  /**
+   * {@code user} is the name of a role without a password, optionally followed by further URL
+   * parameters.
+   */
+  public SqlClient connectAs(int nodeId, String user) throws SQLException {
+    return new SqlClient(
+        DriverManager.getConnection(getJdbcUrl(nodeId).replace("user=convoy", "user=" + user)));
+  }
 }

@@ -8,6 +8,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds option lists, settings and transaction modes from a parse tree. */
@@ -24,6 +25,18 @@ final class OptionBuilder {
                         Lexemes.getName(option.label()),
                         option.optionValue().stream().map(OptionBuilder::getValue).toList()))
             .toList();
+  }
+
+  static List<Option> buildTableOptions(
+      PostgresParser.@Nullable OptionListContext context,
+      PostgresParser.@Nullable OnCommitContext onCommit) {
+    if (onCommit == null || onCommit.PRESERVE() != null) {
+      return buildOptions(context);
+    }
+    if (onCommit.DELETE() != null) {
+      throw SqlException.createUnsupported("ON COMMIT DELETE ROWS");
+    }
+    return Stream.concat(buildOptions(context).stream(), Stream.of(Option.ON_COMMIT_DROP)).toList();
   }
 
   private static String getValue(PostgresParser.OptionValueContext context) {
@@ -56,6 +69,14 @@ final class OptionBuilder {
       return new Option(
           "password",
           context.string() == null ? List.of() : List.of(Lexemes.getString(context.string())));
+    }
+    if (context.LIMIT() != null) {
+      int limit = Lexemes.parseInteger(context.NUMBER().getText());
+      return new Option(
+          "connection_limit", List.of(Integer.toString(context.MINUS() == null ? limit : -limit)));
+    }
+    if (context.UNTIL() != null) {
+      return new Option("valid_until", List.of(Lexemes.getString(context.string())));
     }
     if (context.IDENTIFIER() != null
         && !Lexemes.getName(context)

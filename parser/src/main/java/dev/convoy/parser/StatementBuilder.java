@@ -13,7 +13,6 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a statement from a parse tree. */
@@ -122,16 +121,17 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   @Override
   public Statement visitCreateTable(PostgresParser.CreateTableContext context) {
     return TableDefinitionBuilder.buildCreateTable(
-        context, OptionBuilder.buildOptions(context.optionList()));
+        context, OptionBuilder.buildTableOptions(context.optionList(), context.onCommit()));
   }
 
   @Override
   public Statement visitCreateTableAs(PostgresParser.CreateTableAsContext context) {
     return new Statement.CreateTableAs(
-        Lexemes.getQualifiedName(context.qualifiedName()),
+        TableDefinitionBuilder.getTableName(
+            context.qualifiedName(), context.temporary(), context.onCommit()),
         context.ifNotExists() != null,
         Lexemes.getNames(context.identifierList()),
-        OptionBuilder.buildOptions(context.optionList()),
+        OptionBuilder.buildTableOptions(context.optionList(), context.onCommit()),
         queries.buildQuery(context.query()),
         context.NO() == null);
   }
@@ -290,44 +290,12 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
   }
 
   @Override
-  public Statement visitCreateRole(PostgresParser.CreateRoleContext context) {
-    Stream<Option> implied =
-        context.USER() != null ? Stream.of(new Option("login", List.of())) : Stream.empty();
-    return new Statement.CreateRole(
-        Lexemes.getName(context.identifier()),
-        Stream.concat(implied, context.roleOption().stream().map(OptionBuilder::buildRoleOption))
-            .toList());
+  public Statement visitUnlisten(PostgresParser.UnlistenContext context) {
+    return new Statement.Unlisten();
   }
 
   @Override
-  public Statement visitAlterRole(PostgresParser.AlterRoleContext context) {
-    return new Statement.AlterRole(
-        Lexemes.getName(context.identifier()),
-        context.roleOption().stream().map(OptionBuilder::buildRoleOption).toList());
-  }
-
-  @Override
-  public Statement visitAlterRoleSetting(PostgresParser.AlterRoleSettingContext context) {
-    String role = Lexemes.getName(context.identifier());
-    if (context.RESET() != null) {
-      return new Statement.AlterRoleSetting(
-          role, OptionBuilder.findSettingName(context.settingName()), null);
-    }
-    Statement.SetSetting setting = OptionBuilder.buildSetting(context.setting(), false);
-    return new Statement.AlterRoleSetting(role, setting.name(), setting.value());
-  }
-
-  @Override
-  public Statement visitDropRole(PostgresParser.DropRoleContext context) {
-    return new Statement.DropRole(
-        Lexemes.getNames(context.identifiers()), context.ifExists() != null);
-  }
-
-  @Override
-  public Statement visitGrantRole(PostgresParser.GrantRoleContext context) {
-    return new Statement.GrantRole(
-        Lexemes.getNames(context.identifiers(0)),
-        Lexemes.getNames(context.identifiers(1)),
-        context.REVOKE() != null);
+  public Statement visitAccessControl(PostgresParser.AccessControlContext context) {
+    return new AccessControlBuilder().visit(context.accessControlStatement());
   }
 }

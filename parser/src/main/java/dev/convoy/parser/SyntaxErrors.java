@@ -20,11 +20,16 @@ final class SyntaxErrors {
   private static final Pattern UNSUPPORTED_COMMAND =
       Pattern.compile(
           "(?:(?:CREATE|ALTER|DROP)(?: OR REPLACE)? (?:(?:TEMP|TEMPORARY|MATERIALIZED|RECURSIVE|FOREIGN|UNIQUE|DEFAULT) \\w+"
-              + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|OWNED|POLICY|PROCEDURE|PUBLICATION"
+              + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|POLICY|PROCEDURE|PUBLICATION"
               + "|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TRIGGER|TYPE)"
-              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REASSIGN|REFRESH|REINDEX|SECURITY LABEL|UNLISTEN"
+              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REFRESH|REINDEX|SECURITY LABEL|UNLISTEN"
               + "|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND)|SET (?:ROLE|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
               + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD))\\b");
+
+  private static final Pattern UNSUPPORTED_ACCESS_CLAUSE =
+      Pattern.compile(
+          "\\b(?:(?:GRANT|ADMIN) OPTION|GRANTED BY|RENAME TO|MAPPING FOR"
+              + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|TABLESPACE|FOREIGN|LARGE OBJECT|PARAMETER)S?)\\b|\\(");
 
   /** By the word at which parsing stops, or that word and the one before it. */
   private static final Map<String, String> UNSUPPORTED_CLAUSES =
@@ -66,9 +71,17 @@ final class SyntaxErrors {
     if (matcher.lookingAt()) {
       return SqlException.createUnsupported(matcher.group());
     }
-    if (command.startsWith("GRANT ") || command.startsWith("REVOKE ")) {
-      return SqlException.createUnsupported(
-          getWord(tokens.getFirst()) + " of privileges on objects");
+    if (command.matches("(GRANT|REVOKE|(CREATE|ALTER) (ROLE|USER)) .*")) {
+      Matcher clause =
+          UNSUPPORTED_ACCESS_CLAUSE.matcher(
+              tokens.stream()
+                  .map(SyntaxErrors::getWord)
+                  .filter(word -> word.matches("\\w+|\\("))
+                  .collect(Collectors.joining(" ")));
+      if (clause.find()) {
+        return SqlException.createUnsupported(
+            getWord(tokens.getFirst()) + " ... " + clause.group().replace("(", "(columns)"));
+      }
     }
     if (offendingToken.getType() == Token.EOF) {
       return new SqlException(SqlState.SYNTAX_ERROR, "syntax error at end of input");

@@ -10,6 +10,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds CREATE TABLE and ALTER TABLE, moving a column's PRIMARY KEY to the table. */
 final class TableDefinitionBuilder {
@@ -17,7 +18,8 @@ final class TableDefinitionBuilder {
 
   static Statement buildCreateTable(
       PostgresParser.CreateTableContext context, List<Option> options) {
-    QualifiedName name = Lexemes.getQualifiedName(context.qualifiedName());
+    QualifiedName name =
+        getTableName(context.qualifiedName(), context.temporary(), context.onCommit());
     List<ColumnDefinition> columns = new ArrayList<>();
     List<List<String>> primaryKeys = new ArrayList<>();
     for (PostgresParser.TableElementContext element : context.tableElement()) {
@@ -41,6 +43,26 @@ final class TableDefinitionBuilder {
         List.copyOf(columns),
         primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst(),
         options);
+  }
+
+  /** Returns the name of a new table. TEMPORARY is translated to the schema {@code pg_temp}. */
+  static QualifiedName getTableName(
+      PostgresParser.QualifiedNameContext context,
+      PostgresParser.@Nullable TemporaryContext temporary,
+      PostgresParser.@Nullable OnCommitContext onCommit) {
+    QualifiedName name = Lexemes.getQualifiedName(context);
+    if (QualifiedName.TEMPORARY_SCHEMA.equals(name.schema())
+        || (temporary == null && onCommit == null)) {
+      return name;
+    }
+    if (temporary == null || name.schema() != null) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          temporary == null
+              ? "ON COMMIT can only be used on temporary tables"
+              : "cannot create temporary relation in non-temporary schema");
+    }
+    return new QualifiedName(QualifiedName.TEMPORARY_SCHEMA, name.name());
   }
 
   static Statement buildAlterTable(PostgresParser.AlterTableContext context) {

@@ -19,11 +19,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** One running node: its replicas, its query service, and its SQL and HTTP ports. */
 public final class Node implements AutoCloseable {
   private static final double QUERY_MEMORY_FRACTION = 0.4;
   private static final double SPILL_DISK_FRACTION = 0.5;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   private final SqlListener sqlListener;
   private final Transport transport;
@@ -76,8 +78,8 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     httpEndpoint.close();
-    sqlListener.close();
     warmUp.close();
+    sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);
     services.close();
     transport.close();
   }

@@ -51,6 +51,7 @@ record BackupManifest(long snapshotVersion, List<String> statements, List<TableD
         number.applyAsLong("snapshot_version"),
         LongStream.range(0, number.applyAsLong("statement_count"))
             .mapToObj(index -> properties.getProperty("statement." + index))
+            .map(RoleUpgrade::upgradeDefinition)
             .toList(),
         LongStream.range(0, number.applyAsLong("table_count"))
             .mapToObj(

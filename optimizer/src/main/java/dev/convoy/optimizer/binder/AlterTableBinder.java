@@ -66,7 +66,8 @@ final class AlterTableBinder {
         options.add(new Option("shard_key", shardKey));
       }
     }
-    TableDescriptor draft = definitions.createTable(name, columns, primaryKey, options);
+    TableDescriptor draft =
+        definitions.createTable(name, columns, primaryKey, options).withSchema(table.schema());
     if (!rewritesRows) {
       return new BoundStatement.AlterTable(
           table,
@@ -198,7 +199,7 @@ final class AlterTableBinder {
    */
   private void rejectDependentViews(String action, Predicate<ViewDescriptor> isAffected) {
     for (ViewDescriptor view : definitions.findDependentViews(Set.of(table.name()))) {
-      if (isAffected.test(view)) {
+      if (view.schema().equals(table.schema()) && isAffected.test(view)) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             action

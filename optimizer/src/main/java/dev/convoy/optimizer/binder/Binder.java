@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 
 /**
  * Binds statements against one catalog snapshot. An unqualified table name is searched in {@code
- * pg_catalog}, then {@code public}.
+ * pg_temp}, {@code pg_catalog} and {@code public}.
  */
 public final class Binder {
   /**
@@ -49,7 +49,15 @@ public final class Binder {
    * as a quoted literal does.
    */
   public BoundStatement bind(Statement.Bindable statement, List<Constant> parameters) {
-    return bindStatement(createContext(Parameters.createValues(parameters)), statement);
+    return bind(statement, parameters, (_, _, _) -> {});
+  }
+
+  /** As {@link #bind(Statement.Bindable, List)}, and reports the relations that are read. */
+  public BoundStatement bind(
+      Statement.Bindable statement, List<Constant> parameters, ReadListener readListener) {
+    BindingContext context = createContext(Parameters.createValues(parameters));
+    context.readListener = readListener;
+    return bindStatement(context, statement);
   }
 
   /**

@@ -29,11 +29,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all blocks of one statement share. */
 final class BindingContext {
   static final String USER_SCHEMA = "public";
-  private static final List<String> SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
+  private static final List<String> SEARCH_PATH =
+      List.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", USER_SCHEMA);
+
+  /** A temporary table must not change what a view means. */
+  private static final List<String> VIEW_SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
 
   /** The parser's limits do not cover views and SQL functions, which are expanded here. */
   private static final int MAX_QUERY_DEPTH = 100;
@@ -72,6 +77,11 @@ final class BindingContext {
 
   /** How many rows have been turned into text so far. */
   int printedRowCount;
+
+  ReadListener readListener = (_, _, _) -> {};
+
+  /** The innermost view that is being expanded. */
+  @Nullable ViewDescriptor enclosingView;
 
   private int queryDepth;
   private int queryCount;
@@ -116,9 +126,10 @@ final class BindingContext {
     return findInSearchPath(name, catalog::findView);
   }
 
-  private static <T> Optional<T> findInSearchPath(
+  private <T> Optional<T> findInSearchPath(
       QualifiedName name, BiFunction<String, String, Optional<T>> lookup) {
-    List<String> schemas = name.schema() == null ? SEARCH_PATH : List.of(name.schema());
+    List<String> searchPath = enclosingView == null ? SEARCH_PATH : VIEW_SEARCH_PATH;
+    List<String> schemas = name.schema() == null ? searchPath : List.of(name.schema());
     return schemas.stream()
         .flatMap(schema -> lookup.apply(schema, name.name()).stream())
         .findFirst();

@@ -61,7 +61,7 @@ final class DefinitionBinder {
     List<ColumnDescriptor> columns =
         create.columns().stream().map(DefinitionBinder::bindColumn).toList();
     return new BoundStatement.CreateTable(
-        createTable(getNewName(create.name()), columns, create.primaryKey(), create.options()),
+        createNamedTable(create.name(), columns, create.primaryKey(), create.options()),
         create.ifNotExists(),
         null);
   }
@@ -89,9 +89,23 @@ final class DefinitionBinder {
                         relation.names().get(index), values.get(index).type(), true, null))
             .toList();
     return new BoundStatement.CreateTable(
-        createTable(getNewName(create.name()), columns, List.of(), create.options()),
+        createNamedTable(create.name(), columns, List.of(), create.options()),
         create.ifNotExists(),
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
+  }
+
+  private TableDescriptor createNamedTable(
+      QualifiedName name,
+      List<ColumnDescriptor> columns,
+      List<String> primaryKeyNames,
+      List<Option> options) {
+    if (!QualifiedName.TEMPORARY_SCHEMA.equals(name.schema())) {
+      return createTable(getNewName(name), columns, primaryKeyNames, options);
+    }
+    List<Option> storageOptions =
+        options.stream().filter(option -> !option.equals(Option.ON_COMMIT_DROP)).toList();
+    return createTable(name.name(), columns, primaryKeyNames, storageOptions)
+        .withSchema(context.catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA));
   }
 
   private static String getNewName(QualifiedName name) {
@@ -292,7 +306,9 @@ final class DefinitionBinder {
       } else {
         tables.add(context.getUserTable(name));
       }
-      names.add(name.name());
+      if (drop.isView() || context.getUserTable(name).schema().equals(BindingContext.USER_SCHEMA)) {
+        names.add(name.name());
+      }
     }
     for (ViewDescriptor view : findDependentViews(names)) {
       if (!drop.isCascade()) {

@@ -148,6 +148,7 @@ final class FromBinder {
   }
 
   private void addDependency(String schema, String name) {
+    context.readListener.handleRead(schema, name, context.enclosingView);
     if (schema.equals(BindingContext.USER_SCHEMA)) {
       context.dependencies.add(name);
     }
@@ -174,10 +175,12 @@ final class FromBinder {
 
   private Relation expandView(ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    return context
-        .timeLiterals
-        .bindOtherText(() -> QueryBinder.bindText(context, view.querySql()))
-        .renameColumns(view.name(), view.columnNames());
+    ViewDescriptor outerView = context.enclosingView;
+    context.enclosingView = view;
+    Relation relation =
+        context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
+    context.enclosingView = outerView;
+    return relation.renameColumns(view.name(), view.columnNames());
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {

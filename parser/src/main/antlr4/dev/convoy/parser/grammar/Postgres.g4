@@ -13,9 +13,9 @@ statement
     : dataStatement # data
     | COPY (qualifiedName identifierList? | subquery) (FROM | TO) (STDIN | STDOUT | string)
       WITH? (optionList | copyOption*) # copy
-    | CREATE UNLOGGED? TABLE ifNotExists? qualifiedName OPEN (tableElement (COMMA tableElement)*)? CLOSE_PAREN
-      (WITH optionList)? # createTable
-    | CREATE UNLOGGED? TABLE ifNotExists? qualifiedName identifierList? (WITH optionList)?
+    | CREATE (UNLOGGED | temporary)? TABLE ifNotExists? qualifiedName OPEN (tableElement (COMMA tableElement)*)? CLOSE_PAREN
+      (WITH optionList)? onCommit? # createTable
+    | CREATE (UNLOGGED | temporary)? TABLE ifNotExists? qualifiedName identifierList? (WITH optionList)? onCommit?
       AS query (WITH NO? DATA)? # createTableAs
     | CREATE (OR REPLACE)? VIEW qualifiedName identifierList? AS query # createView
     | CREATE INDEX CONCURRENTLY? (ifNotExists? identifier)? ON ONLY? qualifiedName (USING identifier)?
@@ -42,12 +42,32 @@ statement
     | DECLARE identifier (NO SCROLL)? CURSOR (WITHOUT HOLD)? FOR query # declareCursor
     | (FETCH | MOVE) (NEXT | FORWARD)? (ALL | NUMBER)? (FROM | IN)? identifier # fetch
     | CLOSE (ALL | identifier) # closeCursor
-    | CREATE (ROLE | USER) identifier WITH? roleOption* # createRole
-    | ALTER (ROLE | USER) identifier (SET setting | RESET (ALL | settingName)) # alterRoleSetting
-    | ALTER (ROLE | USER) identifier WITH? roleOption+ # alterRole
-    | DROP (ROLE | USER) ifExists? identifiers # dropRole
-    | (GRANT identifiers TO | REVOKE identifiers FROM) identifiers # grantRole
+    | UNLISTEN (STAR | identifier) # unlisten
+    | accessControlStatement # accessControl
     ;
+
+accessControlStatement
+    : CREATE (ROLE | USER | GROUP) identifier WITH? roleOption* # createRole
+    | ALTER ((ROLE | USER) (role=roleName | ALL) (IN DATABASE database=identifier)? | DATABASE database=identifier | SYSTEM)
+      (SET setting | RESET (ALL | settingName)) # alterRoleSetting
+    | ALTER (ROLE | USER) roleName WITH? roleOption+ # alterRole
+    | DROP (ROLE | USER | GROUP) ifExists? identifiers # dropRole
+    | (GRANT identifiers TO | REVOKE identifiers FROM) roleNames # grantRole
+    | (GRANT privileges ON grantTarget TO | REVOKE privileges ON grantTarget FROM) roleNames (CASCADE | RESTRICT)? # grant
+    | ALTER DEFAULT PRIVILEGES (FOR (ROLE | USER) owners=roleNames)? (IN SCHEMA identifiers)?
+      (GRANT privileges ON TABLES TO | REVOKE privileges ON TABLES FROM) grantees=roleNames # alterDefaultPrivileges
+    | ALTER (TABLE | VIEW) ifExists? ONLY? qualifiedName OWNER TO roleName # alterOwner
+    | REASSIGN OWNED BY roleNames TO roleName # reassignOwned
+    | DROP OWNED BY roleNames (CASCADE | RESTRICT)? # dropOwned
+    ;
+
+privileges: ALL PRIVILEGES? | privilege (COMMA privilege)*;
+privilege: SELECT | CREATE | REFERENCES | identifier;
+grantTarget: ALL TABLES IN SCHEMA identifiers | (SCHEMA | DATABASE) identifiers | TABLE? qualifiedNames;
+roleNames: GROUP? roleName (COMMA GROUP? roleName)*;
+roleName: identifier | CURRENT_USER | CURRENT_ROLE | SESSION_USER;
+temporary: (GLOBAL | LOCAL)? (TEMP | TEMPORARY);
+onCommit: ON COMMIT (DROP | (PRESERVE | DELETE) ROWS);
 
 ifExists: IF EXISTS;
 ifNotExists: IF NOT EXISTS;
@@ -64,7 +84,9 @@ copyOption
 
 roleOption
     : ENCRYPTED? PASSWORD (string | NULL)
-    | IN ROLE identifiers
+    | IN (ROLE | GROUP) identifiers
+    | CONNECTION LIMIT MINUS? NUMBER
+    | VALID UNTIL string
     | IDENTIFIER
     ;
 
@@ -310,6 +332,8 @@ unreservedWord
     | RESTRICT | REVOKE | ROLE | ROLLBACK | ROWS | SAVEPOINT | SCROLL | SECOND | SERIALIZABLE | SESSION | SET | SETS
     | SHOW | START | STDIN | STDOUT | TIES | TIME | TIMESTAMP | TRANSACTION | TRUNCATE | UNBOUNDED | UNCOMMITTED
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
+    | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
+    | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID
     ;
 
 // Tokens
@@ -353,6 +377,9 @@ UNCOMMITTED: 'UNCOMMITTED'; UNION: 'UNION'; UNIQUE: 'UNIQUE'; UNKNOWN: 'UNKNOWN'
 UPDATE: 'UPDATE'; USER: 'USER'; USING: 'USING'; VACUUM: 'VACUUM'; VALUES: 'VALUES'; VARIADIC: 'VARIADIC';
 VARYING: 'VARYING'; VERBOSE: 'VERBOSE'; VIEW: 'VIEW'; WHEN: 'WHEN'; WHERE: 'WHERE'; WINDOW: 'WINDOW'; WITH: 'WITH';
 WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; WORK: 'WORK'; WRITE: 'WRITE'; YEAR: 'YEAR'; ZONE: 'ZONE';
+CONNECTION: 'CONNECTION'; DATABASE: 'DATABASE'; GLOBAL: 'GLOBAL'; OWNED: 'OWNED'; OWNER: 'OWNER';
+PRESERVE: 'PRESERVE'; PRIVILEGES: 'PRIVILEGES'; REASSIGN: 'REASSIGN'; SCHEMA: 'SCHEMA'; SYSTEM: 'SYSTEM';
+TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UNTIL: 'UNTIL'; VALID: 'VALID';
 
 OPEN: '(';
 CLOSE_PAREN: ')';

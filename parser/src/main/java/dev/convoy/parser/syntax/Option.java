@@ -10,6 +10,9 @@ import java.util.Locale;
  * for a parenthesized list. Key words in it are in lower case.
  */
 public record Option(String name, List<String> values) {
+  /** The table option that ON COMMIT DROP is translated to. */
+  public static final Option ON_COMMIT_DROP = new Option("on commit drop", List.of());
+
   /** Returns the only value, or raises 42601. */
   public String getValue() {
     if (values.size() != 1) {

@@ -166,27 +166,55 @@ public sealed interface Statement {
   /** CLOSE; {@code name} is null for ALL. */
   record CloseCursor(@Nullable String name) implements Statement {}
 
+  /** UNLISTEN, which connection pools send. It has no effect, because LISTEN is refused. */
+  record Unlisten() implements Statement {}
+
+  /** A statement that changes roles, owners or privileges. */
+  sealed interface AccessControl extends Statement {
+    /** The role name that stands for CURRENT_USER. No identifier is empty. */
+    String CURRENT_USER = "";
+  }
+
   /**
    * CREATE ROLE or USER. Each attribute is an option: bare ({@code login}, which USER implies, or
-   * {@code nosuperuser}), {@code password} with one value or none for NULL, or {@code in_role} with
-   * role names.
+   * {@code nosuperuser}), {@code password} with one value or none for NULL, {@code
+   * connection_limit}, {@code valid_until}, or {@code in_role} with role names.
    */
-  record CreateRole(String name, List<Option> options) implements Statement {}
+  record CreateRole(String name, List<Option> options) implements AccessControl {}
 
   /** ALTER ROLE with attributes, as in CreateRole. */
-  record AlterRole(String name, List<Option> options) implements Statement {}
+  record AlterRole(String name, List<Option> options) implements AccessControl {}
 
   /**
-   * ALTER ROLE SET or RESET. {@code setting} is null for RESET ALL, and {@code value} for any
-   * reset.
+   * ALTER ROLE, DATABASE or SYSTEM with SET or RESET. {@code name} is null for all roles, {@code
+   * setting} for RESET ALL, and {@code value} for any reset.
    */
-  record AlterRoleSetting(String name, @Nullable String setting, @Nullable String value)
-      implements Statement {}
+  record AlterRoleSetting(
+      @Nullable String name,
+      @Nullable String database,
+      @Nullable String setting,
+      @Nullable String value,
+      String commandTag)
+      implements AccessControl {}
 
   /** DROP ROLE or USER. */
-  record DropRole(List<String> names, boolean ifExists) implements Statement {}
+  record DropRole(List<String> names, boolean ifExists) implements AccessControl {}
 
   /** GRANT or REVOKE of role membership. */
   record GrantRole(List<String> roles, List<String> members, boolean isRevoke)
-      implements Statement {}
+      implements AccessControl {}
+
+  /** GRANT, REVOKE or ALTER DEFAULT PRIVILEGES. {@code privileges} is empty for ALL. */
+  record Grant(List<String> privileges, GrantTarget target, List<String> grantees, boolean isRevoke)
+      implements AccessControl {}
+
+  /** ALTER TABLE or VIEW with OWNER TO. */
+  record AlterOwner(QualifiedName relation, boolean ifExists, String owner)
+      implements AccessControl {}
+
+  /** REASSIGN OWNED. */
+  record ReassignOwned(List<String> roles, String newOwner) implements AccessControl {}
+
+  /** DROP OWNED. */
+  record DropOwned(List<String> roles, boolean isCascade) implements AccessControl {}
 }

@@ -5,6 +5,11 @@ import java.util.Optional;
 
 /** The schema and statistics of one snapshot. User objects are in the schema {@code public}. */
 public interface Catalog {
+  /** Returns the schema that {@code name} stands for, which differs if it is an alias. */
+  default String resolveSchema(String name) {
+    return name;
+  }
+
   Optional<TableDescriptor> findTable(String schema, String name);
 
   Optional<ViewDescriptor> findView(String schema, String name);

@@ -28,4 +28,9 @@ public record TableDescriptor(
     return new TableDescriptor(
         newTableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey);
   }
+
+  public TableDescriptor withSchema(String newSchema) {
+    return new TableDescriptor(
+        tableId, newSchema, name, columns, distribution, shardKey, primaryKey, sortKey);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.activity;
 
+import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class SessionActivity {
   private final int processId;
   private final int secretKey;
-  private final String userName;
+  private final Role loginRole;
+  private final String temporarySchema;
   private final String clientAddress;
   private final QueryLog queryLog;
   private final Runnable disconnector;
@@ -30,13 +32,15 @@ public final class SessionActivity {
   SessionActivity(
       int processId,
       int secretKey,
-      String userName,
+      Role loginRole,
+      String temporarySchema,
       String clientAddress,
       QueryLog queryLog,
       Runnable disconnector) {
     this.processId = processId;
     this.secretKey = secretKey;
-    this.userName = userName;
+    this.loginRole = loginRole;
+    this.temporarySchema = temporarySchema;
     this.clientAddress = clientAddress;
     this.queryLog = queryLog;
     this.disconnector = disconnector;
@@ -56,7 +60,16 @@ public final class SessionActivity {
   }
 
   public String getUserName() {
-    return userName;
+    return loginRole.name();
+  }
+
+  /** Returns the role as it was when the session started. */
+  public Role getLoginRole() {
+    return loginRole;
+  }
+
+  public String getTemporarySchema() {
+    return temporarySchema;
   }
 
   /** Returns the names of the open portals, which the session keeps current. */
@@ -74,7 +87,7 @@ public final class SessionActivity {
   }
 
   public StatementTrace startTrace(String sql) {
-    StatementTrace trace = new StatementTrace(processId, userName, sql);
+    StatementTrace trace = new StatementTrace(processId, getUserName(), sql);
     currentTrace = trace;
     return trace;
   }
@@ -98,10 +111,13 @@ public final class SessionActivity {
   }
 
   void terminate() {
-    canceller.cancel(
-        new SqlException(
-            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    canceller.cancel(createTerminationFailure());
     disconnector.run();
+  }
+
+  public static SqlException createTerminationFailure() {
+    return new SqlException(
+        SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
   }
 
   SessionStatus getStatus(int nodeId) {
@@ -109,7 +125,7 @@ public final class SessionActivity {
     return new SessionStatus(
         nodeId,
         processId,
-        userName,
+        getUserName(),
         applicationName,
         clientAddress,
         toMicroseconds(startTime),

@@ -1,6 +1,8 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.NodeState;
+import dev.convoy.server.security.Role;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -9,8 +11,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,8 @@ public final class SessionRegistry {
 
   record SignalReply(boolean isDelivered) {}
 
-  record ListRequest() {}
+  /** A null {@code userName} asks for the sessions of all users. */
+  record ListRequest(@Nullable String userName) {}
 
   record ListReply(List<SessionStatus> sessions) {}
 
@@ -57,12 +62,15 @@ public final class SessionRegistry {
         SIGNAL,
         (_, signal) -> CompletableFuture.completedFuture(new SignalReply(deliverSignal(signal))));
     transport.registerHandler(
-        LIST, (_, _) -> CompletableFuture.completedFuture(new ListReply(listLocalSessions())));
+        LIST,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                new ListReply(listLocalSessions(request.userName()))));
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
   public synchronized SessionActivity register(
-      String userName, String clientAddress, Runnable disconnector) {
+      Role role, String clientAddress, Runnable disconnector) {
     int processId;
     do {
       sequence = (sequence + 1) % (1 << SEQUENCE_BITS);
@@ -70,7 +78,13 @@ public final class SessionRegistry {
     } while (sessions.containsKey(processId));
     SessionActivity session =
         new SessionActivity(
-            processId, random.nextInt(), userName, clientAddress, queryLog, disconnector);
+            processId,
+            random.nextInt(),
+            role,
+            TemporarySchema.createName(transport.getLocalNodeId()),
+            clientAddress,
+            queryLog,
+            disconnector);
     sessions.put(processId, session);
     return session;
   }
@@ -101,15 +115,19 @@ public final class SessionRegistry {
     return sendSignal(new Signal(processId, isTermination, null, ownerName));
   }
 
-  /** Returns the sessions of the nodes that answer in time. */
-  public List<SessionStatus> listSessions(ClusterStatus cluster) {
+  /**
+   * Returns the sessions of the nodes that answer in time: those of {@code userName}, or all if it
+   * is null.
+   */
+  public List<SessionStatus> listSessions(ClusterStatus cluster, @Nullable String userName) {
     List<CompletableFuture<ListReply>> replies =
         cluster.nodes().stream()
+            .filter(status -> status.state() != NodeState.DOWN)
             .map(status -> status.node().nodeId())
             .map(
                 nodeId ->
                     transport
-                        .call(nodeId, LIST, new ListRequest(), TIMEOUT)
+                        .call(nodeId, LIST, new ListRequest(userName), TIMEOUT)
                         .exceptionally(_ -> new ListReply(List.of())))
             .toList();
     return replies.stream().flatMap(reply -> reply.join().sessions().stream()).toList();
@@ -119,8 +137,15 @@ public final class SessionRegistry {
     sessions.values().forEach(SessionActivity::terminate);
   }
 
-  private List<SessionStatus> listLocalSessions() {
+  Set<String> listTemporarySchemas() {
     return sessions.values().stream()
+        .map(SessionActivity::getTemporarySchema)
+        .collect(Collectors.toSet());
+  }
+
+  private List<SessionStatus> listLocalSessions(@Nullable String userName) {
+    return sessions.values().stream()
+        .filter(session -> userName == null || userName.equals(session.getUserName()))
         .map(session -> session.getStatus(transport.getLocalNodeId()))
         .toList();
   }

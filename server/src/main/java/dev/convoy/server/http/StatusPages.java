@@ -122,7 +122,7 @@ record StatusPages(NodeServices node, Role viewer) {
                                           shard.shardId()))));
                 });
     Stream<Html> running =
-        node.sessions().listSessions(cluster).stream()
+        node.sessions().listSessions(cluster, null).stream()
             .filter(session -> session.state().equals("active") && canSee(session.userName()))
             .map(
                 session ->

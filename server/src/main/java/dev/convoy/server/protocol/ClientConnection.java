@@ -1,10 +1,13 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
+import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Role;
 import dev.convoy.server.security.ScramExchange;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.types.SqlException;
@@ -15,7 +18,6 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
 import org.slf4j.Logger;
@@ -37,16 +39,24 @@ final class ClientConnection {
   private final Socket plainSocket;
   private final NodeServices node;
   private final AccessPolicy policy;
-  private final Semaphore sessionSlots;
+  private final ConnectionLimits limits;
+  private final ConnectionTerminator terminator =
+      new ConnectionTerminator(
+          () -> sendFatalError(SessionActivity.createTerminationFailure()), this::disconnect);
   private final CompletableFuture<Boolean> startup = new CompletableFuture<>();
-  private Socket socket;
+  private volatile Socket socket;
 
-  ClientConnection(Socket socket, NodeServices node, AccessPolicy policy, Semaphore sessionSlots) {
+  ClientConnection(Socket socket, NodeServices node, AccessPolicy policy, ConnectionLimits limits) {
     this.plainSocket = socket;
     this.socket = socket;
     this.node = node;
     this.policy = policy;
-    this.sessionSlots = sessionSlots;
+    this.limits = limits;
+  }
+
+  /** Ends the connection after its current transaction. May be called from any thread. */
+  void drain() {
+    terminator.drainConnection();
   }
 
   void serve() {
@@ -113,32 +123,58 @@ final class ClientConnection {
     if (minorVersion > 0 || !parameters.getProtocolOptions().isEmpty()) {
       writer.writeProtocolNegotiation(parameters.getProtocolOptions());
     }
-    Role role = authenticate(parameters.getUserName(), reader, writer);
+    AccessCatalog catalog = AccessCatalog.readLatest(node.cluster());
+    Role role = authenticate(catalog, parameters.getUserName(), reader, writer);
     parameters.checkDatabase();
-    Settings settings = parameters.createSettings(role);
-    if (!sessionSlots.tryAcquire()) {
+    if (!role.isSuperuser()
+        && !catalog
+            .getList(Securable.DATABASE)
+            .allowsAccess(catalog.listInheritedNames(role.name()), Privilege.CONNECT)) {
       throw new SqlException(
-          SqlState.TOO_MANY_CONNECTIONS,
-          "too many clients already; the limit is set by --max-connections");
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for " + Securable.DATABASE + ": the role lacks the privilege CONNECT");
     }
-    startup.complete(true);
-    writer.writeAuthentication(AUTHENTICATION_OK, "");
-    writer.writeParameterStatus("is_superuser", role.isSuperuser() ? "on" : "off");
-    writer.writeParameterStatus("session_authorization", role.name());
+    Settings settings = parameters.createSettings(catalog.getAssignedSettings(role), role);
+    limits.acquireSession(role.isSuperuser());
     SessionActivity activity =
         node.sessions()
-            .register(role.name(), plainSocket.getInetAddress().getHostAddress(), this::disconnect);
+            .register(
+                role,
+                plainSocket.getInetAddress().getHostAddress(),
+                terminator::terminateConnection);
     try (CommandProcessor processor =
         new CommandProcessor(socket, reader, writer, node, activity, settings)) {
-      processor.processMessages();
+      checkConnectionLimit(role);
+      startup.complete(true);
+      writer.writeAuthentication(AUTHENTICATION_OK, "");
+      writer.writeParameterStatus("is_superuser", role.isSuperuser() ? "on" : "off");
+      writer.writeParameterStatus("session_authorization", role.name());
+      processor.processMessages(terminator);
     } finally {
-      sessionSlots.release();
+      limits.releaseSession();
     }
   }
 
-  private Role authenticate(String userName, MessageReader reader, MessageWriter writer)
+  /**
+   * The new session is already counted, so concurrent logins at several nodes cannot exceed the
+   * limit.
+   */
+  private void checkConnectionLimit(Role role) {
+    if (role.connectionLimit() >= 0
+        && !role.isSuperuser()
+        && node.sessions().listSessions(node.cluster().getStatus(), role.name()).size()
+            > role.connectionLimit()) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "too many connections for role \"%s\"; its CONNECTION LIMIT is %d"
+              .formatted(role.name(), role.connectionLimit()));
+    }
+  }
+
+  private Role authenticate(
+      AccessCatalog catalog, String userName, MessageReader reader, MessageWriter writer)
       throws IOException {
-    AccessPolicy.Challenge challenge = policy.getChallenge(userName);
+    AccessPolicy.Challenge challenge = policy.getChallenge(catalog, userName);
     if (challenge.requiresPassword()) {
       writer.writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM_NAME + "\0\0");
       Message first = exchangeMessages(reader, writer);

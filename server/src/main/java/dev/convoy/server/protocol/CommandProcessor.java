@@ -62,6 +62,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final Session session;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
+  private boolean isReadyForQuery;
   private @Nullable PendingParse pendingParse;
   // The text of the current Query or Parse message.
   private @Nullable String currentSql;
@@ -81,14 +82,18 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   /** Returns when the client terminates the session. */
-  void processMessages() throws IOException {
+  void processMessages(ConnectionTerminator terminator) throws IOException {
     writer.writeBackendKey(
         session.getActivity().getProcessId(), session.getActivity().getSecretKey());
     synchronize();
     while (true) {
       prepareToRead(session.getIdleTimeoutMillis());
+      if (isReadyForQuery) {
+        terminator.enterIdleState(session.getTransactionStatus());
+        isReadyForQuery = false;
+      }
       char type = reader.peekType();
-      if (type == 'X') {
+      if (!terminator.tryLeaveIdleState() || type == 'X') {
         return;
       }
       if ((isSkippingToSync && type != 'S') || type == 'd' || type == 'c' || type == 'f') {
@@ -211,6 +216,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
+    isReadyForQuery = true;
   }
 
   private void runSimpleQuery(String sql) throws IOException {

@@ -1,13 +1,17 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.statement.NodeServices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,11 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class SqlListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlListener.class);
   private static final int BACKLOG = 1024;
-  // Sockets beyond the session limit, which are authenticating, cancelling or being refused.
-  private static final int EXTRA_SOCKET_COUNT = 256;
+  private static final Duration POLL_PERIOD = Duration.ofMillis(10);
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   private final ServerSocket serverSocket = new ServerSocket();
+  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
 
   /** Binds {@code address}. Clients wait until {@link #startAccepting}. */
   public SqlListener(InetSocketAddress address) throws IOException {
@@ -28,8 +32,9 @@ public final class SqlListener implements AutoCloseable {
   }
 
   public void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) {
-    Semaphore sessionSlots = new Semaphore(maxConnectionCount);
-    Semaphore socketSlots = new Semaphore(maxConnectionCount + EXTRA_SOCKET_COUNT);
+    ConnectionLimits limits =
+        new ConnectionLimits(maxConnectionCount, ConnectionLimits.readDescriptorLimit());
+    Semaphore socketSlots = new Semaphore(limits.getMaxSocketCount());
     Thread.ofPlatform()
         .daemon()
         .name("sql-listener")
@@ -38,18 +43,9 @@ public final class SqlListener implements AutoCloseable {
               while (!serverSocket.isClosed()) {
                 socketSlots.acquireUninterruptibly();
                 try {
-                  ClientConnection connection =
-                      new ClientConnection(serverSocket.accept(), node, policy, sessionSlots);
-                  Thread.ofVirtual()
-                      .name("sql-client")
-                      .start(
-                          () -> {
-                            try {
-                              connection.serve();
-                            } finally {
-                              socketSlots.release();
-                            }
-                          });
+                  startConnection(
+                      new ClientConnection(serverSocket.accept(), node, policy, limits),
+                      socketSlots);
                 } catch (IOException failure) {
                   socketSlots.release();
                   if (!serverSocket.isClosed()) {
@@ -57,6 +53,43 @@ public final class SqlListener implements AutoCloseable {
                     LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
                   }
                 }
+              }
+            });
+  }
+
+  /**
+   * Stops accepting clients, and ends each session with 57P01 after its current transaction. The
+   * statements that still run after {@code timeout} are cancelled.
+   */
+  public void drainSessions(SessionRegistry sessions, Duration timeout) throws IOException {
+    close();
+    connections.forEach(ClientConnection::drain);
+    waitUntil(connections::isEmpty, timeout);
+    sessions.terminateAll();
+    waitUntil(() -> sessions.getSessionCount() == 0, ConnectionTerminator.GRACE_PERIOD);
+  }
+
+  private static void waitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean() && System.nanoTime() - startNanos < timeout.toNanos()) {
+      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+    }
+  }
+
+  private void startConnection(ClientConnection connection, Semaphore socketSlots) {
+    connections.add(connection);
+    if (serverSocket.isClosed()) {
+      connection.drain();
+    }
+    Thread.ofVirtual()
+        .name("sql-client")
+        .start(
+            () -> {
+              try {
+                connection.serve();
+              } finally {
+                connections.remove(connection);
+                socketSlots.release();
               }
             });
   }

@@ -1,9 +1,9 @@
 package dev.convoy.server.protocol;
 
 import dev.convoy.server.security.Role;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.server.system.SystemContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.LinkedHashMap;
@@ -38,13 +38,7 @@ record StartupParameters(Map<String, String> values) {
   }
 
   void checkDatabase() {
-    String database = values.getOrDefault("database", SystemContext.DATABASE_NAME);
-    if (!database.equals(SystemContext.DATABASE_NAME)) {
-      throw new SqlException(
-          SqlState.INVALID_CATALOG_NAME,
-          "database \"%s\" does not exist; the only database is \"%s\""
-              .formatted(database, SystemContext.DATABASE_NAME));
-    }
+    Securable.checkDatabaseName(values.getOrDefault("database", Securable.DATABASE.name()));
   }
 
   List<String> getProtocolOptions() {
@@ -53,9 +47,15 @@ record StartupParameters(Map<String, String> values) {
         .toList();
   }
 
-  /** Returns the defaults, overridden by the settings of {@code role} and then by the client's. */
-  Settings createSettings(Role role) {
-    Map<String, String> overrides = new LinkedHashMap<>(role.settings());
+  /**
+   * Returns {@code assigned}, overridden within its limits by the role's own settings and then by
+   * the client's.
+   */
+  Settings createSettings(Settings assigned, Role role) {
+    Map<String, String> overrides = new LinkedHashMap<>(role.ownSettings());
+    overrides
+        .entrySet()
+        .removeIf(own -> !assigned.isWithinLimit(Setting.getByName(own.getKey()), own.getValue()));
     String options = values.getOrDefault("options", "").strip();
     Matcher matcher = COMMAND_LINE_OPTION.matcher(options);
     int end = 0;
@@ -75,9 +75,11 @@ record StartupParameters(Map<String, String> values) {
             overrides.put(name, value);
           }
         });
-    Settings settings = Settings.DEFAULTS;
+    Settings settings = assigned;
     for (Map.Entry<String, String> override : overrides.entrySet()) {
-      settings = settings.withValue(Setting.getByName(override.getKey()), override.getValue());
+      Setting setting = Setting.getByName(override.getKey());
+      settings.checkLimit(setting, override.getValue(), role::isSuperuser);
+      settings = settings.withValue(setting, override.getValue());
     }
     return settings;
   }

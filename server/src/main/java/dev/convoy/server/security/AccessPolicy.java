@@ -2,7 +2,6 @@ package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
-import dev.convoy.cluster.Snapshot;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +29,22 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
                 && cluster.getState() != NodeState.UP
                 && userName.equals(Role.ADMINISTRATOR.name())
             ? new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword())
-            : getChallenge(userName);
+            : getChallenge(AccessCatalog.readLatest(cluster), userName);
     PasswordVerifier verifier = challenge.password();
     return verifier != null && verifier.matchesPassword(password)
         ? Optional.ofNullable(challenge.role())
         : Optional.empty();
   }
 
-  public Challenge getChallenge(String userName) {
-    Role role;
-    try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      role = Role.find(snapshot, userName).filter(Role::canLogin).orElse(null);
-    }
+  public Challenge getChallenge(AccessCatalog catalog, String userName) {
+    Role role = catalog.findRole(userName).filter(Role::canLogin).orElse(null);
     PasswordVerifier password = role == null ? null : role.password();
     if (password == null && credentials != null && userName.equals(Role.ADMINISTRATOR.name())) {
       password = credentials.administratorPassword();
     }
-    return new Challenge(role, credentials != null || password != null, password);
+    boolean requiresPassword = credentials != null || password != null;
+    return role != null && role.isExpired()
+        ? new Challenge(null, requiresPassword, null)
+        : new Challenge(role, requiresPassword, password);
   }
 }

@@ -1,76 +1,91 @@
 package dev.convoy.server.security;
 
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.Transaction;
-import dev.convoy.types.io.RecordCodec;
-import java.util.Base64;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A user. Every role may read all tables.
+ * A user or a group. Stored: see {@link RoleCodec}.
  *
- * @param canWrite whether the role may change rows and the schema
- * @param settings the parameter values with which its sessions start
+ * @param id distinguishes the role from a dropped one of the same name
+ * @param groupNames the roles of which it is a direct member
+ * @param connectionLimit the most sessions on all nodes together, or -1 for no limit
+ * @param validUntil the timestamp from which it cannot log in
+ * @param settings the parameter values that a superuser has given its sessions
+ * @param ownSettings those that it has chosen itself
  */
 public record Role(
     String name,
+    long id,
     boolean canLogin,
     boolean isSuperuser,
-    boolean canWrite,
     @Nullable PasswordVerifier password,
-    Map<String, String> settings) {
+    Set<String> groupNames,
+    int connectionLimit,
+    @Nullable Long validUntil,
+    Map<String, String> settings,
+    Map<String, String> ownSettings) {
   /** The superuser that every cluster has. */
-  public static final Role ADMINISTRATOR = new Role("convoy", true, true, true, null, Map.of());
+  public static final Role ADMINISTRATOR =
+      new Role("convoy", 0, true, true, null, Set.of(), -1, null, Map.of(), Map.of());
 
-  /** Membership in this predefined role is {@code canWrite}. */
-  public static final String WRITER_ROLE_NAME = "pg_write_all_data";
+  /** The grantee that stands for all roles. */
+  public static final String PUBLIC_NAME = "public";
 
-  private static final String KEY_PREFIX = "role/";
+  /** The attributes of a role while they are changed. */
+  public static final class Builder {
+    public boolean canLogin;
+    public boolean isSuperuser;
+    public @Nullable PasswordVerifier password;
+    public int connectionLimit;
+    public @Nullable Long validUntil;
+    public final Set<String> groupNames;
+    public final Map<String, String> settings;
+    public final Map<String, String> ownSettings;
 
-  public static Optional<Role> find(Snapshot snapshot, String name) {
-    return decodeOrDefault(snapshot.findProperty(KEY_PREFIX + name), name);
+    private Builder(Role role) {
+      canLogin = role.canLogin;
+      isSuperuser = role.isSuperuser;
+      password = role.password;
+      connectionLimit = role.connectionLimit;
+      validUntil = role.validUntil;
+      groupNames = new TreeSet<>(role.groupNames);
+      settings = new TreeMap<>(role.settings);
+      ownSettings = new TreeMap<>(role.ownSettings);
+    }
   }
 
-  /** Returns the newest definition, even if the snapshot of {@code transaction} is older. */
-  public static Optional<Role> findLatest(Transaction transaction, String name) {
-    return decodeOrDefault(
-        Optional.ofNullable(transaction.readLatestProperties().get(KEY_PREFIX + name)), name);
+  /** Returns a role that cannot log in and has no privilege. */
+  public static Role create(String name, long id) {
+    return new Role(name, id, false, false, null, Set.of(), -1, null, Map.of(), Map.of());
   }
 
-  /** Makes {@code transaction} fail with 40001 if another one changes or drops this role. */
-  public void requireUnchanged(Transaction transaction) {
-    transaction.requireUnchangedProperty(KEY_PREFIX + name);
+  public Role withChanges(Consumer<Builder> change) {
+    Builder builder = new Builder(this);
+    change.accept(builder);
+    return new Role(
+        name,
+        id,
+        builder.canLogin,
+        builder.isSuperuser,
+        builder.password,
+        builder.groupNames,
+        builder.connectionLimit,
+        builder.validUntil,
+        builder.settings,
+        builder.ownSettings);
   }
 
-  private static Optional<Role> decodeOrDefault(Optional<String> property, String name) {
-    return property
-        .map(Role::decode)
-        .or(() -> Optional.of(ADMINISTRATOR).filter(role -> role.name().equals(name)));
+  public boolean isAdministrator() {
+    return name.equals(ADMINISTRATOR.name);
   }
 
-  /** Returns all roles, ordered by name. */
-  public static List<Role> listAll(Snapshot snapshot) {
-    Map<String, Role> roles = new TreeMap<>(Map.of(ADMINISTRATOR.name(), ADMINISTRATOR));
-    snapshot.getProperties(KEY_PREFIX).values().stream()
-        .map(Role::decode)
-        .forEach(role -> roles.put(role.name(), role));
-    return List.copyOf(roles.values());
-  }
-
-  public void store(Transaction transaction) {
-    transaction.setProperty(
-        KEY_PREFIX + name, Base64.getEncoder().encodeToString(RecordCodec.encode(this)));
-  }
-
-  public void remove(Transaction transaction) {
-    transaction.setProperty(KEY_PREFIX + name, null);
-  }
-
-  private static Role decode(String text) {
-    return RecordCodec.decode(Base64.getDecoder().decode(text), Role.class);
+  boolean isExpired() {
+    return validUntil != null
+        && validUntil < TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
   }
 }

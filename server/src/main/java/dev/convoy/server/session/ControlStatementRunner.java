@@ -10,11 +10,15 @@ import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that control the transaction and the settings. */
 record ControlStatementRunner(
-    TransactionState transactions, Settings initialSettings, ClientChannel client) {
+    TransactionState transactions,
+    Settings initialSettings,
+    ClientChannel client,
+    BooleanSupplier isSuperuser) {
   StatementResult beginBlock(Statement.Begin begin) {
     if (transactions.getStatus() == TransactionStatus.IN_BLOCK) {
       client.sendNotice(
@@ -55,6 +59,9 @@ record ControlStatementRunner(
   /** A null {@code value} restores the session's initial value. */
   void changeSetting(String name, @Nullable String value, boolean isLocal) {
     Setting setting = Setting.getByName(name);
+    if (value != null) {
+      initialSettings.checkLimit(setting, value, isSuperuser);
+    }
     transactions.changeSetting(
         setting, value == null ? initialSettings.getValue(setting) : value, isLocal);
   }

@@ -9,11 +9,12 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
-import dev.convoy.server.security.Role;
+import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.LiteralPlans;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.statement.OwnershipWriter;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
@@ -62,7 +63,15 @@ final class DataStatementRunner {
     batchContext = null;
     Snapshot snapshot = transactions.getTransaction().acquireSnapshot();
     trace.setSnapshotVersion(snapshot.getVersion());
-    return createContext(snapshot, trace);
+    try {
+      return createContext(
+          snapshot,
+          Authorizer.create(transactions.getTransaction(), snapshot, activity.getLoginRole()),
+          trace);
+    } catch (RuntimeException failure) {
+      snapshot.close();
+      throw failure;
+    }
   }
 
   <T> T withBinder(Function<Binder, T> action) {
@@ -70,7 +79,7 @@ final class DataStatementRunner {
     try (Snapshot snapshot = transactions.acquireCatalogSnapshot()) {
       return action.apply(
           new Binder(
-              new SystemCatalog(snapshot.getCatalog()),
+              new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
               createEvaluationContext(Instant.now()),
               new SystemFunctions(activity, transactions.getSettings())));
     }
@@ -115,8 +124,11 @@ final class DataStatementRunner {
         trace,
         successor,
         context -> {
-          checkWritePrivilege(context);
-          return runBound(context.bindStatement(statement, parameters), context);
+          BoundStatement bound = context.bindStatement(statement, parameters);
+          StatementResult result = runBound(bound, context);
+          new OwnershipWriter(context).recordChange(bound);
+          transactions.getTemporaryTables().recordChange(statement, bound, context.getCatalog());
+          return result;
         });
   }
 
@@ -204,11 +216,9 @@ final class DataStatementRunner {
     StatementContext context;
     if (batchContext == null) {
       context = openContext(trace);
-      try (var _ = context.snapshot()) {
-        checkWritePrivilege(context);
-      }
+      context.snapshot().close();
     } else {
-      context = createContext(batchContext.snapshot(), trace);
+      context = createContext(batchContext.snapshot(), batchContext.authorizer(), trace);
     }
     if (!(context.bindStatement(insert, parameters) instanceof BoundStatement.Write write)
         || !LiteralPlans.isLiteral(write.query().plan())) {
@@ -268,11 +278,13 @@ final class DataStatementRunner {
     }
   }
 
-  private StatementContext createContext(Snapshot snapshot, StatementTrace trace) {
+  private StatementContext createContext(
+      Snapshot snapshot, Authorizer authorizer, StatementTrace trace) {
     return new StatementContext(
         node,
         transactions.getTransaction(),
         snapshot,
+        authorizer,
         activity,
         trace,
         transactions.getSettings(),
@@ -300,17 +312,6 @@ final class DataStatementRunner {
     if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
-    }
-  }
-
-  private static void checkWritePrivilege(StatementContext context) {
-    Role role = context.getSystemContext().getRole();
-    if (!role.canWrite() && !role.isSuperuser()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: role \""
-              + role.name()
-              + "\" is read-only; a superuser can GRANT pg_write_all_data to it");
     }
   }
 }

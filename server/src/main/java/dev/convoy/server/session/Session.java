@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.binder.Binder;
@@ -11,13 +12,15 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.Role;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.AccessControlRunner;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.ResultColumns;
-import dev.convoy.server.statement.RoleWriter;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -55,9 +59,11 @@ public final class Session implements AutoCloseable {
     this.node = node;
     this.activity = activity;
     objects = new SessionObjects(activity.getPortalNames());
-    transactions = new TransactionState(node.cluster(), settings, objects);
+    transactions =
+        new TransactionState(
+            node.cluster(), settings, objects, new TemporaryTables(activity.getTemporarySchema()));
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
-    controlRunner = new ControlStatementRunner(transactions, settings, client);
+    controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
   }
 
   public SessionActivity getActivity() {
@@ -200,6 +206,15 @@ public final class Session implements AutoCloseable {
   public void close() {
     node.sessions().unregister(activity);
     transactions.rollBack();
+    if (transactions.getTemporaryTables().hasCreatedTable()) {
+      node.temporaryTables().requestCleanup();
+    }
+  }
+
+  private boolean isSuperuser() {
+    Role role = activity.getLoginRole();
+    return role.isAdministrator()
+        || AccessCatalog.readLatest(node.cluster()).getSessionRole(role).isSuperuser();
   }
 
   private void publishIdleStatus() {
@@ -249,13 +264,7 @@ public final class Session implements AutoCloseable {
       List<Constant> parameters,
       StatementTrace trace,
       Successor successor) {
-    Function<Function<RoleWriter, StatementResult>, StatementResult> roleRunner =
-        change ->
-            dataRunner.runWrite(
-                parsed.statement(),
-                trace,
-                successor,
-                context -> change.apply(new RoleWriter(context)));
+
     return switch (parsed.statement()) {
       case Statement.Bindable statement ->
           dataRunner.runBindable(statement, parameters, trace, successor);
@@ -291,17 +300,14 @@ public final class Session implements AutoCloseable {
       case Statement.Fetch fetch -> fetchRows(fetch);
       case Statement.CloseCursor close ->
           runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
-      case Statement.CreateRole create -> roleRunner.apply(roles -> roles.createRole(create));
-      case Statement.AlterRole alter -> roleRunner.apply(roles -> roles.alterRole(alter));
-      case Statement.AlterRoleSetting alter -> roleRunner.apply(roles -> roles.alterSetting(alter));
-      case Statement.DropRole drop -> roleRunner.apply(roles -> roles.dropRoles(drop));
-      case Statement.GrantRole grant -> roleRunner.apply(roles -> roles.grantRoles(grant));
+      case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
+      case Statement.AccessControl statement ->
+          dataRunner.runWrite(
+              statement,
+              trace,
+              successor,
+              context -> new AccessControlRunner(context).runStatement(statement));
     };
-  }
-
-  private static StatementResult runCommand(String tag, Runnable command) {
-    command.run();
-    return new StatementResult.Command(tag);
   }
 
   private StatementResult.Rows explainStatement(
@@ -440,6 +446,9 @@ public final class Session implements AutoCloseable {
   }
 
   private void discardState(String target) {
+    if (Set.of("all", "temp", "temporary").contains(target)) {
+      transactions.dropTemporaryTables();
+    }
     if (target.equals("all")) {
       objects.closeAllPortals();
       objects.removeAllPreparedQueries();

@@ -21,10 +21,12 @@ final class TransactionState {
       int savepointId,
       Settings settings,
       Settings sessionSettings,
-      Set<Portal> portals) {}
+      Set<Portal> portals,
+      Set<String> namesDroppedAtCommit) {}
 
   private final Cluster cluster;
   private final SessionObjects objects;
+  private final TemporaryTables temporaryTables;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> commitActions = new ArrayList<>();
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -38,7 +40,12 @@ final class TransactionState {
   private Settings settings;
 
   /** The portals of {@code objects} are closed with their transaction. */
-  TransactionState(Cluster cluster, Settings initialSettings, SessionObjects objects) {
+  TransactionState(
+      Cluster cluster,
+      Settings initialSettings,
+      SessionObjects objects,
+      TemporaryTables temporaryTables) {
+    this.temporaryTables = temporaryTables;
     this.cluster = cluster;
     this.objects = objects;
     committedSettings = initialSettings;
@@ -48,6 +55,16 @@ final class TransactionState {
 
   TransactionStatus getStatus() {
     return status;
+  }
+
+  TemporaryTables getTemporaryTables() {
+    return temporaryTables;
+  }
+
+  void dropTemporaryTables() {
+    if (temporaryTables.hasCreatedTable()) {
+      temporaryTables.dropTables(getTransaction(), _ -> true);
+    }
   }
 
   Settings getSettings() {
@@ -158,7 +175,11 @@ final class TransactionState {
   /** Commits the writes, and leaves the portals and the settings to {@link #commit}. */
   OptionalLong commitWrites() {
     try {
-      return transaction == null ? OptionalLong.empty() : transaction.commit();
+      if (transaction == null) {
+        return OptionalLong.empty();
+      }
+      temporaryTables.prepareCommit(transaction);
+      return transaction.commit();
     } finally {
       discardWrites();
     }
@@ -171,6 +192,7 @@ final class TransactionState {
     }
     transaction = null;
     hasWrites = false;
+    temporaryTables.setNamesDroppedAtCommit(Set.of());
   }
 
   void rollBack() {
@@ -214,7 +236,8 @@ final class TransactionState {
             getTransaction().createSavepoint(),
             settings,
             sessionSettings,
-            objects.getOpenPortals()));
+            objects.getOpenPortals(),
+            temporaryTables.getNamesDroppedAtCommit()));
   }
 
   void releaseSavepoint(String name) {
@@ -228,6 +251,7 @@ final class TransactionState {
     Savepoint savepoint = savepoints.getLast();
     objects.closePortalsExcept(savepoint.portals());
     getTransaction().rollbackToSavepoint(savepoint.savepointId());
+    temporaryTables.setNamesDroppedAtCommit(savepoint.namesDroppedAtCommit());
     settings = savepoint.settings();
     sessionSettings = savepoint.sessionSettings();
     status = TransactionStatus.IN_BLOCK;

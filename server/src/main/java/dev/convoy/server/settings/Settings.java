@@ -1,17 +1,41 @@
 package dev.convoy.server.settings;
 
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 
-/** An immutable assignment of a value to every parameter. */
+/** An immutable assignment of a value to every parameter, and the limits of a session. */
 public final class Settings {
   public static final Settings DEFAULTS =
       new Settings(
-          Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new));
+          Arrays.stream(Setting.values()).map(Setting::getDefaultValue).toArray(String[]::new),
+          Map.of());
+
+  /** The parameters for which a larger value uses more of the cluster. */
+  private static final Map<Setting, Units> LIMITED_UNITS =
+      Map.of(
+          Setting.STATEMENT_TIMEOUT,
+          Units.MILLISECONDS,
+          Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+          Units.MILLISECONDS,
+          Setting.QUERY_MEMORY_LIMIT,
+          Units.BYTES,
+          Setting.MEMO_TASK_BUDGET,
+          Units.COUNT);
+
+  private static final Set<Setting> TESTING_SETTINGS =
+      Set.of(Setting.REPLAN_ROW_COUNT, Setting.FALSE_DISTINCT_COUNT, Setting.COST_NOISE_SEED);
 
   private final String[] values;
+  private final Map<Setting, String> limits;
 
-  private Settings(String[] values) {
+  private Settings(String[] values, Map<Setting, String> limits) {
     this.values = values;
+    this.limits = limits;
   }
 
   /** Returns a copy in which {@code setting} has {@code value}. Raises 22023 if it is invalid. */
@@ -22,7 +46,56 @@ public final class Settings {
     }
     String[] copy = values.clone();
     copy[setting.ordinal()] = normalized;
-    return new Settings(copy);
+    return new Settings(copy, limits);
+  }
+
+  /**
+   * Returns the defaults, overridden by the values that a superuser has assigned by name. Those are
+   * also the limits.
+   */
+  public static Settings createAssigned(Map<String, String> assignedValues) {
+    Map<Setting, String> limits = new EnumMap<>(Setting.class);
+    limits.put(Setting.MEMO_TASK_BUDGET, Setting.MEMO_TASK_BUDGET.getDefaultValue());
+    assignedValues.forEach((name, value) -> limits.put(Setting.getByName(name), value));
+    Settings settings = new Settings(DEFAULTS.values, limits);
+    for (Map.Entry<Setting, String> limit : limits.entrySet()) {
+      settings = settings.withValue(limit.getKey(), limit.getValue());
+    }
+    return settings;
+  }
+
+  /** Returns whether a role that is not a superuser may give {@code setting} this value. */
+  public boolean isWithinLimit(Setting setting, String value) {
+    String normalized = setting.normalizeValue(value);
+    if (TESTING_SETTINGS.contains(setting)) {
+      return normalized.equals(limits.getOrDefault(setting, setting.getDefaultValue()));
+    }
+    Units units = LIMITED_UNITS.get(setting);
+    String limit = limits.get(setting);
+    return units == null
+        || limit == null
+        || parseBound(setting, units, normalized) <= parseBound(setting, units, limit);
+  }
+
+  /** Raises 42501 if {@code value} is beyond the limit, and {@code isSuperuser} returns false. */
+  public void checkLimit(Setting setting, String value, BooleanSupplier isSuperuser) {
+    if (!isWithinLimit(setting, value) && !isSuperuser.getAsBoolean()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set parameter \"%s\" to \"%s\": %s"
+              .formatted(
+                  setting.getParameterName(),
+                  value,
+                  TESTING_SETTINGS.contains(setting)
+                      ? "only a superuser may change it"
+                      : "the role's limit is " + limits.get(setting)));
+    }
+  }
+
+  private static long parseBound(Setting setting, Units units, String value) {
+    return value.equals("0") && setting != Setting.MEMO_TASK_BUDGET
+        ? Long.MAX_VALUE
+        : units.parse(value);
   }
 
   public String getValue(Setting setting) {

@@ -7,6 +7,7 @@ import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
@@ -17,7 +18,8 @@ public record NodeServices(
     NodeResources resources,
     QueryCoordinator coordinator,
     QueryLog queryLog,
-    SessionRegistry sessions)
+    SessionRegistry sessions,
+    TemporaryTableCleaner temporaryTables)
     implements AutoCloseable {
   /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
   public static NodeServices start(
@@ -30,17 +32,20 @@ public record NodeServices(
     QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.addLoadListener(coordinator::recordLoads);
+    SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
         resources,
         coordinator,
         queryLog,
-        new SessionRegistry(transport, queryLog));
+        sessions,
+        new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions));
   }
 
   @Override
   public void close() {
+    temporaryTables.close();
     sessions.terminateAll();
     coordinator.close();
     cluster.close();

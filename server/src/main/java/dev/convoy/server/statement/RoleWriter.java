@@ -2,158 +2,220 @@ package dev.convoy.server.statement;
 
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.AccessControlList;
+import dev.convoy.server.security.AccessStore;
 import dev.convoy.server.security.PasswordVerifier;
 import dev.convoy.server.security.Role;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.TextFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the statements that change roles. A role may change its own password and settings. */
-public record RoleWriter(StatementContext context) {
-  private static final String READER_ROLE = "pg_read_all_data";
-  private static final String WRITER_ROLE = Role.WRITER_ROLE_NAME;
-
-  public StatementResult createRole(Statement.CreateRole create) {
+record RoleWriter(StatementContext context, AccessStore store, RoleNames names) {
+  void createRole(Statement.CreateRole create) {
     checkSuperuser();
-    if (create.name().startsWith("pg_")
-        || Role.find(context.snapshot(), create.name()).isPresent()) {
+    String name = create.name();
+    if (name.startsWith("pg_") || store.readCatalog().isGrantee(name)) {
       throw new SqlException(
-          SqlState.DUPLICATE_OBJECT,
-          "role \"" + create.name() + "\" already exists or is reserved");
+          SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists or is reserved");
     }
-    applyOptions(new Role(create.name(), false, false, false, null, Map.of()), create.options())
-        .store(context.transaction());
-    return new StatementResult.Command("CREATE ROLE");
+    // A transaction that overlapped a DROP ROLE may have left references to the name.
+    removeReferences(name);
+    store.putRole(
+        applyOptions(
+            Role.create(name, context.node().cluster().allocateUniqueId()), create.options()));
   }
 
-  public StatementResult alterRole(Statement.AlterRole alter) {
-    if (!isCurrentUser(alter.name())
+  void alterRole(Statement.AlterRole alter) {
+    if (!names.isCurrentUser(alter.name())
         || alter.options().stream().anyMatch(option -> !option.name().equals("password"))) {
       checkSuperuser();
     }
-    Role role = applyOptions(getRole(alter.name()), alter.options());
-    if (!role.isSuperuser() || !role.canLogin()) {
+    Role role = applyOptions(names.getRole(alter.name()), alter.options());
+    if (!role.isSuperuser() || !role.canLogin() || role.validUntil() != null) {
       checkNotAdministrator(role);
     }
-    role.store(context.transaction());
-    return new StatementResult.Command("ALTER ROLE");
+    store.putRole(role);
   }
 
-  public StatementResult alterSetting(Statement.AlterRoleSetting alter) {
-    if (!isCurrentUser(alter.name())) {
+  void alterSetting(Statement.AlterRoleSetting alter) {
+    String name = alter.name();
+    if (name == null || !names.isCurrentUser(name)) {
       checkSuperuser();
     }
-    Role role = getRole(alter.name());
-    Map<String, String> settings = new TreeMap<>();
-    if (alter.setting() != null) {
-      Setting setting = Setting.getByName(alter.setting());
-      settings.putAll(role.settings());
-      settings.remove(setting.getParameterName());
-      if (alter.value() != null) {
-        settings.put(
-            setting.getParameterName(),
-            Settings.DEFAULTS.withValue(setting, alter.value()).getValue(setting));
-      }
+    Optional.ofNullable(alter.database()).ifPresent(Securable::checkDatabaseName);
+    if (name == null) {
+      Map<String, String> values = new TreeMap<>(store.readCatalog().getDefaultSettings());
+      changeValue(values, alter.setting(), alter.value());
+      store.putDefaultSettings(values);
+      return;
     }
-    new Role(
-            role.name(),
-            role.canLogin(),
-            role.isSuperuser(),
-            role.canWrite(),
-            role.password(),
-            settings)
-        .store(context.transaction());
-    return new StatementResult.Command("ALTER ROLE");
+    Role role = names.getRole(name);
+    boolean isSuperuser = context.authorizer().isSuperuser();
+    if (alter.setting() != null && alter.value() != null) {
+      store
+          .readCatalog()
+          .getAssignedSettings(role)
+          .checkLimit(Setting.getByName(alter.setting()), alter.value(), () -> isSuperuser);
+    }
+    store.putRole(
+        role.withChanges(
+            builder -> {
+              if (isSuperuser) {
+                changeValue(builder.settings, alter.setting(), alter.value());
+              }
+              changeValue(builder.ownSettings, alter.setting(), isSuperuser ? null : alter.value());
+            }));
   }
 
-  public StatementResult dropRoles(Statement.DropRole drop) {
+  void dropRoles(Statement.DropRole drop) {
     checkSuperuser();
     for (String name : drop.names()) {
-      if (drop.ifExists() && Role.find(context.snapshot(), name).isEmpty()) {
+      if (drop.ifExists() && !store.readCatalog().isGrantee(name)) {
         context.sendNotice("role \"" + name + "\" does not exist, skipping");
-      } else {
-        Role role = getRole(name);
-        checkNotAdministrator(role);
-        role.remove(context.transaction());
+        continue;
       }
+      checkNotAdministrator(names.getRole(name));
+      if (names.isCurrentUser(name)) {
+        throw new SqlException(SqlState.OBJECT_IN_USE, "current user cannot be dropped");
+      }
+      checkNoDependentObject(name);
+      removeReferences(name);
+      store.removeRole(name);
     }
-    return new StatementResult.Command("DROP ROLE");
   }
 
-  public StatementResult grantRoles(Statement.GrantRole grant) {
+  void grantRoles(Statement.GrantRole grant) {
     checkSuperuser();
-    if (grant.isRevoke() && grant.roles().contains(READER_ROLE)) {
-      throw SqlException.createUnsupported("revoking " + READER_ROLE);
+    for (String memberName : grant.members()) {
+      Role member = names.getRole(memberName);
+      store.putRole(
+          member.withChanges(
+              builder -> {
+                if (grant.isRevoke()) {
+                  grant
+                      .roles()
+                      .forEach(group -> builder.groupNames.remove(names.getGroupName(group)));
+                } else {
+                  addGroups(member.name(), grant.roles(), builder);
+                }
+              }));
     }
-    boolean changesWriter = containsWriterRole(grant.roles());
-    for (String name : grant.members()) {
-      Role role = getRole(name);
-      boolean canWrite = changesWriter ? !grant.isRevoke() : role.canWrite();
-      new Role(
-              name, role.canLogin(), role.isSuperuser(), canWrite, role.password(), role.settings())
-          .store(context.transaction());
-    }
-    return new StatementResult.Command(grant.isRevoke() ? "REVOKE ROLE" : "GRANT ROLE");
   }
 
-  private static Role applyOptions(Role role, List<Option> options) {
-    boolean canLogin = role.canLogin();
-    boolean isSuperuser = role.isSuperuser();
-    boolean canWrite = role.canWrite();
-    PasswordVerifier password = role.password();
-    for (Option option : options) {
-      switch (option.name()) {
-        case "login", "nologin" -> canLogin = option.name().equals("login");
-        case "superuser", "nosuperuser" -> isSuperuser = option.name().equals("superuser");
-        case "password" ->
-            password =
-                option.values().isEmpty() || option.getValue().isEmpty()
-                    ? null
-                    : PasswordVerifier.parse(option.getValue());
-        case "in_role" -> canWrite |= containsWriterRole(option.values());
-        case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
-        default -> throw SqlException.createUnsupported("the role attribute " + option.name());
+  /** A null {@code name} removes all values, and a null {@code value} that of {@code name}. */
+  private static void changeValue(
+      Map<String, String> values, @Nullable String name, @Nullable String value) {
+    if (name == null) {
+      values.clear();
+      return;
+    }
+    Setting setting = Setting.getByName(name);
+    values.compute(
+        setting.getParameterName(),
+        (_, _) ->
+            value == null ? null : Settings.DEFAULTS.withValue(setting, value).getValue(setting));
+  }
+
+  private Role applyOptions(Role role, List<Option> options) {
+    return role.withChanges(
+        builder -> options.forEach(option -> applyOption(role.name(), option, builder)));
+  }
+
+  private void applyOption(String roleName, Option option, Role.Builder role) {
+    switch (option.name()) {
+      case "login", "nologin" -> role.canLogin = option.name().equals("login");
+      case "superuser", "nosuperuser" -> role.isSuperuser = option.name().equals("superuser");
+      case "password" ->
+          role.password =
+              option.values().isEmpty() || option.getValue().isEmpty()
+                  ? null
+                  : PasswordVerifier.parse(option.getValue());
+      case "in_role" -> addGroups(roleName, option.values(), role);
+      case "connection_limit" -> {
+        role.connectionLimit = Integer.parseInt(option.getValue());
+        if (role.connectionLimit < -1) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "invalid connection limit: " + role.connectionLimit);
+        }
       }
+      case "valid_until" ->
+          role.validUntil =
+              (Long) TextFormat.parse(SqlType.TIMESTAMPTZ, option.getValue(), context.evaluation());
+      case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
+      default -> throw SqlException.createUnsupported("the role attribute " + option.name());
     }
-    return new Role(role.name(), canLogin, isSuperuser, canWrite, password, role.settings());
   }
 
-  private static boolean containsWriterRole(List<String> names) {
-    if (!Set.of(READER_ROLE, WRITER_ROLE).containsAll(names)) {
-      throw SqlException.createUnsupported(
-          "membership in a role other than " + READER_ROLE + " and " + WRITER_ROLE);
+  private void addGroups(String memberName, List<String> groupNames, Role.Builder member) {
+    for (String groupName : groupNames) {
+      if (store.readCatalog().listInheritedNames(groupName).contains(memberName)) {
+        throw new SqlException(
+            SqlState.INVALID_GRANT_OPERATION,
+            "role \"%s\" is a member of role \"%s\"".formatted(groupName, memberName));
+      }
+      member.groupNames.add(names.getGroupName(groupName));
     }
-    return names.contains(WRITER_ROLE);
   }
 
-  private Role getRole(String name) {
-    return Role.find(context.snapshot(), name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+  private void checkNoDependentObject(String name) {
+    List<Securable> objects = listDependentObjects(store.readCatalog(), name);
+    if (!objects.isEmpty()) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "role \"%s\" cannot be dropped because it owns or has privileges on %s; use REASSIGN OWNED and DROP OWNED first"
+              .formatted(name, objects.getFirst()));
+    }
   }
 
-  private boolean isCurrentUser(String name) {
-    return name.equals(context.session().getUserName());
+  private List<Securable> listDependentObjects(AccessCatalog catalog, String name) {
+    return catalog.listObjects(context.snapshot().getCatalog()).stream()
+        .filter(object -> !object.equals(Securable.ofFutureRelations(name)))
+        .filter(
+            object -> {
+              AccessControlList list = catalog.getList(object);
+              return list.ownerName().equals(name) || list.grants().containsKey(name);
+            })
+        .toList();
+  }
+
+  /**
+   * Removes the members and the privileges of the role {@code name}, and leaves its objects without
+   * an owner.
+   */
+  private void removeReferences(String name) {
+    AccessCatalog catalog = store.readCatalog();
+    catalog.listRoles().stream()
+        .filter(role -> role.groupNames().contains(name))
+        .forEach(
+            role -> store.putRole(role.withChanges(builder -> builder.groupNames.remove(name))));
+    for (Securable object : listDependentObjects(catalog, name)) {
+      AccessControlList list = catalog.getList(object).withoutGrantee(name);
+      store.putList(
+          object,
+          list.ownerName().equals(name)
+              ? list.withOwner(AccessControlList.DROPPED_OWNER_NAME)
+              : list);
+    }
   }
 
   private void checkSuperuser() {
-    Role role = context.getSystemContext().getRole();
-    if (!role.isSuperuser()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only a superuser may manage roles");
-    }
-    role.requireUnchanged(context.transaction());
+    context.authorizer().checkSuperuser("manage roles");
   }
 
   private static void checkNotAdministrator(Role role) {
-    if (role.name().equals(Role.ADMINISTRATOR.name())) {
+    if (role.isAdministrator()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "role \"" + role.name() + "\" must remain a superuser that can log in");

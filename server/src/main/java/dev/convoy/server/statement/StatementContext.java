@@ -9,6 +9,7 @@ import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
@@ -22,20 +23,21 @@ public record StatementContext(
     NodeServices node,
     Transaction transaction,
     Snapshot snapshot,
+    Authorizer authorizer,
     SessionActivity session,
     StatementTrace trace,
     Settings settings,
     EvaluationContext evaluation,
     ClientChannel client) {
   public Catalog getCatalog() {
-    return new SystemCatalog(snapshot.getCatalog());
+    return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
   }
 
   public SystemContext getSystemContext() {
     return new SystemContext(
         node.nodeId(),
         node.cluster(),
-        transaction,
+        authorizer,
         snapshot,
         node.queryLog(),
         node.sessions(),
@@ -46,9 +48,11 @@ public record StatementContext(
 
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
+    PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement);
     BoundStatement bound =
         new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
-            .bind(statement, parameters);
+            .bind(statement, parameters, checker);
+    checker.checkChanges(bound);
     trace.setPlanningNanos(System.nanoTime() - startNanos);
     return bound;
   }

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of a statement. The receiver closes a source of rows. */
 public sealed interface StatementResult {
+  /** Runs {@code command}, and returns the result with {@code tag}. */
+  static StatementResult runCommand(String tag, Runnable command) {
+    command.run();
+    return new Command(tag);
+  }
+
   /** A statement without a result set. */
   record Command(String tag) implements StatementResult {}
 

@@ -10,11 +10,13 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,7 +45,7 @@ record CatalogRelation(
 
   /** Returns the user's relations and the system's. The columns of system views are left out. */
   static List<CatalogRelation> listAll(SystemContext context) {
-    Catalog catalog = context.snapshot().getCatalog();
+    Catalog catalog = context.getCatalog();
     Set<Long> usedOids = new HashSet<>();
     List<CatalogRelation> relations = new ArrayList<>();
     for (TableDescriptor table :
@@ -92,6 +94,16 @@ record CatalogRelation(
     return relations;
   }
 
+  /**
+   * Returns the object whose owner and privileges apply; nothing for a system or temporary
+   * relation.
+   */
+  Optional<Securable> findSecurable() {
+    return schema.equals(Securable.SCHEMA.name())
+        ? Optional.of(Securable.ofRelation(table == null ? name : table.name()))
+        : Optional.empty();
+  }
+
   private static CatalogRelation describeView(
       ViewDescriptor view, Supplier<List<ColumnDescriptor>> columns, Set<Long> usedOids) {
     return new CatalogRelation(
@@ -123,7 +135,7 @@ record CatalogRelation(
       ViewDescriptor view, SystemContext context) {
     Binder binder =
         new Binder(
-            new SystemCatalog(context.snapshot().getCatalog()),
+            context.getCatalog(),
             EvaluationContext.DEFAULT,
             new SystemFunctions(context.session(), context.settings()));
     List<SqlType> types =

@@ -9,8 +9,11 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -18,7 +21,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** The tables of the schema {@code convoy}. */
 final class ConvoyTables {
@@ -37,6 +39,10 @@ final class ConvoyTables {
         createTraceTable("last_query", ConvoyTables::getLastQuery),
         createTraceTable("query_log", ConvoyTables::listRecentStatements),
         createNodeTable(),
+        new VirtualTable<>(SCHEMA, "temporary_tables", ConvoyTables::listTemporaryTables)
+            .addColumn("node_id", INTEGER, table -> TemporarySchema.getNodeId(table.schema()))
+            .addColumn("schema_name", TEXT, TableDescriptor::schema)
+            .addColumn("name", TEXT, TableDescriptor::name),
         new VirtualTable<>(SCHEMA, "shards", context -> context.cluster().getStatus().shards())
             .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
             .addColumn(
@@ -55,9 +61,9 @@ final class ConvoyTables {
   }
 
   private static List<StatementTrace> listRecentStatements(SystemContext context) {
-    Predicate<String> isVisible = context.createUserFilter();
+    String userName = context.getVisibleUserName();
     return context.queryLog().getTraces().stream()
-        .filter(trace -> isVisible.test(trace.getUserName()))
+        .filter(trace -> userName == null || userName.equals(trace.getUserName()))
         .toList();
   }
 
@@ -145,6 +151,14 @@ final class ConvoyTables {
                 row.cluster().shards().stream()
                     .filter(shard -> shard.replicaNodeIds().contains(row.getNodeId()))
                     .count());
+  }
+
+  private static List<TableDescriptor> listTemporaryTables(SystemContext context) {
+    Catalog catalog =
+        context.authorizer().isSuperuser() ? context.snapshot().getCatalog() : context.getCatalog();
+    return catalog.getTables().stream()
+        .filter(table -> TemporarySchema.isTemporary(table.schema()))
+        .toList();
   }
 
   private static List<NodeRow> listNodes(SystemContext context) {

@@ -3,7 +3,7 @@ package dev.convoy.server.system;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.server.security.Role;
+import dev.convoy.server.activity.TemporarySchema;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,12 +12,16 @@ import java.util.Set;
 /** The statement that creates a table, a view or a role. */
 record Definition(int creationOrder, String kind, String name, String sql) {
   /**
-   * Returns the definitions in an order in which they can be run. Only a superuser gets the roles.
+   * Returns the definitions in an order in which they can be run. Only a superuser gets the roles
+   * and privileges.
    */
   static List<Definition> listAll(SystemContext context) {
     List<Definition> definitions = new ArrayList<>();
     Catalog catalog = context.snapshot().getCatalog();
     for (TableDescriptor table : catalog.getTables()) {
+      if (TemporarySchema.isTemporary(table.schema())) {
+        continue;
+      }
       definitions.add(
           new Definition(
               definitions.size(), "table", table.name(), SchemaFormatter.formatCreateTable(table)));
@@ -29,18 +33,12 @@ record Definition(int creationOrder, String kind, String name, String sql) {
           new Definition(
               definitions.size(), "view", view.name(), SchemaFormatter.formatCreateView(view)));
     }
-    if (context.getRole().isSuperuser()) {
-      // The administrator's password belongs to the cluster, not to its data.
-      Role.listAll(context.snapshot()).stream()
-          .filter(role -> !role.name().equals(Role.ADMINISTRATOR.name()))
-          .forEachOrdered(
-              role ->
-                  definitions.add(
-                      new Definition(
-                          definitions.size(),
-                          "role",
-                          role.name(),
-                          SchemaFormatter.formatCreateRole(role))));
+    if (context.authorizer().isSuperuser()) {
+      new AccessFormatter(context.getAccessCatalog())
+          .formatAll(
+              catalog,
+              (kind, name, sql) ->
+                  definitions.add(new Definition(definitions.size(), kind, name, sql)));
     }
     return definitions;
   }

@@ -12,7 +12,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.activity.SessionStatus;
-import dev.convoy.server.security.Role;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
@@ -21,18 +21,15 @@ import dev.convoy.types.format.PostgresTypes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of {@code pg_catalog} that need the node's state; views.sql derives the others. The
- * columns reldefinition, attdefault, typsqlname and rolcanwrite are Convoy's own.
+ * columns reldefinition, attdefault, typsqlname and relisaccessible are Convoy's own.
  */
 final class PostgresTables {
   private static final String SCHEMA = "pg_catalog";
@@ -42,8 +39,8 @@ final class PostgresTables {
   // These OIDs also appear in the SQL scripts.
   private static final Map<String, Integer> SCHEMA_OIDS =
       Map.of(SCHEMA, 11, "public", 2200, "information_schema", 13_000, "convoy", 13_001);
-  private static final int ADMINISTRATOR_OID = 10;
-  private static final int WRITER_ROLE_OID = 6182;
+
+  private static final int TEMPORARY_SCHEMA_OID = 13_002;
   private static final int DEFAULT_COLLATION_OID = 100;
   private static final Map<String, Integer> ACCESS_METHOD_OIDS = Map.of("r", 2, "i", 403, "v", 0);
 
@@ -60,8 +57,6 @@ final class PostgresTables {
     }
   }
 
-  private record RoleRow(long oid, Role role) {}
-
   private PostgresTables() {}
 
   static List<VirtualTable<?>> createTables() {
@@ -70,7 +65,6 @@ final class PostgresTables {
         createAttributeTable(),
         createIndexTable(),
         createTypeTable(),
-        createRoleTable(),
         createActivityTable(),
         createSettingsTable(),
         createCursorTable());
@@ -80,7 +74,10 @@ final class PostgresTables {
     return new VirtualTable<>(SCHEMA, "pg_class", CatalogRelation::listAll)
         .addColumn("oid", OID, CatalogRelation::oid)
         .addColumn("relname", TEXT, CatalogRelation::name)
-        .addColumn("relnamespace", OID, relation -> SCHEMA_OIDS.get(relation.schema()))
+        .addColumn(
+            "relnamespace",
+            OID,
+            relation -> SCHEMA_OIDS.getOrDefault(relation.schema(), TEMPORARY_SCHEMA_OID))
         .addColumn("relkind", TEXT, CatalogRelation::kind)
         .addColumn("relam", OID, relation -> ACCESS_METHOD_OIDS.get(relation.kind()))
         .addColumn("reltuples", REAL, relation -> (double) (float) relation.rowCount())
@@ -96,7 +93,9 @@ final class PostgresTables {
             relation ->
                 relation.kind().equals("r") ? listOptions(requireNonNull(relation.table())) : null)
         .addColumn("reldefinition", TEXT, CatalogRelation::definition)
-        .addConstants("relowner", OID, ADMINISTRATOR_OID)
+        .addContextColumn("relowner", OID, AccessTables::createOwnerGetter)
+        .addContextColumn("relacl", TEXT_ARRAY, AccessTables::createListGetter)
+        .addContextColumn("relisaccessible", BOOLEAN, AccessTables::createAccessibilityGetter)
         .addConstants("reltype reloftype relfilenode reltablespace reltoastrelid", OID, 0)
         .addConstants("relpages relchecks", INTEGER, 0)
         .addConstants(
@@ -104,10 +103,12 @@ final class PostgresTables {
             BOOLEAN,
             false)
         .addConstants("relispopulated", BOOLEAN, true)
-        .addConstants("relpersistence", TEXT, "p")
+        .addColumn(
+            "relpersistence",
+            TEXT,
+            relation -> TemporarySchema.isTemporary(relation.schema()) ? "t" : "p")
         .addConstants("relreplident", TEXT, "d")
-        .addConstants("relpartbound", TEXT, null)
-        .addConstants("relacl", TEXT_ARRAY, null);
+        .addConstants("relpartbound", TEXT, null);
   }
 
   private static List<String> listOptions(TableDescriptor table) {
@@ -224,7 +225,7 @@ final class PostgresTables {
             row -> row.type().elementType() == null ? row.name() + "in" : "array_in")
         .addColumn("typcollation", OID, row -> getCollationOid(row.type()))
         .addConstants("typnamespace", OID, SCHEMA_OIDS.get(SCHEMA))
-        .addConstants("typowner", OID, ADMINISTRATOR_OID)
+        .addConstants("typowner", OID, AccessTables.ADMINISTRATOR_OID)
         .addConstants("typrelid typbasetype", OID, 0)
         .addConstants("typtype", TEXT, "b")
         .addConstants("typdelim", TEXT, ",")
@@ -253,46 +254,6 @@ final class PostgresTables {
     return type.getPhysicalType() == PhysicalType.TEXT ? DEFAULT_COLLATION_OID : 0;
   }
 
-  private static VirtualTable<RoleRow> createRoleTable() {
-    return new VirtualTable<>(SCHEMA, "pg_roles", PostgresTables::listRoles)
-        .addColumn("oid", OID, RoleRow::oid)
-        .addColumn("rolname", TEXT, row -> row.role().name())
-        .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
-        .addColumn("rolcanlogin", BOOLEAN, row -> row.role().canLogin())
-        .addColumn("rolcanwrite", BOOLEAN, row -> row.role().canWrite())
-        .addColumn(
-            "rolconfig",
-            TEXT_ARRAY,
-            row ->
-                row.role().settings().isEmpty()
-                    ? null
-                    : row.role().settings().entrySet().stream().map(Object::toString).toList())
-        .addConstants("rolinherit", BOOLEAN, true)
-        .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
-        .addConstants("rolconnlimit", INTEGER, -1)
-        .addConstants("rolpassword", TEXT, "********")
-        .addConstants("rolvaliduntil", TIMESTAMPTZ, null);
-  }
-
-  private static List<RoleRow> listRoles(SystemContext context) {
-    Set<Long> usedOids = new HashSet<>();
-    List<RoleRow> rows =
-        new ArrayList<>(
-            List.of(
-                new RoleRow(
-                    WRITER_ROLE_OID,
-                    new Role(Role.WRITER_ROLE_NAME, false, false, true, null, Map.of()))));
-    for (Role role : Role.listAll(context.snapshot())) {
-      rows.add(
-          new RoleRow(
-              role.name().equals(Role.ADMINISTRATOR.name())
-                  ? ADMINISTRATOR_OID
-                  : CatalogRelation.allocateOid(role.name(), usedOids),
-              role));
-    }
-    return rows;
-  }
-
   private static VirtualTable<SessionStatus> createActivityTable() {
     return new VirtualTable<>(SCHEMA, "pg_stat_activity", PostgresTables::listSessions)
         .addConstants("datid", OID, 1)
@@ -311,10 +272,9 @@ final class PostgresTables {
   }
 
   private static List<SessionStatus> listSessions(SystemContext context) {
-    Predicate<String> isVisible = context.createUserFilter();
-    return context.sessions().listSessions(context.cluster().getStatus()).stream()
-        .filter(session -> isVisible.test(session.userName()))
-        .toList();
+    return context
+        .sessions()
+        .listSessions(context.cluster().getStatus(), context.getVisibleUserName());
   }
 
   private static VirtualTable<String> createCursorTable() {

@@ -3,7 +3,6 @@ package dev.convoy.server.system;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,26 +50,6 @@ public final class SchemaFormatter {
                 .map(SchemaFormatter::quoteName)
                 .collect(Collectors.joining(", ")),
             view.querySql());
-  }
-
-  static String formatCreateRole(Role role) {
-    String name = quoteName(role.name());
-    StringBuilder sql =
-        new StringBuilder(
-            "CREATE ROLE "
-                + name
-                + (role.canLogin() ? " LOGIN" : "")
-                + (role.isSuperuser() ? " SUPERUSER" : "")
-                + (role.password() == null
-                    ? ""
-                    : " PASSWORD " + quoteLiteral(role.password().toStoredForm()))
-                + (role.canWrite() ? " IN ROLE " + Role.WRITER_ROLE_NAME : ""));
-    role.settings()
-        .forEach(
-            (setting, value) ->
-                sql.append(
-                    "; ALTER ROLE %s SET %s = %s".formatted(name, setting, quoteLiteral(value))));
-    return sql.toString();
   }
 
   /** Returns the entries of the table's WITH clause. */

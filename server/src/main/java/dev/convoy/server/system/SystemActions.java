@@ -1,8 +1,8 @@
 package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -13,22 +13,19 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
     implements NodeActions.Handler {
   @Override
   public boolean runAction(String sessionKey, String action, int target) {
-    String userName =
+    Role role =
         sessions
             .findByKey(sessionKey)
             .orElseThrow(
                 () ->
                     SqlException.createUnsupported(
                         "calling " + action + " for the rows of a stored table"))
-            .getUserName();
-    boolean isSuperuser;
-    try (Snapshot snapshot = cluster.acquireSnapshot()) {
-      isSuperuser = Role.find(snapshot, userName).filter(Role::isSuperuser).isPresent();
-    }
+            .getLoginRole();
+    boolean isSuperuser = AccessCatalog.readLatest(cluster).getSessionRole(role).isSuperuser();
     return switch (action) {
       case "cancel_backend", "terminate_backend" ->
           sessions.signalSession(
-              target, action.equals("terminate_backend"), isSuperuser ? null : userName);
+              target, action.equals("terminate_backend"), isSuperuser ? null : role.name());
       case "remove_node" -> {
         if (!isSuperuser) {
           throw new SqlException(

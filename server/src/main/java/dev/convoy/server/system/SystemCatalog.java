@@ -1,9 +1,11 @@
 package dev.convoy.server.system;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.types.vector.Batch;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +18,11 @@ import java.util.stream.Stream;
 /** A snapshot's catalog, extended by the system tables. Their ids are negative. */
 public final class SystemCatalog implements Catalog {
   private static final List<VirtualTable<?>> TABLES =
-      Stream.concat(ConvoyTables.createTables().stream(), PostgresTables.createTables().stream())
+      Stream.of(
+              ConvoyTables.createTables(),
+              PostgresTables.createTables(),
+              AccessTables.createTables())
+          .flatMap(List::stream)
           .toList();
   private static final Map<List<String>, ViewDescriptor> VIEWS =
       SystemScripts.readViews().stream()
@@ -32,9 +38,12 @@ public final class SystemCatalog implements Catalog {
   private static final TableStatistics STATISTICS = new TableStatistics(100, List.of());
 
   private final Catalog userCatalog;
+  private final String temporarySchema;
 
-  public SystemCatalog(Catalog userCatalog) {
+  /** Of the temporary tables, only those in {@code temporarySchema} are visible. */
+  public SystemCatalog(Catalog userCatalog, String temporarySchema) {
     this.userCatalog = userCatalog;
+    this.temporarySchema = temporarySchema;
   }
 
   static List<ViewDescriptor> getSystemViews() {
@@ -53,9 +62,19 @@ public final class SystemCatalog implements Catalog {
   }
 
   @Override
+  public String resolveSchema(String name) {
+    return name.equals(QualifiedName.TEMPORARY_SCHEMA) ? temporarySchema : name;
+  }
+
+  private boolean isVisible(TableDescriptor table) {
+    return !TemporarySchema.isTemporary(table.schema()) || table.schema().equals(temporarySchema);
+  }
+
+  @Override
   public Optional<TableDescriptor> findTable(String schema, String name) {
     return userCatalog
-        .findTable(schema, name)
+        .findTable(resolveSchema(schema), name)
+        .filter(this::isVisible)
         .or(() -> Optional.ofNullable(DESCRIPTORS.get(List.of(schema, name))));
   }
 
@@ -68,7 +87,7 @@ public final class SystemCatalog implements Catalog {
 
   @Override
   public List<TableDescriptor> getTables() {
-    return userCatalog.getTables();
+    return userCatalog.getTables().stream().filter(this::isVisible).toList();
   }
 
   @Override

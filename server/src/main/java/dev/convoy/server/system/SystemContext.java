@@ -2,42 +2,40 @@ package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
-import dev.convoy.cluster.Transaction;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
-import dev.convoy.server.security.Role;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Settings;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the system tables and functions of one statement are computed from. */
 public record SystemContext(
     int nodeId,
     Cluster cluster,
-    Transaction transaction,
+    Authorizer authorizer,
     Snapshot snapshot,
     QueryLog queryLog,
     SessionRegistry sessions,
     SessionActivity session,
     StatementTrace trace,
     Settings settings) {
-  public static final String DATABASE_NAME = "convoy";
+  public static final String DATABASE_NAME = Securable.DATABASE.name();
 
-  /** Returns the current definition of the session's role. Raises 28000 if it has been dropped. */
-  public Role getRole() {
-    return Role.findLatest(transaction, session.getUserName())
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.INVALID_AUTHORIZATION,
-                    "role \"" + session.getUserName() + "\" does not exist"));
+  Catalog getCatalog() {
+    return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
   }
 
-  /** Returns the test of whether the session may see the statements of a user. */
-  Predicate<String> createUserFilter() {
-    return getRole().isSuperuser() ? _ -> true : session.getUserName()::equals;
+  AccessCatalog getAccessCatalog() {
+    return AccessCatalog.of(snapshot);
+  }
+
+  /** Returns the user whose statements the session may see, or null if it may see all. */
+  @Nullable String getVisibleUserName() {
+    return authorizer.isSuperuser() ? null : session.getUserName();
   }
 }

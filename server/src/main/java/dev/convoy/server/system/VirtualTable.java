@@ -17,7 +17,8 @@ final class VirtualTable<T> {
   private final String name;
   private final Function<SystemContext, List<T>> source;
   private final List<ColumnDescriptor> columns = new ArrayList<>();
-  private final List<Function<T, @Nullable Object>> getters = new ArrayList<>();
+  private final List<Function<SystemContext, Function<T, @Nullable Object>>> getterFactories =
+      new ArrayList<>();
 
   VirtualTable(String schema, String name, Function<SystemContext, List<T>> source) {
     this.schema = schema;
@@ -27,8 +28,16 @@ final class VirtualTable<T> {
 
   /** Adds a column. {@code getter} returns a boxed value, or an Integer for an integer type. */
   VirtualTable<T> addColumn(String columnName, SqlType type, Function<T, @Nullable Object> getter) {
+    return addContextColumn(columnName, type, _ -> getter);
+  }
+
+  /** Adds a column whose getter is created once for each read of the table. */
+  VirtualTable<T> addContextColumn(
+      String columnName,
+      SqlType type,
+      Function<SystemContext, Function<T, @Nullable Object>> getterFactory) {
     columns.add(new ColumnDescriptor(columnName, type, true, null));
-    getters.add(getter);
+    getterFactories.add(getterFactory);
     return this;
   }
 
@@ -56,6 +65,8 @@ final class VirtualTable<T> {
 
   Batch readRows(SystemContext context) {
     BatchBuilder rows = new BatchBuilder(columns.stream().map(ColumnDescriptor::type).toList());
+    List<Function<T, @Nullable Object>> getters =
+        getterFactories.stream().map(factory -> factory.apply(context)).toList();
     for (T object : source.apply(context)) {
       rows.appendValues(getters.stream().map(getter -> box(getter.apply(object))).toList());
     }

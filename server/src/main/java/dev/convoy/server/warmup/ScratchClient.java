@@ -31,7 +31,7 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
     session =
         new Session(
             node,
-            node.sessions().register(Role.ADMINISTRATOR.name(), "", () -> {}),
+            node.sessions().register(Role.ADMINISTRATOR, "", () -> {}),
             Settings.DEFAULTS,
             this);
   }

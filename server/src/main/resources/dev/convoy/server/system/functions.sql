@@ -10,7 +10,7 @@ CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
 CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
-CREATE FUNCTION pg_my_temp_schema() RETURN 0::oid;
+CREATE FUNCTION pg_my_temp_schema() RETURN 13002::oid;
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURN false;
 CREATE FUNCTION pg_encoding_to_char(integer) RETURN 'UTF8'::text;
 CREATE FUNCTION pg_client_encoding() RETURN 'UTF8'::text;
@@ -19,8 +19,9 @@ CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::text;
 -- Object names. An unquoted name is folded to lower case.
 CREATE FUNCTION convoy_fold_name(text) RETURN CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END;
 CREATE FUNCTION to_regclass(text) RETURN
-  (SELECT max(c.oid) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200) THEN c.relname END));
+  (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+   WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200, 13002) THEN c.relname END)
+   ORDER BY n.oid <> 13002, n.oid LIMIT 1);
 CREATE FUNCTION regclassin(text) RETURN CASE WHEN $1 ~ '^[0-9]+$' THEN nullif($1, '')::oid
   ELSE convoy_require(to_regclass($1), 'UNDEFINED_TABLE', 'relation "' || $1 || '" does not exist') END;
 CREATE FUNCTION regclassout(oid) RETURN (SELECT max(quote_ident(relname)) FROM pg_catalog.pg_class WHERE oid = $1);
@@ -36,7 +37,7 @@ CREATE FUNCTION regprocin(text) RETURN replace($1, 'pg_catalog.', '');
 CREATE FUNCTION regroleout(oid) RETURN pg_get_userbyid($1);
 CREATE FUNCTION pg_get_userbyid(oid) RETURN (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid = $1);
 CREATE FUNCTION pg_table_is_visible(oid) RETURN
-  (SELECT bool_or(relnamespace IN (11, 2200)) FROM pg_catalog.pg_class WHERE oid = $1);
+  (SELECT bool_or(relnamespace IN (11, 2200, 13002)) FROM pg_catalog.pg_class WHERE oid = $1);
 CREATE FUNCTION pg_type_is_visible(oid) RETURN true;
 CREATE FUNCTION pg_function_is_visible(oid) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN true;
@@ -82,12 +83,28 @@ CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
   WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0)::text || ' GB'
   ELSE round($1 / 1099511627776.0)::text || ' TB' END;
 
--- Privileges are the same for all objects. An object may be given by name or by OID.
-CREATE FUNCTION has_table_privilege(text, text, text) RETURN $3 ~* 'select|usage|connect'
-  OR (SELECT bool_or(rolsuper OR rolcanwrite) FROM pg_catalog.pg_roles WHERE rolname = $1);
+-- Privileges. A table may be given by name or by OID. The arguments of the first are a role, an object's kind and name, and privileges.
+CREATE FUNCTION convoy_has_privilege(text, text, text, text) RETURN convoy_is_superuser($1)
+  OR EXISTS (SELECT FROM convoy.privileges p JOIN convoy.role_memberships m ON m.role_name = p.grantee_name
+    WHERE m.member_name = $1 AND p.object_kind = $2 AND p.object_name = $3
+      AND $4 ~* replace(array_to_string(p.privileges, '|'), 'TEMPORARY', 'TEMP'));
+CREATE FUNCTION convoy_is_superuser(text) RETURN EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolsuper);
+CREATE FUNCTION has_table_privilege(text, text, text) RETURN
+  (SELECT bool_or(CASE c.relnamespace WHEN 2200 THEN convoy_has_privilege($1, 'relation', c.relname, $3)
+     WHEN 13002 THEN $1 = current_user ELSE $3 ~* 'select' END)
+   FROM pg_catalog.pg_class c WHERE c.oid = regclassin($2));
 CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
 CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_table_privilege($1, $2);
 CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN has_table_privilege($1, $2, $3);
-CREATE FUNCTION has_schema_privilege(text, text) RETURN has_table_privilege($1, $2);
-CREATE FUNCTION has_schema_privilege(text, text, text) RETURN has_table_privilege($1, $2, $3);
-CREATE FUNCTION has_database_privilege(text, text) RETURN has_table_privilege($1, $2);
+CREATE FUNCTION has_schema_privilege(text, text, text) RETURN
+  CASE WHEN $2 IN ('public', '2200') THEN convoy_has_privilege($1, 'schema', 'public', $3) ELSE $3 ~* 'usage' END;
+CREATE FUNCTION has_schema_privilege(text, text) RETURN has_schema_privilege(current_user, $1, $2);
+CREATE FUNCTION has_database_privilege(text, text, text) RETURN convoy_has_privilege($1, 'database', 'convoy', $3);
+CREATE FUNCTION has_database_privilege(text, text) RETURN has_database_privilege(current_user, $1, $2);
+CREATE FUNCTION pg_has_role(text, text, text) RETURN convoy_is_superuser($1)
+  OR EXISTS (SELECT FROM convoy.role_memberships m JOIN pg_catalog.pg_roles r ON r.rolname = m.role_name
+    WHERE m.member_name = $1 AND $2 IN (r.rolname, r.oid::text));
+CREATE FUNCTION pg_has_role(text, text) RETURN pg_has_role(current_user, $1, $2);
+
+-- Connection pools call this. No session has an advisory lock.
+CREATE FUNCTION pg_advisory_unlock_all() RETURN ''::text;

@@ -2,7 +2,8 @@
 
 CREATE VIEW pg_catalog.pg_namespace AS
 SELECT oid::oid, nspname, 10::oid AS nspowner, NULL::text[] AS nspacl
-FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'convoy')) AS n (oid, nspname);
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'convoy'), (13002, 'pg_temp'))
+  AS n (oid, nspname);
 
 CREATE VIEW pg_catalog.pg_database AS
 SELECT 1::oid AS oid, current_database() AS datname, 10::oid AS datdba, 6 AS encoding, 'c' AS datlocprovider,
@@ -34,8 +35,10 @@ SELECT c.oid, c.relname AS conname, c.relnamespace AS connamespace, 'p' AS conty
 FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid;
 
 CREATE VIEW pg_catalog.pg_auth_members AS
-SELECT 6182::oid AS roleid, oid AS member, 10::oid AS grantor, false AS admin_option
-FROM pg_catalog.pg_roles WHERE rolcanwrite AND NOT rolsuper AND oid <> 6182;
+SELECT g.oid AS roleid, r.oid AS member, 10::oid AS grantor, false AS admin_option
+FROM convoy.role_memberships m JOIN pg_catalog.pg_roles g ON g.rolname = m.role_name
+  JOIN pg_catalog.pg_roles r ON r.rolname = m.member_name
+WHERE m.is_direct;
 
 CREATE VIEW pg_catalog.pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS usesuper, false AS userepl,
@@ -43,12 +46,12 @@ SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, rolsuper AS us
 FROM pg_catalog.pg_roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT n.nspname AS schemaname, c.relname AS tablename, 'convoy' AS tableowner, NULL::text AS tablespace,
+SELECT n.nspname AS schemaname, c.relname AS tablename, pg_get_userbyid(c.relowner) AS tableowner, NULL::text AS tablespace,
   c.relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT n.nspname AS schemaname, c.relname AS viewname, 'convoy' AS viewowner, c.reldefinition AS definition
+SELECT n.nspname AS schemaname, c.relname AS viewname, pg_get_userbyid(c.relowner) AS viewowner, c.reldefinition AS definition
 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
@@ -65,13 +68,14 @@ SELECT word, 'R' AS catcode, 'reserved' AS catdesc
 FROM unnest('{analyse,analyze,do,ilike,isnull,limit,notnull,offset,returning}'::text[]) AS word;
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy' AS schema_owner FROM pg_catalog.pg_namespace;
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'convoy' AS schema_owner FROM pg_catalog.pg_namespace
+WHERE nspname <> 'pg_temp';
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
-  CASE c.relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
+  CASE WHEN c.relpersistence = 't' THEN 'LOCAL TEMPORARY' WHEN c.relkind = 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
   CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind <> 'i';
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relkind <> 'i' AND c.relisaccessible;
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
@@ -95,7 +99,18 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   NULL::text AS generation_expression, CASE c.relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
 FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
   JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
-WHERE c.relkind <> 'i';
+WHERE c.relkind <> 'i' AND c.relisaccessible;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT p.owner_name AS grantor, CASE p.grantee_name WHEN 'public' THEN 'PUBLIC' ELSE p.grantee_name END AS grantee,
+  current_database() AS table_catalog, 'public' AS table_schema, p.object_name AS table_name,
+  unnest(p.privileges) AS privilege_type, CASE WHEN p.grantee_name = p.owner_name THEN 'YES' ELSE 'NO' END AS is_grantable,
+  'NO' AS with_hierarchy
+FROM convoy.privileges p
+WHERE p.object_kind = 'relation' AND p.grantee_name NOT IN ('pg_read_all_data', 'pg_write_all_data', 'convoy_own_all_tables');
+
+CREATE VIEW information_schema.role_table_grants AS
+SELECT * FROM information_schema.table_privileges;
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, schemaname AS constraint_schema, indexname AS constraint_name,

@@ -1,0 +1,24 @@
+package dev.convoy.cli.transfer;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Gives the roles of a backup that predates table privileges the access that they had. */
+final class RoleUpgrade {
+  /** Later backups have INHERIT after the name. */
+  private static final Pattern OLD_DEFINITION =
+      Pattern.compile(
+          "CREATE ROLE ((?:\"[^\"]*\")++)(?: LOGIN)?(?: SUPERUSER)?(?: PASSWORD '[^']*')?( IN ROLE pg_write_all_data)?(?:;|$)");
+
+  private RoleUpgrade() {}
+
+  static String upgradeDefinition(String sql) {
+    Matcher matcher = OLD_DEFINITION.matcher(sql);
+    if (!matcher.lookingAt()) {
+      return sql;
+    }
+    return "%s; GRANT pg_read_all_data%s TO %s"
+        .formatted(
+            sql, matcher.group(2) == null ? "" : ", convoy_own_all_tables", matcher.group(1));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.optimizer.binder.ReadListener;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.Term;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.Privilege;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.SqlException;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises 42501 for a statement that the session's role may not run. A session has every privilege
+ * on its temporary tables.
+ */
+record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindable statement)
+    implements ReadListener {
+  private static final Set<String> OPEN_SCHEMAS =
+      Set.of("public", "pg_catalog", "information_schema", "convoy");
+
+  @Override
+  public void handleRead(String schema, String name, @Nullable ViewDescriptor enclosingView) {
+    checkSchema(schema);
+    if (statement instanceof Statement.CreateView) {
+      // The privileges of the view's owner are checked when the view is read.
+      if (TemporarySchema.isTemporary(schema)) {
+        throw SqlException.createUnsupported("a view of the temporary table \"" + name + "\"");
+      }
+    } else if (schema.equals(Securable.SCHEMA.name())) {
+      if (enclosingView == null) {
+        checkRelation(name, Privilege.SELECT);
+      } else {
+        authorizer
+            .forViewOwner(enclosingView.name())
+            .checkPrivilege(Securable.ofRelation(name), Privilege.SELECT);
+      }
+    }
+  }
+
+  /** Checks what {@code bound} changes. */
+  void checkChanges(BoundStatement bound) {
+    switch (bound) {
+      case BoundQuery _, BoundStatement.CopyTo _, BoundStatement.Skipped _ -> {}
+      case BoundStatement.Write write ->
+          listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
+      case BoundStatement.CopyFrom copy -> checkTable(copy.table(), Privilege.INSERT);
+      case BoundStatement.Truncate truncate ->
+          truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
+      case BoundStatement.Analyze analyze ->
+          analyze.tables().forEach(table -> checkTable(table, Privilege.INSERT));
+      case BoundStatement.CreateTable create when !OwnershipWriter.isPermanent(create.table()) ->
+          authorizer.checkPrivilege(Securable.DATABASE, Privilege.TEMPORARY);
+      case BoundStatement.CreateView create
+          when create.orReplace()
+              && catalog.findView(create.view().schema(), create.view().name()).isPresent() ->
+          authorizer.checkOwner(Securable.ofRelation(create.view().name()));
+      case BoundStatement.CreateTable _, BoundStatement.CreateView _ ->
+          authorizer.checkPrivilege(Securable.SCHEMA, Privilege.CREATE);
+      case BoundStatement.AlterTable alter -> checkOwner(alter.oldTable());
+      case BoundStatement.Drop drop -> checkDrop(drop);
+    }
+  }
+
+  /** The views that CASCADE reaches may belong to other roles. */
+  private void checkDrop(BoundStatement.Drop bound) {
+    bound.tables().forEach(this::checkOwner);
+    if (statement instanceof Statement.Drop drop && drop.isView()) {
+      bound.views().stream()
+          .map(ViewDescriptor::name)
+          .filter(viewName -> drop.names().stream().anyMatch(name -> name.name().equals(viewName)))
+          .forEach(viewName -> authorizer.checkOwner(Securable.ofRelation(viewName)));
+    }
+  }
+
+  /** A write also needs SELECT if it has a clause that can refer to the columns of its target. */
+  private Set<Privilege> listWritePrivileges() {
+    return switch (statement) {
+      case Statement.Insert insert
+          when insert.onConflict() != null && !insert.onConflict().assignments().isEmpty() ->
+          EnumSet.of(Privilege.INSERT, Privilege.UPDATE, Privilege.SELECT);
+      case Statement.Insert insert -> addSelectIf(Privilege.INSERT, !insert.returning().isEmpty());
+      case Statement.Update update ->
+          addSelectIf(
+              Privilege.UPDATE,
+              update.where() != null
+                  || !update.returning().isEmpty()
+                  || !update.assignments().stream()
+                      .map(Statement.SetClause::value)
+                      .allMatch(PrivilegeChecker::isConstant));
+      case Statement.Delete delete ->
+          addSelectIf(Privilege.DELETE, delete.where() != null || !delete.returning().isEmpty());
+      default -> throw new IllegalArgumentException("not a write: " + statement.getClass());
+    };
+  }
+
+  private static boolean isConstant(Term value) {
+    return switch (value) {
+      case Term.NumberLiteral _,
+          Term.StringLiteral _,
+          Term.BooleanLiteral _,
+          Term.NullLiteral _,
+          Term.DefaultValue _,
+          Term.Parameter _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  private static Set<Privilege> addSelectIf(Privilege privilege, boolean readsTarget) {
+    return readsTarget ? EnumSet.of(privilege, Privilege.SELECT) : EnumSet.of(privilege);
+  }
+
+  private void checkSchema(String schema) {
+    if (!OPEN_SCHEMAS.contains(schema) && !TemporarySchema.isTemporary(schema)) {
+      authorizer.checkSuperuser("use the schema " + schema);
+    }
+  }
+
+  private void checkOwner(TableDescriptor table) {
+    checkSchema(table.schema());
+    if (OwnershipWriter.isPermanent(table)) {
+      authorizer.checkOwner(Securable.ofRelation(table.name()));
+    }
+  }
+
+  private void checkTable(TableDescriptor table, Privilege privilege) {
+    checkSchema(table.schema());
+    if (OwnershipWriter.isPermanent(table)) {
+      checkRelation(table.name(), privilege);
+    }
+  }
+
+  private void checkRelation(String name, Privilege privilege) {
+    authorizer.checkPrivilege(Securable.SCHEMA, Privilege.USAGE);
+    authorizer.checkPrivilege(Securable.ofRelation(name), privilege);
+  }
+}

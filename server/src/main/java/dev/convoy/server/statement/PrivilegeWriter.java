@@ -1,0 +1,191 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.syntax.GrantTarget;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.AccessControlList;
+import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.Privilege;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Runs the statements that change owners and privileges. */
+record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames names) {
+  void grantPrivileges(Statement.Grant grant) {
+    List<String> granteeNames = grant.grantees().stream().map(names::getGranteeName).toList();
+    AccessCatalog catalog = store.readCatalog();
+    for (Securable object : listObjects(grant.target())) {
+      context.session().getCanceller().checkCancellation();
+      Set<Privilege> privileges = getPrivileges(grant.privileges(), object);
+      context.authorizer().checkOwner(object);
+      AccessControlList list = catalog.getList(object);
+      for (String granteeName : granteeNames) {
+        list = list.withChange(granteeName, privileges, grant.isRevoke());
+      }
+      store.putList(object, list);
+    }
+  }
+
+  void alterOwner(Statement.AlterOwner alter) {
+    if (alter.ifExists() && findSchema(alter.relation()).isEmpty()) {
+      context.sendNotice("relation \"" + alter.relation() + "\" does not exist, skipping");
+      return;
+    }
+    Securable relation = getRelation(alter.relation());
+    context.authorizer().checkOwner(relation);
+    changeOwner(List.of(relation), alter.owner());
+  }
+
+  void reassignOwned(Statement.ReassignOwned reassign) {
+    changeOwner(listOwnedRelations(reassign.roles()), reassign.newOwner());
+  }
+
+  /** Drops the relations of the roles, and revokes their privileges. */
+  void dropOwned(Statement.DropOwned drop) {
+    List<Securable> owned = listOwnedRelations(drop.roles());
+    for (String role : drop.roles()) {
+      String roleName = getOwnRoleName(role);
+      AccessCatalog catalog = store.readCatalog();
+      for (Securable object : catalog.listObjects(context.snapshot().getCatalog())) {
+        if (catalog.getList(object).grants().containsKey(roleName)) {
+          context.authorizer().checkOwner(object);
+          store.putList(object, catalog.getList(object).withoutGrantee(roleName));
+        }
+      }
+    }
+    BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
+    var _ = new SchemaWriter(context).dropRelations(bound);
+    new OwnershipWriter(context).recordChange(bound);
+  }
+
+  private BoundStatement.Drop bindDrop(List<Securable> relations, boolean isCascade) {
+    Set<String> relationNames = relations.stream().map(Securable::name).collect(Collectors.toSet());
+    Catalog catalog = context.snapshot().getCatalog();
+    List<ViewDescriptor> views = new ArrayList<>();
+    for (ViewDescriptor view : catalog.getViews()) {
+      boolean isOwned = relationNames.contains(view.name());
+      if (isOwned || !Collections.disjoint(view.dependencies(), relationNames)) {
+        if (!isOwned && !isCascade) {
+          throw new SqlException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "view "
+                  + view.name()
+                  + " of another role depends on the objects; use CASCADE to drop it too");
+        }
+        views.add(view);
+      }
+    }
+    List<TableDescriptor> tables =
+        relations.stream()
+            .flatMap(
+                relation -> catalog.findTable(Securable.SCHEMA.name(), relation.name()).stream())
+            .toList();
+    return new BoundStatement.Drop(tables, views, "DROP OWNED", List.of());
+  }
+
+  private void changeOwner(List<Securable> relations, String owner) {
+    String ownerName = getOwnRoleName(owner);
+    store.requireUnchangedRole(ownerName);
+    AccessCatalog catalog = store.readCatalog();
+    relations.forEach(
+        relation -> store.putList(relation, catalog.getList(relation).withOwner(ownerName)));
+  }
+
+  private List<Securable> listOwnedRelations(List<String> roles) {
+    List<String> roleNames = roles.stream().map(this::getOwnRoleName).toList();
+    AccessCatalog catalog = store.readCatalog();
+    return Securable.listRelations(context.snapshot().getCatalog()).stream()
+        .filter(relation -> roleNames.contains(catalog.getList(relation).ownerName()))
+        .toList();
+  }
+
+  /** Raises 42501 unless the current user has the privileges of the role {@code name}. */
+  private String getOwnRoleName(String name) {
+    String roleName = names.getRole(name).name();
+    if (!context.authorizer().isMemberOf(roleName)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "must be member of role \"" + roleName + "\"");
+    }
+    return roleName;
+  }
+
+  private List<Securable> listObjects(GrantTarget target) {
+    return switch (target) {
+      case GrantTarget.Relations(List<QualifiedName> relations) ->
+          relations.stream().map(this::getRelation).toList();
+      case GrantTarget.AllRelations(List<String> schemas) -> {
+        schemas.forEach(PrivilegeWriter::checkSchemaName);
+        yield Securable.listRelations(context.snapshot().getCatalog());
+      }
+      case GrantTarget.FutureRelations(List<String> owners, List<String> schemas) -> {
+        schemas.forEach(PrivilegeWriter::checkSchemaName);
+        yield owners.stream().map(this::getOwnRoleName).map(Securable::ofFutureRelations).toList();
+      }
+      case GrantTarget.Schemas(List<String> schemas) -> {
+        schemas.forEach(PrivilegeWriter::checkSchemaName);
+        yield List.of(Securable.SCHEMA);
+      }
+      case GrantTarget.Databases(List<String> databases) -> {
+        databases.forEach(Securable::checkDatabaseName);
+        yield List.of(Securable.DATABASE);
+      }
+    };
+  }
+
+  private Securable getRelation(QualifiedName name) {
+    checkSchemaName(
+        findSchema(name)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")));
+    return Securable.ofRelation(name.name());
+  }
+
+  private Optional<String> findSchema(QualifiedName name) {
+    Catalog catalog = context.getCatalog();
+    return (name.schema() == null
+            ? Stream.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", Securable.SCHEMA.name())
+            : Stream.of(name.schema()))
+        .filter(
+            schema ->
+                catalog.findTable(schema, name.name()).isPresent()
+                    || catalog.findView(schema, name.name()).isPresent())
+        .findFirst();
+  }
+
+  private static void checkSchemaName(String name) {
+    if (name.matches("pg_catalog|pg_temp|information_schema|convoy")) {
+      throw SqlException.createUnsupported("changing privileges or owners in schema " + name);
+    }
+    if (!name.equals(Securable.SCHEMA.name())) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+    }
+  }
+
+  private static Set<Privilege> getPrivileges(List<String> privilegeNames, Securable object) {
+    Set<Privilege> valid = object.kind().getPrivileges();
+    Set<Privilege> privileges =
+        privilegeNames.stream().map(Privilege::getByName).collect(Collectors.toSet());
+    if (!valid.containsAll(privileges)) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION,
+          "invalid privilege type for " + object + "; expected one of " + valid);
+    }
+    return privileges.isEmpty() ? valid : privileges;
+  }
+}

@@ -1,0 +1,51 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.PredefinedRole;
+import dev.convoy.server.security.Role;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+
+/**
+ * Resolves the role names of a statement. Each method raises 42704 for a name that it does not
+ * accept.
+ */
+record RoleNames(AccessStore store, String currentUserName) {
+  boolean isCurrentUser(String name) {
+    return resolveName(name).equals(currentUserName);
+  }
+
+  /** Returns a role that is not predefined. */
+  Role getRole(String name) {
+    if (PredefinedRole.findByName(name).isPresent()) {
+      throw SqlException.createUnsupported("this use of the predefined role " + name);
+    }
+    return store.readCatalog().findRole(resolveName(name)).orElseThrow(() -> createFailure(name));
+  }
+
+  /** Returns the name of any role, or PUBLIC. */
+  String getGranteeName(String name) {
+    if (!store.readCatalog().isGrantee(resolveName(name))) {
+      throw createFailure(name);
+    }
+    store.requireUnchangedRole(resolveName(name));
+    return resolveName(name);
+  }
+
+  /** Returns the name of any role. */
+  String getGroupName(String name) {
+    if (name.equals(Role.PUBLIC_NAME)) {
+      throw createFailure(name);
+    }
+    return getGranteeName(name);
+  }
+
+  private String resolveName(String name) {
+    return name.equals(Statement.AccessControl.CURRENT_USER) ? currentUserName : name;
+  }
+
+  private static SqlException createFailure(String name) {
+    return new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist");
+  }
+}

@@ -1,0 +1,140 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.server.system.SchemaFormatter.quoteLiteral;
+import static dev.convoy.server.system.SchemaFormatter.quoteName;
+
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.AccessControlList;
+import dev.convoy.server.security.Privilege;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.function.EvaluationContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Formats roles, owners, privileges and default settings as SQL. */
+record AccessFormatter(AccessCatalog catalog) {
+  /** Receives the statements that define one object. */
+  interface Sink {
+    void addDefinition(String kind, String name, String sql);
+  }
+
+  /** Emits the definitions in an order in which they can be run once {@code relations} exist. */
+  void formatAll(Catalog relations, Sink sink) {
+    Map<Role, Integer> inheritedCounts = new LinkedHashMap<>();
+    // The administrator's password belongs to the cluster, not to its data.
+    catalog.listRoles().stream()
+        .filter(role -> !role.isAdministrator())
+        .forEach(role -> inheritedCounts.put(role, catalog.listInheritedNames(role.name()).size()));
+    // A group inherits from fewer roles than its members do.
+    inheritedCounts.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .forEachOrdered(role -> addStatements("role", role.name(), formatRole(role), sink));
+    for (Securable object : catalog.listObjects(relations)) {
+      boolean isRelation = object.kind() == Securable.Kind.RELATION;
+      addStatements(
+          isRelation ? "privileges" : "configuration",
+          isRelation ? object.name() : object.toString(),
+          formatList(object),
+          sink);
+    }
+    addStatements(
+        "configuration", "settings", formatSettings("ALL", catalog.getDefaultSettings()), sink);
+  }
+
+  private static void addStatements(String kind, String name, List<String> statements, Sink sink) {
+    if (!statements.isEmpty()) {
+      sink.addDefinition(kind, name, String.join("; ", statements));
+    }
+  }
+
+  private List<String> formatRole(Role role) {
+    String name = quoteName(role.name());
+    String groups =
+        role.groupNames().stream()
+            .filter(catalog::isGrantee)
+            .map(SchemaFormatter::quoteName)
+            .collect(Collectors.joining(", "));
+    List<String> statements = new ArrayList<>();
+    // By INHERIT, restore tells this from a definition that predates table privileges.
+    statements.add(
+        "CREATE ROLE "
+            + name
+            + " INHERIT"
+            + (role.canLogin() ? " LOGIN" : "")
+            + (role.isSuperuser() ? " SUPERUSER" : "")
+            + (role.password() == null
+                ? ""
+                : " PASSWORD " + quoteLiteral(role.password().toStoredForm()))
+            + (role.connectionLimit() < 0 ? "" : " CONNECTION LIMIT " + role.connectionLimit())
+            + (role.validUntil() == null
+                ? ""
+                : " VALID UNTIL "
+                    + quoteLiteral(
+                        TextFormat.format(
+                            SqlType.TIMESTAMPTZ, role.validUntil(), EvaluationContext.DEFAULT)))
+            + (groups.isEmpty() ? "" : " IN ROLE " + groups));
+    statements.addAll(formatSettings(name, role.ownSettings()));
+    statements.addAll(formatSettings(name, role.settings()));
+    return statements;
+  }
+
+  private static List<String> formatSettings(String quotedRole, Map<String, String> settings) {
+    return settings.entrySet().stream()
+        .map(
+            setting ->
+                "ALTER ROLE %s SET %s = %s"
+                    .formatted(quotedRole, setting.getKey(), quoteLiteral(setting.getValue())))
+        .toList();
+  }
+
+  private List<String> formatList(Securable object) {
+    AccessControlList list = catalog.getList(object);
+    AccessControlList initial = AccessControlList.createDefault(object);
+    String name = quoteName(object.name());
+    List<String> statements = new ArrayList<>();
+    if (!list.ownerName().equals(initial.ownerName()) && catalog.isGrantee(list.ownerName())) {
+      statements.add("ALTER TABLE " + name + " OWNER TO " + quoteName(list.ownerName()));
+    }
+    if (list.grants().equals(initial.grants()) || !catalog.isGrantee(list.ownerName())) {
+      return statements;
+    }
+    String prefix =
+        object.kind() == Securable.Kind.FUTURE_RELATIONS
+            ? "ALTER DEFAULT PRIVILEGES FOR ROLE " + name + " "
+            : "";
+    String target =
+        switch (object.kind()) {
+          case RELATION -> name;
+          case FUTURE_RELATIONS -> "TABLES";
+          case SCHEMA, DATABASE -> object.kind() + " " + name;
+        };
+    if (!initial.grants().isEmpty()) {
+      statements.add("REVOKE ALL ON " + target + " FROM PUBLIC");
+    }
+    list.grants()
+        .forEach(
+            (grantee, privileges) -> {
+              if (catalog.isGrantee(grantee)) {
+                statements.add(
+                    "%sGRANT %s ON %s TO %s"
+                        .formatted(
+                            prefix,
+                            privileges.stream()
+                                .sorted()
+                                .map(Privilege::name)
+                                .collect(Collectors.joining(", ")),
+                            target,
+                            quoteName(grantee)));
+              }
+            });
+    return statements;
+  }
+}

@@ -1,0 +1,192 @@
+package dev.convoy.server.system;
+
+import static dev.convoy.types.SqlType.BIGINT;
+import static dev.convoy.types.SqlType.BOOLEAN;
+import static dev.convoy.types.SqlType.INTEGER;
+import static dev.convoy.types.SqlType.TEXT;
+import static dev.convoy.types.SqlType.TIMESTAMPTZ;
+
+import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.AccessControlList;
+import dev.convoy.server.security.PredefinedRole;
+import dev.convoy.server.security.Privilege;
+import dev.convoy.server.security.Role;
+import dev.convoy.server.security.Securable;
+import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The system tables and columns about roles, owners and privileges. */
+final class AccessTables {
+  /** Also appears in the SQL scripts. */
+  static final int ADMINISTRATOR_OID = 10;
+
+  private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
+
+  private record RoleRow(long oid, Role role) {}
+
+  private record Membership(Role member, String roleName) {}
+
+  private record Grant(
+      Securable object, String ownerName, String granteeName, Set<Privilege> privileges) {}
+
+  private AccessTables() {}
+
+  static List<VirtualTable<?>> createTables() {
+    return List.of(
+        new VirtualTable<>("pg_catalog", "pg_roles", AccessTables::listRoles)
+            .addColumn("oid", BIGINT, RoleRow::oid)
+            .addColumn("rolname", TEXT, row -> row.role().name())
+            .addColumn("rolsuper", BOOLEAN, row -> row.role().isSuperuser())
+            .addColumn("rolcanlogin", BOOLEAN, row -> row.role().canLogin())
+            .addColumn("rolconfig", TEXT_ARRAY, row -> listSettings(row.role()))
+            .addColumn("rolconnlimit", INTEGER, row -> row.role().connectionLimit())
+            .addColumn("rolvaliduntil", TIMESTAMPTZ, row -> row.role().validUntil())
+            .addConstants("rolinherit", BOOLEAN, true)
+            .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
+            .addConstants("rolpassword", TEXT, "********"),
+        new VirtualTable<>("convoy", "role_memberships", AccessTables::listMemberships)
+            .addColumn("member_name", TEXT, row -> row.member().name())
+            .addColumn("role_name", TEXT, Membership::roleName)
+            .addColumn(
+                "is_direct", BOOLEAN, row -> row.member().groupNames().contains(row.roleName())),
+        new VirtualTable<>("convoy", "privileges", AccessTables::listGrants)
+            .addColumn(
+                "object_kind", TEXT, grant -> grant.object().kind().name().toLowerCase(Locale.ROOT))
+            .addColumn("object_name", TEXT, grant -> grant.object().name())
+            .addColumn("owner_name", TEXT, Grant::ownerName)
+            .addColumn("grantee_name", TEXT, Grant::granteeName)
+            .addColumn(
+                "privileges",
+                TEXT_ARRAY,
+                grant -> grant.privileges().stream().sorted().map(Privilege::name).toList()));
+  }
+
+  /** Returns the getter of {@code pg_class.relowner}. */
+  static Function<CatalogRelation, @Nullable Object> createOwnerGetter(SystemContext context) {
+    AccessCatalog catalog = context.getAccessCatalog();
+    Map<String, Long> oids =
+        listRoles(context).stream()
+            .collect(Collectors.toMap(row -> row.role().name(), RoleRow::oid));
+    return relation ->
+        oids.get(
+            TemporarySchema.isTemporary(relation.schema())
+                ? context.session().getUserName()
+                : relation
+                    .findSecurable()
+                    .map(catalog::getList)
+                    .map(AccessControlList::ownerName)
+                    .orElse(Role.ADMINISTRATOR.name()));
+  }
+
+  /**
+   * Returns the getter of {@code pg_class.relacl}, which is NULL if only the owner has privileges.
+   */
+  static Function<CatalogRelation, @Nullable Object> createListGetter(SystemContext context) {
+    AccessCatalog catalog = context.getAccessCatalog();
+    return relation ->
+        relation
+            .findSecurable()
+            .filter(
+                object ->
+                    !relation.kind().equals("i") && !catalog.getList(object).grants().isEmpty())
+            .map(
+                object ->
+                    listExplicitGrants(catalog, object).map(AccessTables::formatItem).toList())
+            .orElse(null);
+  }
+
+  /** Returns the test of whether the session has any privilege on a relation. */
+  static Function<CatalogRelation, @Nullable Object> createAccessibilityGetter(
+      SystemContext context) {
+    return relation ->
+        relation
+            .findSecurable()
+            .map(
+                object ->
+                    object.kind().getPrivileges().stream()
+                        .anyMatch(
+                            privilege -> context.authorizer().hasPrivilege(object, privilege)))
+            .orElse(true);
+  }
+
+  private static String formatItem(Grant grant) {
+    return (grant.granteeName().equals(Role.PUBLIC_NAME) ? "" : grant.granteeName())
+        + grant.privileges().stream()
+            .sorted()
+            .map(Privilege::getLetter)
+            .collect(Collectors.joining("", "=", "/"))
+        + grant.ownerName();
+  }
+
+  private static @Nullable List<String> listSettings(Role role) {
+    Map<String, String> settings = new TreeMap<>(role.settings());
+    settings.putAll(role.ownSettings());
+    return settings.isEmpty() ? null : settings.entrySet().stream().map(Object::toString).toList();
+  }
+
+  private static List<RoleRow> listRoles(SystemContext context) {
+    Set<Long> usedOids = new HashSet<>();
+    return Stream.concat(
+            Arrays.stream(PredefinedRole.values())
+                .map(role -> new RoleRow(role.getOid(), Role.create(role.getRoleName(), 0))),
+            context.getAccessCatalog().listRoles().stream()
+                .map(
+                    role ->
+                        new RoleRow(
+                            role.isAdministrator()
+                                ? ADMINISTRATOR_OID
+                                : CatalogRelation.allocateOid(role.name(), usedOids),
+                            role)))
+        .toList();
+  }
+
+  private static List<Membership> listMemberships(SystemContext context) {
+    AccessCatalog catalog = context.getAccessCatalog();
+    return catalog.listRoles().stream()
+        .flatMap(
+            member ->
+                catalog.listInheritedNames(member.name()).stream()
+                    .map(name -> new Membership(member, name)))
+        .toList();
+  }
+
+  private static List<Grant> listGrants(SystemContext context) {
+    AccessCatalog catalog = context.getAccessCatalog();
+    List<Grant> grants = new ArrayList<>();
+    for (Securable object : catalog.listObjects(context.snapshot().getCatalog())) {
+      listExplicitGrants(catalog, object).forEach(grants::add);
+      String ownerName = catalog.getList(object).ownerName();
+      Arrays.stream(PredefinedRole.values())
+          .map(
+              role ->
+                  new Grant(
+                      object, ownerName, role.getRoleName(), role.getPrivileges(object.kind())))
+          .filter(grant -> !grant.privileges().isEmpty())
+          .forEach(grants::add);
+    }
+    return grants;
+  }
+
+  /** Returns the privileges of the owner and of the grantees. */
+  private static Stream<Grant> listExplicitGrants(AccessCatalog catalog, Securable object) {
+    AccessControlList list = catalog.getList(object);
+    Map<String, Set<Privilege>> privileges =
+        new LinkedHashMap<>(Map.of(list.ownerName(), object.kind().getPrivileges()));
+    list.grants().forEach(privileges::putIfAbsent);
+    return privileges.entrySet().stream()
+        .map(entry -> new Grant(object, list.ownerName(), entry.getKey(), entry.getValue()));
+  }
+}

@@ -1,0 +1,31 @@
+package dev.convoy.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RoleCodecTest {
+  @Test
+  void keepsTheAccessOfRolesInFormat1() {
+    Role reader = RoleCodec.decodeRole("AZb0JgABBm9sZAEAAAABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
+    assertThat(reader)
+        .isEqualTo(
+            new Role(
+                "old",
+                0,
+                true,
+                false,
+                null,
+                Set.of("pg_read_all_data"),
+                -1,
+                null,
+                Map.of("statement_timeout", "5s"),
+                Map.of()));
+    Role writer = RoleCodec.decodeRole("AZb0JgABBm9sZAEAAQABAgEic3RhdGVtZW50X3RpbWVvdXQBBDVz");
+    assertThat(writer.groupNames())
+        .containsOnly("pg_read_all_data", "pg_write_all_data", "convoy_own_all_tables");
+    assertThat(RoleCodec.decodeRole(RoleCodec.encodeRole(writer))).isEqualTo(writer);
+  }
+}
