@@ -7,9 +7,7 @@ import dev.convoy.types.io.ByteReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.SyncFailedException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -56,7 +54,7 @@ public final class Segment implements AutoCloseable {
   private final long orderMaximum;
   private final ValueSet rowIdRanges;
   private volatile @Nullable SegmentHeader header;
-  private volatile @Nullable Mapping mapping;
+  private volatile @Nullable SegmentMapping mapping;
   private boolean isClosed;
   // A race only loses a count.
   private int scanCount;
@@ -67,8 +65,6 @@ public final class Segment implements AutoCloseable {
   // Those of them whose read may not have finished.
   private volatile long pendingColumns;
   private volatile long prefetchResetNanos = System.nanoTime();
-
-  private record Mapping(Arena arena, MemorySegment memory) {}
 
   /**
    * Reads the header of the file {@link #getPath(Path, long)}. Every failed check raises XX001 and
@@ -143,52 +139,44 @@ public final class Segment implements AutoCloseable {
     return current;
   }
 
-  /** Another thread may unmap the result, whose methods then throw IllegalStateException. */
-  private MemorySegment getMemory() {
-    Mapping current = mapping;
-    if (current == null || !current.arena().scope().isAlive()) {
-      current = mapFile();
-      OpenSegments.PROCESS.add(this);
-    }
-    return current.memory();
+  /** Another thread may close the result. */
+  private SegmentMapping getMapping() {
+    SegmentMapping current = mapping;
+    return current != null ? current : openMapping();
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // The segment owns the arena.
-  private synchronized Mapping mapFile() {
+  private SegmentMapping openMapping() {
+    SegmentMapping opened = mapFile();
+    OpenSegments.PROCESS.add(this);
+    return opened;
+  }
+
+  private synchronized SegmentMapping mapFile() {
     if (isClosed) {
       throw new IllegalStateException("segment " + getPath() + " is closed");
     }
-    Mapping current = mapping;
+    SegmentMapping current = mapping;
     if (current != null) {
       return current;
     }
-    Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(getPath())) {
       if (channel.size() != byteCount) {
         throw reportCorruption("it has " + channel.size() + " bytes, expected " + byteCount);
       }
-      current = new Mapping(arena, channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena));
+      current = new SegmentMapping(channel);
     } catch (NoSuchFileException e) {
       throw reportCorruption("it is missing");
     } catch (IOException e) {
-      arena.close();
       throw new SqlException(SqlState.IO_ERROR, "cannot map segment " + getPath() + ": " + e, e);
     }
-    PagePrefetcher.disableReadAhead(current.memory());
     mapping = current;
     return current;
   }
 
-  /**
-   * Frees the mapping and the decoded header. Returns false while a system call uses the mapping.
-   */
+  /** Frees the mapping and the decoded header. Returns false while the mapping is in use. */
   synchronized boolean tryRelease() {
-    Mapping current = mapping;
-    try {
-      if (current != null) {
-        current.arena().close();
-      }
-    } catch (IllegalStateException e) {
+    SegmentMapping current = mapping;
+    if (current != null && !current.tryClose()) {
       return false;
     }
     mapping = null;
@@ -341,19 +329,16 @@ public final class Segment implements AutoCloseable {
   /** Returns false if the segment was unmapped meanwhile. */
   private boolean testColumn(int storedOrdinal, Predicate<MemorySegment> test) {
     ColumnHeader column = getColumn(storedOrdinal);
-    MemorySegment memory = getMemory();
-    try {
-      return test.test(
-          PagePrefetcher.slicePages(
-              memory,
-              column.offset(),
-              column.directory().offset() + column.directory().length() + Integer.BYTES));
-    } catch (IllegalStateException e) {
-      if (memory.scope().isAlive()) {
-        throw e;
-      }
-      return false;
-    }
+    return getMapping()
+        .testMemory(
+            memory ->
+                test.test(
+                    PagePrefetcher.slicePages(
+                        memory,
+                        column.offset(),
+                        column.directory().offset()
+                            + column.directory().length()
+                            + Integer.BYTES)));
   }
 
   public byte[] readDistinctSketch(int ordinal) {
@@ -394,8 +379,9 @@ public final class Segment implements AutoCloseable {
     // A copy that SIGBUS cuts short must not leave the buffer's previous chunk valid.
     PackedLongs.INTS.set(bytes, length, 0);
     try {
-      while (!tryCopy(getMemory(), offset, bytes, capacity)) {
-        Thread.onSpinWait();
+      SegmentMapping current = getMapping();
+      while (!current.tryCopy(offset, bytes, capacity)) {
+        current = openMapping();
       }
       if ((int) PackedLongs.INTS.get(bytes, length) == Chunk.computeChecksum(bytes, 0, length)) {
         return bytes;
@@ -406,16 +392,6 @@ public final class Segment implements AutoCloseable {
       throw reportCorruption("the chunk at offset " + offset + " is unreadable");
     }
     throw reportCorruption("the chunk at offset " + offset + " has a wrong checksum");
-  }
-
-  /** Returns false if {@code memory} has been unmapped. */
-  private static boolean tryCopy(MemorySegment memory, int offset, byte[] bytes, int length) {
-    try {
-      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
-      return true;
-    } catch (IllegalStateException e) {
-      return false;
-    }
   }
 
   /** In compiled code, the JVM raises the error for a SIGBUS only after the next native call. */

@@ -1,0 +1,59 @@
+package dev.convoy.storage.segment;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+
+/**
+ * The memory mapping of a segment file. It counts its users, because closing an arena during an
+ * access interrupts the accessing thread. Thread-safe.
+ */
+final class SegmentMapping {
+  private static final int CLOSED = Integer.MIN_VALUE;
+
+  private final Arena arena;
+  private final MemorySegment memory;
+  private final AtomicInteger userCount = new AtomicInteger();
+
+  @SuppressWarnings("MustBeClosedChecker") // The arena holds nothing unless the mapping succeeds.
+  SegmentMapping(FileChannel channel) throws IOException {
+    arena = Arena.ofShared();
+    memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    PagePrefetcher.disableReadAhead(memory);
+  }
+
+  /** Returns false if the mapping is closed. */
+  boolean tryCopy(int offset, byte[] bytes, int length) {
+    try {
+      if (userCount.getAndIncrement() < 0) {
+        return false;
+      }
+      MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+      return true;
+    } finally {
+      userCount.decrementAndGet();
+    }
+  }
+
+  /** Returns the result of {@code test}, or false if the mapping is closed. */
+  boolean testMemory(Predicate<MemorySegment> test) {
+    try {
+      return userCount.getAndIncrement() >= 0 && test.test(memory);
+    } finally {
+      userCount.decrementAndGet();
+    }
+  }
+
+  /** Returns false while the mapping is in use. */
+  boolean tryClose() {
+    if (!userCount.compareAndSet(0, CLOSED)) {
+      return false;
+    }
+    arena.close();
+    return true;
+  }
+}
