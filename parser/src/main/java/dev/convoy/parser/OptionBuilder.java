@@ -3,9 +3,12 @@ package dev.convoy.parser;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds option lists, settings and transaction modes from a parse tree. */
@@ -22,6 +25,18 @@ final class OptionBuilder {
                         Lexemes.getName(option.label()),
                         option.optionValue().stream().map(OptionBuilder::getValue).toList()))
             .toList();
+  }
+
+  static List<Option> buildTableOptions(
+      PostgresParser.@Nullable OptionListContext context,
+      PostgresParser.@Nullable OnCommitContext onCommit) {
+    if (onCommit == null || onCommit.PRESERVE() != null) {
+      return buildOptions(context);
+    }
+    if (onCommit.DELETE() != null) {
+      throw SqlException.createUnsupported("ON COMMIT DELETE ROWS");
+    }
+    return Stream.concat(buildOptions(context).stream(), Stream.of(Option.ON_COMMIT_DROP)).toList();
   }
 
   private static String getValue(PostgresParser.OptionValueContext context) {
@@ -54,6 +69,20 @@ final class OptionBuilder {
       return new Option(
           "password",
           context.string() == null ? List.of() : List.of(Lexemes.getString(context.string())));
+    }
+    if (context.LIMIT() != null) {
+      int limit = Lexemes.parseInteger(context.NUMBER().getText());
+      return new Option(
+          "connection_limit", List.of(Integer.toString(context.MINUS() == null ? limit : -limit)));
+    }
+    if (context.UNTIL() != null) {
+      return new Option("valid_until", List.of(Lexemes.getString(context.string())));
+    }
+    if (context.IDENTIFIER() != null
+        && !Lexemes.getName(context)
+            .matches("(no)?(login|superuser|inherit|createdb|createrole|replication|bypassrls)")) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "unrecognized role option \"" + Lexemes.getName(context) + "\"");
     }
     return context.IN() != null
         ? new Option("in_role", Lexemes.getNames(context.identifiers()))

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -129,6 +130,13 @@ public record Schema(
       }
       case SchemaChange.SetProperty(String key, String value) ->
           properties.compute(key, (_, _) -> value);
+      case SchemaChange.RequireProperty(String key, String value) -> {
+        if (!Objects.equals(properties.get(key), value)) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to a concurrent change of \"" + key + "\"");
+        }
+      }
       case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
         requireUnchanged(table.equals(tables.get(Name.of(table))), table.name());
         requireUnused(new Name(table.schema(), index.storage().name()));

@@ -51,4 +51,9 @@ public sealed interface SchemaChange {
    * may have missed rows that were not yet copied relies on the build to remove them.
    */
   record RequireCopying(long indexId) implements SchemaChange {}
+
+  /**
+   * Fails unless the property {@code key} has {@code value}, where null means that it is absent.
+   */
+  record RequireProperty(String key, @Nullable String value) implements SchemaChange {}
 }

@@ -21,6 +21,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 
 /**
  * Binds statements against one catalog snapshot. An unqualified table name is searched in {@code
- * pg_catalog}, then {@code public}.
+ * pg_temp}, {@code pg_catalog} and {@code public}.
  */
 public final class Binder {
   /**
@@ -52,7 +53,15 @@ public final class Binder {
    * as a quoted literal does.
    */
   public BoundStatement bind(Statement.Bindable statement, List<Constant> parameters) {
-    return bindStatement(createContext(Parameters.createValues(parameters)), statement);
+    return bind(statement, parameters, (_, _, _) -> {});
+  }
+
+  /** As {@link #bind(Statement.Bindable, List)}, and reports the relations that are read. */
+  public BoundStatement bind(
+      Statement.Bindable statement, List<Constant> parameters, ReadListener readListener) {
+    BindingContext context = createContext(Parameters.createValues(parameters));
+    context.readListener = readListener;
+    return bindStatement(context, statement);
   }
 
   /**
@@ -106,9 +115,9 @@ public final class Binder {
             .bindCondition("WHERE", SqlParser.parseExpression(conditionSql)));
   }
 
-  /** Resolves a parameter type of PREPARE. */
+  /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */
   public static SqlType resolveType(TypeName name) {
-    return TypeResolver.resolveType(name);
+    return TypeCoercion.removeModifiers(TypeResolver.resolveType(name));
   }
 
   private BindingContext createContext(Parameters parameters) {

@@ -19,6 +19,7 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -28,11 +29,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The state that all blocks of one statement share. */
 final class BindingContext {
   static final String USER_SCHEMA = "public";
-  private static final List<String> SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
+  private static final List<String> SEARCH_PATH =
+      List.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", USER_SCHEMA);
+
+  /** A temporary table must not change what a view means. */
+  private static final List<String> VIEW_SEARCH_PATH = List.of("pg_catalog", USER_SCHEMA);
 
   /** The parser's limits do not cover views and SQL functions, which are expanded here. */
   private static final int MAX_QUERY_DEPTH = 100;
@@ -43,6 +49,7 @@ final class BindingContext {
   final SqlFunctionProvider functions;
   final Parameters parameters;
   final ExpressionFactory factory;
+  final TimeLiterals timeLiterals;
   final IdAllocator ids = new IdAllocator();
   final PlanProperties properties = new PlanProperties();
   final DeferredValues deferredValues = new DeferredValues(ids, properties);
@@ -65,8 +72,16 @@ final class BindingContext {
    */
   final IdentityHashMap<Query, String> subqueryNames = new IdentityHashMap<>();
 
+  /** The constants that are the results of explicit casts, by identity. */
+  final Set<Expression> castConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** How many rows have been turned into text so far. */
   int printedRowCount;
+
+  ReadListener readListener = (_, _, _) -> {};
+
+  /** The innermost view that is being expanded. */
+  @Nullable ViewDescriptor enclosingView;
 
   private int queryDepth;
   private int queryCount;
@@ -79,7 +94,8 @@ final class BindingContext {
     this.catalog = catalog;
     this.functions = functions;
     this.parameters = parameters;
-    this.factory = new ExpressionFactory(evaluation);
+    this.timeLiterals = new TimeLiterals(evaluation);
+    this.factory = new ExpressionFactory(evaluation, timeLiterals::recordValue);
   }
 
   void recordReference(Column column, Block owner) {
@@ -110,9 +126,10 @@ final class BindingContext {
     return findInSearchPath(name, catalog::findView);
   }
 
-  private static <T> Optional<T> findInSearchPath(
+  private <T> Optional<T> findInSearchPath(
       QualifiedName name, BiFunction<String, String, Optional<T>> lookup) {
-    List<String> schemas = name.schema() == null ? SEARCH_PATH : List.of(name.schema());
+    List<String> searchPath = enclosingView == null ? SEARCH_PATH : VIEW_SEARCH_PATH;
+    List<String> schemas = name.schema() == null ? searchPath : List.of(name.schema());
     return schemas.stream()
         .flatMap(schema -> lookup.apply(schema, name.name()).stream())
         .findFirst();

@@ -8,14 +8,10 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -65,7 +61,7 @@ final class DefinitionBinder {
     List<ColumnDescriptor> columns =
         create.columns().stream().map(DefinitionBinder::bindColumn).toList();
     return new BoundStatement.CreateTable(
-        createTable(getNewName(create.name()), columns, create.primaryKey(), create.options()),
+        createNamedTable(create.name(), columns, create.primaryKey(), create.options()),
         create.ifNotExists(),
         null);
   }
@@ -76,16 +72,14 @@ final class DefinitionBinder {
             .renameColumns(create.name().name(), create.columnNames())
             .removeOrder()
             .projectValues(context);
-    // The precision of a computed numeric is an internal bound, not a constraint on later rows.
-    Set<Column> storedColumns = new HashSet<>();
-    collectScanColumns(relation.plan(), storedColumns);
+    DeclaredModifiers modifiers = new DeclaredModifiers(context, relation.plan());
     List<Expression> values =
         relation.getColumns().stream()
             .map(
                 column ->
-                    column.type().kind() != TypeKind.NUMERIC || storedColumns.contains(column)
+                    modifiers.isDeclared(column)
                         ? column
-                        : context.coerce(column, SqlType.NUMERIC))
+                        : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
             .toList();
     List<ColumnDescriptor> columns =
         IntStream.range(0, values.size())
@@ -95,16 +89,23 @@ final class DefinitionBinder {
                         relation.names().get(index), values.get(index).type(), true, null))
             .toList();
     return new BoundStatement.CreateTable(
-        createTable(getNewName(create.name()), columns, List.of(), create.options()),
+        createNamedTable(create.name(), columns, List.of(), create.options()),
         create.ifNotExists(),
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
   }
 
-  private static void collectScanColumns(PlanNode plan, Set<Column> columns) {
-    if (plan instanceof Scan scan) {
-      columns.addAll(scan.columns());
+  private TableDescriptor createNamedTable(
+      QualifiedName name,
+      List<ColumnDescriptor> columns,
+      List<String> primaryKeyNames,
+      List<Option> options) {
+    if (!QualifiedName.TEMPORARY_SCHEMA.equals(name.schema())) {
+      return createTable(getNewName(name), columns, primaryKeyNames, options);
     }
-    plan.getInputs().forEach(input -> collectScanColumns(input, columns));
+    List<Option> storageOptions =
+        options.stream().filter(option -> !option.equals(Option.ON_COMMIT_DROP)).toList();
+    return createTable(name.name(), columns, primaryKeyNames, storageOptions)
+        .withSchema(context.catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA));
   }
 
   private static String getNewName(QualifiedName name) {
@@ -187,20 +188,21 @@ final class DefinitionBinder {
                         column.name(),
                         column.type(),
                         column.isNullable() && !primaryKeyNames.contains(column.name()),
-                        column.defaultSql()))
+                        column.defaultSql() == null
+                            ? null
+                            : context.timeLiterals.makeAbsolute(
+                                column.defaultSql(),
+                                () -> TargetTable.bindDefault(context, column))))
             .toList();
-    TableDescriptor table =
-        new TableDescriptor(
-            0,
-            BindingContext.USER_SCHEMA,
-            name,
-            constrainedColumns,
-            isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
-            shardOrdinal,
-            primaryKey,
-            sortKey);
-    IntStream.range(0, columns.size()).forEach(new TargetTable(context, table)::bindDefault);
-    return table;
+    return new TableDescriptor(
+        0,
+        BindingContext.USER_SCHEMA,
+        name,
+        constrainedColumns,
+        isReplicated ? TableDistribution.REPLICATED : TableDistribution.SHARDED,
+        shardOrdinal,
+        primaryKey,
+        sortKey);
   }
 
   private static SqlException createInvalidOption(String message) {
@@ -272,7 +274,8 @@ final class DefinitionBinder {
             BindingContext.USER_SCHEMA,
             name,
             columnNames,
-            create.querySql(),
+            context.timeLiterals.makeAbsolute(
+                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
             List.copyOf(context.dependencies)),
         create.orReplace());
   }
@@ -303,7 +306,9 @@ final class DefinitionBinder {
       } else {
         tables.add(context.getUserTable(name));
       }
-      names.add(name.name());
+      if (drop.isView() || context.getUserTable(name).schema().equals(BindingContext.USER_SCHEMA)) {
+        names.add(name.name());
+      }
     }
     for (ViewDescriptor view : findDependentViews(names)) {
       if (!drop.isCascade()) {

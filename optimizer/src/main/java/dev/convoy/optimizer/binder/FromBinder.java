@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Term;
@@ -149,6 +148,7 @@ final class FromBinder {
   }
 
   private void addDependency(String schema, String name) {
+    context.readListener.handleRead(schema, name, context.enclosingView);
     if (schema.equals(BindingContext.USER_SCHEMA)) {
       context.dependencies.add(name);
     }
@@ -175,8 +175,12 @@ final class FromBinder {
 
   private Relation expandView(ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    return QueryBinder.bindQuery(Scope.createRoot(context), SqlParser.parseQuery(view.querySql()))
-        .renameColumns(view.name(), view.columnNames());
+    ViewDescriptor outerView = context.enclosingView;
+    context.enclosingView = view;
+    Relation relation =
+        context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
+    context.enclosingView = outerView;
+    return relation.renameColumns(view.name(), view.columnNames());
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
@@ -280,7 +284,12 @@ final class FromBinder {
           context.factory.createComparison(ComparisonOperator.EQUAL, leftColumn, rightColumn));
       mergedValues.add(
           switch (type) {
-            case INNER, LEFT -> unified.getFirst();
+            // An inner join prefers the side that needs no cast.
+            case INNER ->
+                !unified.getFirst().equals(leftColumn) && unified.getLast().equals(rightColumn)
+                    ? rightColumn
+                    : unified.getFirst();
+            case LEFT -> unified.getFirst();
             case RIGHT -> unified.getLast();
             case FULL -> new Coalesce(unified);
           });
@@ -288,8 +297,11 @@ final class FromBinder {
     PlanBuilder builder =
         new PlanBuilder(
             context, planner.createJoin(type, Expressions.createConjunction(equalities)));
-    Namespace merged =
-        Namespace.createTable(join.usingAlias(), names, builder.computeColumns(mergedValues));
+    List<Column> mergedColumns = builder.computeColumns(mergedValues);
+    for (int index = 0; index < mergedColumns.size(); index++) {
+      scope.block().grouping.addMergedColumn(mergedColumns.get(index), mergedValues.get(index));
+    }
+    Namespace merged = Namespace.createTable(join.usingAlias(), names, mergedColumns);
     Namespace both = left.concatenate(right).concatenate(merged);
     List<Namespace.Field> fields = new ArrayList<>(merged.fields());
     both.fields().stream().filter(field -> !names.contains(field.name())).forEach(fields::add);

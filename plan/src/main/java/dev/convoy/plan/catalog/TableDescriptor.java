@@ -32,4 +32,9 @@ public record TableDescriptor(
   public boolean isIndexStorage() {
     return schema.equals(IndexDescriptor.STORAGE_SCHEMA);
   }
+
+  public TableDescriptor withSchema(String newSchema) {
+    return new TableDescriptor(
+        tableId, newSchema, name, columns, distribution, shardKey, primaryKey, sortKey);
+  }
 }

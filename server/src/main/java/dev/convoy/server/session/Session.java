@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import static dev.convoy.server.statement.StatementResult.runCommand;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.binder.Binder;
@@ -11,13 +12,15 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.security.AccessCatalog;
+import dev.convoy.server.security.Role;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.AccessControlRunner;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.ResultColumns;
-import dev.convoy.server.statement.RoleWriter;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -55,9 +59,11 @@ public final class Session implements AutoCloseable {
     this.node = node;
     this.activity = activity;
     objects = new SessionObjects(activity.getPortalNames());
-    transactions = new TransactionState(node.cluster(), settings, objects);
+    transactions =
+        new TransactionState(
+            node.cluster(), settings, objects, new TemporaryTables(activity.getTemporarySchema()));
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
-    controlRunner = new ControlStatementRunner(transactions, settings, client);
+    controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
   }
 
   public SessionActivity getActivity() {
@@ -112,7 +118,13 @@ public final class Session implements AutoCloseable {
     try {
       return callInCommand(() -> SqlParser.parseStatements(sql));
     } catch (RuntimeException | VirtualMachineError failure) {
-      throw failTrace(activity.startTrace(hidePasswords(sql)), failure);
+      SqlException exception = SqlException.from(failure);
+      String loggedSql = PasswordRedaction.redactUnparsedText(sql);
+      var _ =
+          failTrace(
+              activity.startTrace(loggedSql),
+              loggedSql.equals(sql) ? exception : PasswordRedaction.redactFailure(exception));
+      throw exception;
     }
   }
 
@@ -144,14 +156,21 @@ public final class Session implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Raises 25P02 if the transaction has failed and {@code query} does not end that state. */
+  public void checkAllowed(PreparedQuery query) {
+    ParsedStatement parsed = query.getParsed();
+    if (parsed != null
+        && !(parsed.statement() instanceof Statement.Commit
+            || parsed.statement() instanceof Statement.Rollback
+            || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
+      transactions.checkNotFailed();
+    }
+  }
+
   /** Runs the statement of {@code portal} up to its first row, unless that has been done. */
   public StatementResult startPortal(Portal portal, Successor successor) {
     ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
-    if (!(parsed.statement() instanceof Statement.Commit
-        || parsed.statement() instanceof Statement.Rollback
-        || parsed.statement() instanceof Statement.RollbackToSavepoint)) {
-      transactions.checkNotFailed();
-    }
+    checkAllowed(portal.getQuery());
     StatementResult result = portal.getResult();
     if (result == null) {
       result = runTraced(parsed, portal.getParameters(), successor);
@@ -187,6 +206,15 @@ public final class Session implements AutoCloseable {
   public void close() {
     node.sessions().unregister(activity);
     transactions.rollBack();
+    if (transactions.getTemporaryTables().hasCreatedTable()) {
+      node.temporaryTables().requestCleanup();
+    }
+  }
+
+  private boolean isSuperuser() {
+    Role role = activity.getLoginRole();
+    return role.isAdministrator()
+        || AccessCatalog.readLatest(node.cluster()).getSessionRole(role).isSuperuser();
   }
 
   private void publishIdleStatus() {
@@ -197,11 +225,7 @@ public final class Session implements AutoCloseable {
 
   private StatementResult runTraced(
       ParsedStatement parsed, List<Constant> parameters, Successor successor) {
-    boolean mayHavePassword =
-        parsed.statement() instanceof Statement.CreateRole
-            || parsed.statement() instanceof Statement.AlterRole;
-    StatementTrace trace =
-        activity.startTrace(mayHavePassword ? hidePasswords(parsed.sql()) : parsed.sql());
+    StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
     StatementResult result;
     try {
       transactions.startStatement(SessionActivity.toMicroseconds(trace.getStartTime()));
@@ -235,22 +259,12 @@ public final class Session implements AutoCloseable {
     return exception;
   }
 
-  private static String hidePasswords(String sql) {
-    return sql.replaceFirst("(?is)\\b(password)\\b.*", "$1 ...");
-  }
-
   private StatementResult runStatement(
       ParsedStatement parsed,
       List<Constant> parameters,
       StatementTrace trace,
       Successor successor) {
-    Function<Function<RoleWriter, StatementResult>, StatementResult> roleRunner =
-        change ->
-            dataRunner.runWrite(
-                parsed.statement(),
-                trace,
-                successor,
-                context -> change.apply(new RoleWriter(context)));
+
     return switch (parsed.statement()) {
       case Statement.Bindable statement ->
           dataRunner.runBindable(statement, parameters, trace, successor);
@@ -276,27 +290,24 @@ public final class Session implements AutoCloseable {
       case Statement.Discard(String target) ->
           runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
       case Statement.Prepare prepare ->
-          runCommand("PREPARE", () -> prepareStatement(prepare, parsed.sql()));
+          runCommand("PREPARE", () -> prepareStatement(prepare, parsed));
       case Statement.Execute execute ->
           dataRunner.runBindable(
               getPreparedStatement(execute), evaluateArguments(execute), trace, successor);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
       case Statement.DeclareCursor declare ->
-          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed.sql(), parameters));
+          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed, parameters));
       case Statement.Fetch fetch -> fetchRows(fetch);
       case Statement.CloseCursor close ->
           runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
-      case Statement.CreateRole create -> roleRunner.apply(roles -> roles.createRole(create));
-      case Statement.AlterRole alter -> roleRunner.apply(roles -> roles.alterRole(alter));
-      case Statement.AlterRoleSetting alter -> roleRunner.apply(roles -> roles.alterSetting(alter));
-      case Statement.DropRole drop -> roleRunner.apply(roles -> roles.dropRoles(drop));
-      case Statement.GrantRole grant -> roleRunner.apply(roles -> roles.grantRoles(grant));
+      case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
+      case Statement.AccessControl statement ->
+          dataRunner.runWrite(
+              statement,
+              trace,
+              successor,
+              context -> new AccessControlRunner(context).runStatement(statement));
     };
-  }
-
-  private static StatementResult runCommand(String tag, Runnable command) {
-    command.run();
-    return new StatementResult.Command(tag);
   }
 
   private StatementResult.Rows explainStatement(
@@ -355,10 +366,10 @@ public final class Session implements AutoCloseable {
     return dataRunner.withBinder(action);
   }
 
-  private void prepareStatement(Statement.Prepare prepare, String sql) {
+  private void prepareStatement(Statement.Prepare prepare, ParsedStatement parsed) {
     PreparedQuery query =
         new PreparedQuery(
-            new ParsedStatement(prepare.statement(), sql),
+            parsed.withStatement(prepare.statement()),
             prepare.parameterTypes().stream().map(Binder::resolveType).toList());
     var _ = describeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
@@ -398,11 +409,11 @@ public final class Session implements AutoCloseable {
   }
 
   private void declareCursor(
-      Statement.DeclareCursor declare, String sql, List<Constant> parameters) {
+      Statement.DeclareCursor declare, ParsedStatement parsed, List<Constant> parameters) {
     transactions.checkInBlock("DECLARE CURSOR");
     Portal cursor =
         new Portal(
-            new PreparedQuery(new ParsedStatement(declare.query(), sql), List.of()),
+            new PreparedQuery(parsed.withStatement(declare.query()), List.of()),
             parameters,
             List.of());
     objects.addPortal(declare.name(), cursor);
@@ -435,6 +446,9 @@ public final class Session implements AutoCloseable {
   }
 
   private void discardState(String target) {
+    if (Set.of("all", "temp", "temporary").contains(target)) {
+      transactions.dropTemporaryTables();
+    }
     if (target.equals("all")) {
       objects.closeAllPortals();
       objects.removeAllPreparedQueries();

@@ -9,8 +9,11 @@ import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -34,15 +37,14 @@ final class ConvoyTables {
   static List<VirtualTable<?>> createTables() {
     return List.of(
         createTraceTable("last_query", ConvoyTables::getLastQuery),
-        createTraceTable(
-            "query_log",
-            context ->
-                context.queryLog().getTraces().stream()
-                    .filter(trace -> context.canMonitor(trace.getUserName()))
-                    .toList()),
+        createTraceTable("query_log", ConvoyTables::listRecentStatements),
         createNodeTable(),
         StorageTables.createIndexTable(),
         StorageTables.createSizeTable(),
+        new VirtualTable<>(SCHEMA, "temporary_tables", ConvoyTables::listTemporaryTables)
+            .addColumn("node_id", INTEGER, table -> TemporarySchema.getNodeId(table.schema()))
+            .addColumn("schema_name", TEXT, TableDescriptor::schema)
+            .addColumn("name", TEXT, TableDescriptor::name),
         new VirtualTable<>(SCHEMA, "shards", context -> context.cluster().getStatus().shards())
             .addColumn("shard_id", INTEGER, ClusterStatus.ShardStatus::shardId)
             .addColumn(
@@ -58,6 +60,13 @@ final class ConvoyTables {
             .addColumn("kind", TEXT, Definition::kind)
             .addColumn("name", TEXT, Definition::name)
             .addColumn("definition", TEXT, Definition::sql));
+  }
+
+  private static List<StatementTrace> listRecentStatements(SystemContext context) {
+    String userName = context.getVisibleUserName();
+    return context.queryLog().getTraces().stream()
+        .filter(trace -> userName == null || userName.equals(trace.getUserName()))
+        .toList();
   }
 
   private static List<StatementTrace> getLastQuery(SystemContext context) {
@@ -144,6 +153,14 @@ final class ConvoyTables {
                 row.cluster().shards().stream()
                     .filter(shard -> shard.replicaNodeIds().contains(row.getNodeId()))
                     .count());
+  }
+
+  private static List<TableDescriptor> listTemporaryTables(SystemContext context) {
+    Catalog catalog =
+        context.authorizer().isSuperuser() ? context.snapshot().getCatalog() : context.getCatalog();
+    return catalog.getTables().stream()
+        .filter(table -> TemporarySchema.isTemporary(table.schema()))
+        .toList();
   }
 
   private static List<NodeRow> listNodes(SystemContext context) {

@@ -5,15 +5,13 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.time.TimeField;
+import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -67,7 +65,7 @@ public final class DateTimeTemplate {
   }
 
   /** Formats a timestamp, or a timestamptz if {@code zone} is given. Infinity gives NULL. */
-  public @Nullable String formatTimestamp(long timestamp, @Nullable ZoneId zone) {
+  public @Nullable String formatTimestamp(long timestamp, @Nullable ZoneId zone, String zoneName) {
     if (Timestamps.isInfinite(timestamp)) {
       return null;
     }
@@ -76,7 +74,9 @@ public final class DateTimeTemplate {
         token ->
             switch (token.field()) {
               case "TZ" ->
-                  zone == null ? "" : matchCase(getZoneAbbreviation(timestamp, zone), token.text());
+                  zone == null
+                      ? ""
+                      : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
               case "TZH", "TZM", "OF" ->
                   formatOffset(
                       token.field(),
@@ -298,14 +298,6 @@ public final class DateTimeTemplate {
       return minutes;
     }
     return field.equals("OF") && offsetSeconds % 3600 != 0 ? hours + ":" + minutes : hours;
-  }
-
-  private static String getZoneAbbreviation(long instant, ZoneId zone) {
-    return zone.equals(ZoneOffset.UTC)
-        ? "UTC"
-        : DateTimeFormatter.ofPattern("z", Locale.US)
-            .format(
-                Instant.ofEpochSecond(instant / Timestamps.MICROSECONDS_PER_SECOND).atZone(zone));
   }
 
   private static String formatYear(Token token, long year) {

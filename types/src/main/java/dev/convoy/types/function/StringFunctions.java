@@ -7,6 +7,7 @@ import static dev.convoy.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -64,12 +65,12 @@ final class StringFunctions {
             ONE_TEXT,
             call -> (long) Strings.getLength(call.getText(0)))
         .withFastPath(call -> TextPaths.createMapping(TextPaths::countCodePoints));
-    for (SqlType type : List.of(TEXT, SqlType.of(TypeKind.CHAR))) {
+    for (SqlType type : List.of(TEXT, SqlType.BPCHAR)) {
       table.define(
           "octet_length",
           INTEGER,
           List.of(type),
-          call -> (long) Strings.pad(call.getText(0), call.getType(0)).getBytes(UTF_8).length);
+          call -> (long) call.getText(0).getBytes(UTF_8).length);
     }
     table.define(
         "bit_length", INTEGER, ONE_TEXT, call -> 8L * call.getText(0).getBytes(UTF_8).length);
@@ -225,7 +226,8 @@ final class StringFunctions {
               ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
                   .withFastPath(
                       call ->
-                          operands.stream().allMatch(TypeCoercion::isString)
+                          operands.stream()
+                                  .allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)
                               ? TextPaths.createConcatenation()
                               : null)
               : null;
