@@ -1,5 +1,6 @@
 package dev.convoy.history;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
@@ -52,6 +53,7 @@ final class History {
 
   /** The violations that one observation shows by itself. */
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+  final AtomicInteger indexComparisonCount = new AtomicInteger();
 
   private final Instant originInstant = Instant.now();
   private final long originTime = System.nanoTime();

@@ -18,7 +18,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Workload implements AutoCloseable {
   private static final int WRITER_COUNT = 10;
   private static final int READER_COUNT = 5;
-  private static final int MAX_PAUSE_MILLISECONDS = 160;
+  private static final int INDEX_CLIENT_COUNT = 2;
+private static final int COMPARISONS_PER_INDEX = 3;
+private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(1);
+private static final int MAX_PAUSE_MILLISECONDS = 160;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
   /**
@@ -33,7 +36,8 @@ final class Workload implements AutoCloseable {
   private final History history;
   private final SplittableRandom random;
   private final AtomicInteger nextWriteId = new AtomicInteger();
-  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final AtomicInteger nextIndexNumber = new AtomicInteger();
+private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
   private volatile boolean isRunning = true;
 
@@ -59,8 +63,33 @@ final class Workload implements AutoCloseable {
       int nodeId = index % cluster.getHostCount() + 1;
       boolean isWriter = index < WRITER_COUNT;
       SplittableRandom clientRandom = random.split();
-      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom)));
+      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom))); }
+    for (int index = 0; index < INDEX_CLIENT_COUNT; index++) {
+      int nodeId = index % cluster.getHostCount() + 1;
+      SplittableRandom clientRandom = random.split();
+      clients.add(executor.submit(() -> runIndexClient(nodeId, clientRandom)));
     }
+  }
+
+  /** Repeatedly builds a random index, compares it with its table several times, and drops it. */
+  private boolean runIndexClient(int nodeId, SplittableRandom clientRandom) throws InterruptedException {
+    try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
+      while (isRunning) {
+        RandomIndex index = RandomIndex.drawIndex("history_index_" + nextIndexNumber.getAndIncrement(), clientRandom);
+        if (client.ensureConnected() && client.executeAll("CREATE INDEX", List.of(index.formatCreate()))) {
+          for (int count = 0; count < COMPARISONS_PER_INDEX && isRunning; count++) {
+            if (client.ensureConnected()) {
+              client.compareIndex(index);
+            }
+            Thread.sleep(COMPARISON_INTERVAL);
+          }
+        }
+        while (isRunning && !(client.ensureConnected() && client.executeAll("DROP INDEX", List.of(index.formatDrop())))) {
+          Thread.sleep(RECONNECT_DELAY);
+        }
+      }
+    }
+    return true;
   }
 
   private boolean runClient(int nodeId, boolean isWriter, SplittableRandom clientRandom)
@@ -123,7 +152,7 @@ final class Workload implements AutoCloseable {
   private boolean executeFinalStatements(int nodeId) {
     try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
       return client.ensureConnected()
-          && (nodeId != 1 || client.executeAll(WorkloadSql.createLockProbes()))
+          && (nodeId != 1 || client.executeAll("lock probe", WorkloadSql.createLockProbes()))
           && client.executeRead(0, getLastReadId());
     }
   }

@@ -285,8 +285,23 @@ final class WorkloadClient implements AutoCloseable {
         appendOrders);
   }
 
+  /** Checks that a ready index has exactly the rows of its table. */
+  void compareIndex(RandomIndex index) {
+    long startTime = System.nanoTime();
+    try {
+      executeStatement("SET convoy.enable_indexes = off");
+      long differenceCount = Sql.queryLong(requireNonNull(connection), index.formatComparison());
+      history.indexComparisonCount.incrementAndGet();
+      if (differenceCount != 0) {
+        reportViolation(Promise.ATOMICITY, startTime, differenceCount + " rows differ from the table after " + index.formatCreate());
+      }
+    } catch (SQLException failure) {
+      recordFailure(startTime, "comparison of " + index.name(), failure);
+    }
+  }
+
   /** Returns whether all {@code statements} succeeded. */
-  boolean executeAll(List<String> statements) {
+  boolean executeAll(String operation, List<String> statements) {
     long startTime = System.nanoTime();
     try {
       for (String sql : statements) {
@@ -294,7 +309,7 @@ final class WorkloadClient implements AutoCloseable {
       }
       return true;
     } catch (SQLException failure) {
-      recordFailure(startTime, "lock probe", failure);
+      recordFailure(startTime, operation, failure);
       return false;
     }
   }
