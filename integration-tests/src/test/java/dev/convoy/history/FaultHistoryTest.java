@@ -25,7 +25,7 @@ class FaultHistoryTest {
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))
         .isEmpty();
     assertThat(history.reads).hasSizeGreaterThan(100);
-assertThat(history.indexComparisonCount).hasValueGreaterThan(10);
+    assertThat(history.indexComparisonCount).hasValueGreaterThan(10);
     assertThat(
             history.writes.stream()
                 .filter(write -> write.outcome() == History.Outcome.COMMITTED)

@@ -1,11 +1,11 @@
 package dev.convoy.history;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What the clients and the fault injector observed. Times are from System.nanoTime, and an unknown
@@ -53,6 +53,7 @@ final class History {
 
   /** The violations that one observation shows by itself. */
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
+
   final AtomicInteger indexComparisonCount = new AtomicInteger();
 
   private final Instant originInstant = Instant.now();

@@ -19,9 +19,9 @@ final class Workload implements AutoCloseable {
   private static final int WRITER_COUNT = 10;
   private static final int READER_COUNT = 5;
   private static final int INDEX_CLIENT_COUNT = 2;
-private static final int COMPARISONS_PER_INDEX = 3;
-private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(1);
-private static final int MAX_PAUSE_MILLISECONDS = 160;
+  private static final int COMPARISONS_PER_INDEX = 3;
+  private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_PAUSE_MILLISECONDS = 160;
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
 
   /**
@@ -37,7 +37,7 @@ private static final int MAX_PAUSE_MILLISECONDS = 160;
   private final SplittableRandom random;
   private final AtomicInteger nextWriteId = new AtomicInteger();
   private final AtomicInteger nextIndexNumber = new AtomicInteger();
-private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
   private volatile boolean isRunning = true;
 
@@ -63,7 +63,8 @@ private final ExecutorService executor = Executors.newCachedThreadPool();
       int nodeId = index % cluster.getHostCount() + 1;
       boolean isWriter = index < WRITER_COUNT;
       SplittableRandom clientRandom = random.split();
-      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom))); }
+      clients.add(executor.submit(() -> runClient(nodeId, isWriter, clientRandom)));
+    }
     for (int index = 0; index < INDEX_CLIENT_COUNT; index++) {
       int nodeId = index % cluster.getHostCount() + 1;
       SplittableRandom clientRandom = random.split();
@@ -72,11 +73,15 @@ private final ExecutorService executor = Executors.newCachedThreadPool();
   }
 
   /** Repeatedly builds a random index, compares it with its table several times, and drops it. */
-  private boolean runIndexClient(int nodeId, SplittableRandom clientRandom) throws InterruptedException {
+  private boolean runIndexClient(int nodeId, SplittableRandom clientRandom)
+      throws InterruptedException {
     try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
       while (isRunning) {
-        RandomIndex index = RandomIndex.drawIndex("history_index_" + nextIndexNumber.getAndIncrement(), clientRandom);
-        if (client.ensureConnected() && client.executeAll("CREATE INDEX", List.of(index.formatCreate()))) {
+        RandomIndex index =
+            RandomIndex.drawIndex(
+                "history_index_" + nextIndexNumber.getAndIncrement(), clientRandom);
+        if (client.ensureConnected()
+            && client.executeAll("CREATE INDEX", List.of(index.formatCreate()))) {
           for (int count = 0; count < COMPARISONS_PER_INDEX && isRunning; count++) {
             if (client.ensureConnected()) {
               client.compareIndex(index);
@@ -84,7 +89,9 @@ private final ExecutorService executor = Executors.newCachedThreadPool();
             Thread.sleep(COMPARISON_INTERVAL);
           }
         }
-        while (isRunning && !(client.ensureConnected() && client.executeAll("DROP INDEX", List.of(index.formatDrop())))) {
+        while (isRunning
+            && !(client.ensureConnected()
+                && client.executeAll("DROP INDEX", List.of(index.formatDrop())))) {
           Thread.sleep(RECONNECT_DELAY);
         }
       }

@@ -293,7 +293,10 @@ final class WorkloadClient implements AutoCloseable {
       long differenceCount = Sql.queryLong(requireNonNull(connection), index.formatComparison());
       history.indexComparisonCount.incrementAndGet();
       if (differenceCount != 0) {
-        reportViolation(Promise.ATOMICITY, startTime, differenceCount + " rows differ from the table after " + index.formatCreate());
+        reportViolation(
+            Promise.ATOMICITY,
+            startTime,
+            differenceCount + " rows differ from the table after " + index.formatCreate());
       }
     } catch (SQLException failure) {
       recordFailure(startTime, "comparison of " + index.name(), failure);

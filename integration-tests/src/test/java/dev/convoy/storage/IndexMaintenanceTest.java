@@ -238,6 +238,7 @@ class IndexMaintenanceTest {
   private SqlClient connect(int nodeId) throws SQLException {
     SqlClient session = new SqlClient(cluster.connect(nodeId));
 
+    session.execute("SET convoy.enable_indexes = off");
     return session;
   }
 

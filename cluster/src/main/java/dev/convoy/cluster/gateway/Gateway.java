@@ -2,6 +2,7 @@ package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.index.RemoteScanService;
@@ -47,6 +48,7 @@ public final class Gateway {
   private final Committer committer;
   private final WriteMemory writeMemory;
   private final DeadlockBreaker deadlockBreaker;
+  private final RowReservations reservations;
   private final Map<Integer, ShardChannel> channels = new ConcurrentHashMap<>();
   private final List<Consumer<Heartbeat.Reply>> heartbeatListeners = new CopyOnWriteArrayList<>();
   private final LongAdder commitCount = new LongAdder();
@@ -73,6 +75,7 @@ public final class Gateway {
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(writeMemoryBytes);
     deadlockBreaker = new DeadlockBreaker(transport);
+    reservations = new RowReservations(transport, this);
   }
 
   public Snapshot acquireSnapshot() {
@@ -109,6 +112,14 @@ public final class Gateway {
   /** Returns the newest schema that this node has read. */
   Schema getLatestSchema() {
     return views.getLatestView().catalog().schema();
+  }
+
+  public RowReservation reserveRows(long tableId) {
+    return reservations.createReservation(tableId);
+  }
+
+  RowReservations getReservations() {
+    return reservations;
   }
 
   RemoteScanService getScans() {

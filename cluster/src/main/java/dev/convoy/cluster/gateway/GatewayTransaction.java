@@ -17,6 +17,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -45,6 +46,7 @@ final class GatewayTransaction implements Transaction {
   private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private final Set<Long> reservedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private @Nullable ClusterView view;
   private ViewReader.@Nullable PinnedView repeatableView;
@@ -122,8 +124,24 @@ final class GatewayTransaction implements Transaction {
   @Override
   public void deleteRows(TableDescriptor table, Batch keys) {
     if (keys.getRowCount() > 0) {
+      // A transaction that may hold locks in the table does not wait, or it could cause a deadlock.
+      if (!tableChanges.containsKey(table.tableId())
+          && !writers.containsKey(table.tableId())
+          && !reservedTableIds.contains(table.tableId())) {
+        gateway
+            .getReservations()
+            .awaitRelease(
+                getView().catalog().schema(),
+                table.tableId(),
+                () -> keys.getVector(1),
+                getParticipants());
+      }
       getWriter(table).deleteRows(keys);
     }
+  }
+
+  void ignoreReservations(long tableId) {
+    reservedTableIds.add(tableId);
   }
 
   private IndexedTableWriter getWriter(TableDescriptor table) {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
@@ -332,7 +333,9 @@ final class Participants {
         }
         case CommandResult.Failed(SqlState state, String message) ->
             throw new SqlException(state, message);
-        case CommandResult.Conflict _ -> throw createConflict("concurrent update");
+        case CommandResult.Conflict _ ->
+            throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE);
         case CommandResult.Blocked(TransactionId holder) -> retryLater(holder);
       }
     }

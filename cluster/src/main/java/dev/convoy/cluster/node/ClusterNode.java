@@ -5,6 +5,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -279,6 +280,11 @@ public final class ClusterNode implements Cluster {
             IntStream.range(0, topology.getTopology().getShardCount())
                 .mapToObj(shards::measureShard)
                 .toList()));
+  }
+
+  @Override
+  public RowReservation reserveRows(TableDescriptor table) {
+    return gateway.reserveRows(table.tableId());
   }
 
   @Override

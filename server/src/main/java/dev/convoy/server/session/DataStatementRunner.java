@@ -1,6 +1,7 @@
 package dev.convoy.server.session;
 
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 final class DataStatementRunner {
   private static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_BACKOFF_MICROSECONDS = 50_000;
+  private static final int MIN_CONFLICT_RETRY_COUNT = 4;
   private static final int MAX_DUPLICATE_KEY_RETRY_COUNT = 8;
 
   private final NodeServices node;
@@ -114,20 +116,36 @@ final class DataStatementRunner {
       }
     }
     createdIndex = null;
-    StatementResult result =
-        runWrite(
-            statement,
-            trace,
-            successor,
-            context -> {
-              checkWritePrivilege(context);
-              return runBound(context.bindStatement(statement, parameters), context);
-            });
+    StatementResult result;
+    try (RetryReservation reservation = new RetryReservation()) {
+      result =
+          runWrite(
+              statement,
+              trace,
+              successor,
+              context -> runAttempt(statement, parameters, context, reservation));
+    }
     if (createdIndex != null) {
       new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)
           .awaitAfterCommit(transactions, client);
     }
     return result;
+  }
+
+  private StatementResult runAttempt(
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      StatementContext context,
+      RetryReservation reservation) {
+    checkWritePrivilege(context);
+    if (!RetryReservation.isWorthwhile(context.trace().getRowCount())) {
+      return runBound(context.bindStatement(statement, parameters), context);
+    }
+    reservation.reserveRows(statement, parameters, context);
+    StatementContext laterContext = openContext(context.trace());
+    try (var _ = laterContext.snapshot()) {
+      return runBound(laterContext.bindStatement(statement, parameters), laterContext);
+    }
   }
 
   /**
@@ -164,7 +182,7 @@ final class DataStatementRunner {
         if (!canRetry
             || !isConflict(statement, failure, retryCount)
             || (!isAutocommit && context.transaction().isDeadlockVictim())
-            || trace.getDurationNanos() > getRetryTimeout().toNanos()) {
+            || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
         }
       }
@@ -192,9 +210,17 @@ final class DataStatementRunner {
     batchContext = null;
   }
 
-  private Duration getRetryTimeout() {
+  /**
+   * Without lock_timeout, even a slow statement is repeated a few times after a concurrent update.
+   */
+  private boolean hasRetryTimeExpired(StatementTrace trace, SqlException failure, int retryCount) {
     long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
-    return milliseconds == 0 ? DEFAULT_RETRY_TIMEOUT : Duration.ofMillis(milliseconds);
+    if (milliseconds > 0) {
+      return trace.getDurationNanos() > TimeUnit.MILLISECONDS.toNanos(milliseconds);
+    }
+    return trace.getDurationNanos() > DEFAULT_RETRY_TIMEOUT.toNanos()
+        && (retryCount >= MIN_CONFLICT_RETRY_COUNT
+            || !Transaction.CONCURRENT_UPDATE_MESSAGE.equals(failure.getMessage()));
   }
 
   private boolean isInBatch() {

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -64,6 +65,14 @@ public record RowWriter(StatementContext context) {
             _ -> tag);
   }
 
+  /**
+   * Adds the rows that {@code write} would delete or replace to {@code reservation}. Writes
+   * nothing.
+   */
+  public void reserveRows(BoundStatement.Write write, RowReservation reservation) {
+    var _ = consumeRows(write.query(), batch -> reservation.addRows(batch.getVector(1)));
+  }
+
   public StatementResult runCopy(BoundStatement.CopyFrom copy) {
     CopyLoader loader =
         new CopyLoader(
@@ -90,8 +99,9 @@ public record RowWriter(StatementContext context) {
     long rowCount = 0;
     try (BatchSource source = new QueryRunner(context).openQuery(query)) {
       for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-        consumer.accept(batch);
         rowCount += batch.getRowCount();
+        context.trace().setRowCount(rowCount);
+        consumer.accept(batch);
       }
     }
     context.trace().setRowCount(rowCount);

@@ -1,0 +1,149 @@
+package dev.convoy.cluster.gateway;
+
+import dev.convoy.cluster.RowReservation;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.vector.Vector;
+import dev.convoy.types.vector.VectorHasher;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link RowReservation}s of this node. A catalog property names the node that has reservations
+ * in a table, and a writer that sees it asks that node about its rows.
+ */
+final class RowReservations {
+  private static final Logger LOG = LoggerFactory.getLogger(RowReservations.class);
+  private static final Endpoint<Check, CheckReply> CHECK =
+      new Endpoint<>(
+          "gateway.checkReservations", TrafficClass.CONTROL, Check.class, CheckReply.class);
+  private static final String PROPERTY_PREFIX = "reservation/";
+
+  /** A reservation takes 16 MB, and with 5 million rows it covers 4% of the others. */
+  private static final int HASH_BITS = 27;
+
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_WAIT = Duration.ofMinutes(10);
+
+  private final Transport transport;
+  private final Gateway gateway;
+  private final Set<Reservation> published = ConcurrentHashMap.newKeySet();
+
+  record Check(long tableId, int[] keyHashes) {}
+
+  record CheckReply(boolean isReserved) {}
+
+  RowReservations(Transport transport, Gateway gateway) {
+    this.transport = transport;
+    this.gateway = gateway;
+    transport.registerHandler(
+        CHECK,
+        (_, check) ->
+            CompletableFuture.supplyAsync(() -> serveCheck(check), Thread::startVirtualThread));
+  }
+
+  RowReservation createReservation(long tableId) {
+    return new Reservation(tableId);
+  }
+
+  /** Waits while one of {@code shardKeys} is reserved, or until {@code writer} fails. */
+  void awaitRelease(Schema schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
+    String nodeId = schema.properties().get(PROPERTY_PREFIX + tableId);
+    if (nodeId != null) {
+      Check check = new Check(tableId, hashKeys(shardKeys.get()));
+      long startNanos = System.nanoTime();
+      while (System.nanoTime() - startNanos < MAX_WAIT.toNanos()
+          && isReserved(Integer.parseInt(nodeId), check)) {
+        writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
+      }
+    }
+  }
+
+  private boolean isReserved(int nodeId, Check check) {
+    return transport.isReachable(nodeId)
+        && Futures.await(
+            transport
+                .call(nodeId, CHECK, check, CHECK_TIMEOUT)
+                .thenApply(CheckReply::isReserved)
+                .exceptionally(_ -> false));
+  }
+
+  private CheckReply serveCheck(Check check) {
+    // The property may be left from before a restart.
+    removeUnusedProperty(check.tableId());
+    return new CheckReply(
+        published.stream().anyMatch(reservation -> reservation.containsAny(check)));
+  }
+
+  private void removeUnusedProperty(long tableId) {
+    if (published.stream().noneMatch(reservation -> reservation.tableId == tableId)) {
+      try {
+        gateway.changeSchema(new SchemaChange.SetProperty(PROPERTY_PREFIX + tableId, null));
+      } catch (SqlException failure) {
+        LOG.info(
+            "The next writer of table {} will remove its reservation: {}",
+            tableId,
+            failure.getMessage());
+      }
+    }
+  }
+
+  private static int[] hashKeys(Vector shardKeys) {
+    long[] hashes = new long[shardKeys.getRowCount()];
+    VectorHasher.hashVector(shardKeys, hashes);
+    return Arrays.stream(hashes)
+        .mapToInt(hash -> (int) (hash >>> (Long.SIZE - HASH_BITS)))
+        .toArray();
+  }
+
+  private final class Reservation implements RowReservation {
+    private final long tableId;
+    private final BitSet keyHashes = new BitSet(1 << HASH_BITS);
+
+    Reservation(long tableId) {
+      this.tableId = tableId;
+    }
+
+    @Override
+    public synchronized void addRows(Vector shardKeys) {
+      Arrays.stream(hashKeys(shardKeys)).forEach(keyHashes::set);
+    }
+
+    synchronized boolean containsAny(Check check) {
+      return check.tableId() == tableId
+          && Arrays.stream(check.keyHashes()).anyMatch(keyHashes::get);
+    }
+
+    @Override
+    public void publish(Transaction holder) {
+      ((GatewayTransaction) holder).ignoreReservations(tableId);
+      published.add(this);
+      gateway.changeSchema(
+          new SchemaChange.SetProperty(
+              PROPERTY_PREFIX + tableId, Integer.toString(transport.getLocalNodeId())));
+      // Lets the small statements commit that started before the reservation.
+      Futures.await(Futures.delay(CHECK_INTERVAL.toMillis()));
+    }
+
+    @Override
+    public void close() {
+      if (published.remove(this)) {
+        removeUnusedProperty(tableId);
+      }
+    }
+  }
+}
