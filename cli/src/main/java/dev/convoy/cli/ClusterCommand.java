@@ -91,7 +91,7 @@ final class ClusterCommand {
               : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
-      cluster.start(coreCount, nodeOptions);
+      cluster.start(nodeOptions);
       return cluster;
     }
 
@@ -105,7 +105,8 @@ final class ClusterCommand {
           requireNonNullElse(shardCount, DEFAULT_SHARD_COUNT),
           requireNonNullElse(replicaCount, Math.min(3, nodes)),
           requireNonNullElse(port, NodePorts.DEFAULT_SQL_PORT),
-          requireNonNullElse(memory, DEFAULT_MEMORY));
+          requireNonNullElse(memory, DEFAULT_MEMORY),
+          coreCount);
     }
 
     private LocalCluster updateCluster(LocalCluster cluster) {
@@ -130,7 +131,8 @@ final class ClusterCommand {
           cluster.shardCount(),
           cluster.replicaCount(),
           cluster.firstPort(),
-          requireNonNullElse(memory, cluster.memory()));
+          requireNonNullElse(memory, cluster.memory()),
+          coreCount == null ? cluster.coreCount() : coreCount);
     }
 
     private void checkUnchanged(String option, @Nullable Integer requested, int stored) {

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster of background processes on loopback, described by a file in its directory.
  *
  * @param founderCount the node count at creation; later nodes have joined
+ * @param coreCount the cores of one node, or null for an equal share of the machine
  */
 record LocalCluster(
     Path directory,
@@ -42,7 +43,8 @@ record LocalCluster(
     int shardCount,
     int replicaCount,
     int firstPort,
-    String memory) {
+    String memory,
+    @Nullable Integer coreCount) {
   private static final String FILE_NAME = "cluster.properties";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
@@ -77,7 +79,8 @@ record LocalCluster(
         number.applyAsInt("shards"),
         number.applyAsInt("replicas"),
         number.applyAsInt("port"),
-        properties.getProperty("memory"));
+        properties.getProperty("memory"),
+        properties.containsKey("cores") ? number.applyAsInt("cores") : null);
   }
 
   List<LocalNode> getNodes() {
@@ -94,8 +97,7 @@ record LocalCluster(
   }
 
   /** Starts the nodes that are not running, and waits until all are up. */
-  void start(@Nullable Integer coreCount, List<String> nodeOptions)
-      throws IOException, InterruptedException {
+  void start(List<String> nodeOptions) throws IOException, InterruptedException {
     List<LocalNode> stoppedNodes = new ArrayList<>();
     for (LocalNode node : getNodes()) {
       if (node.getPidFile().findRunningPid().isEmpty()) {
@@ -258,6 +260,9 @@ record LocalCluster(
             "memory",
             memory)
         .forEach((key, value) -> properties.setProperty(key, value.toString()));
+    if (coreCount != null) {
+      properties.setProperty("cores", coreCount.toString());
+    }
     Path temporary = Files.createDirectories(directory).resolve(FILE_NAME + ".new");
     try (Writer writer =
         Files.newBufferedWriter(

@@ -92,7 +92,9 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     DataSet data = dataOptions.getDataSet();
     List<Step> selectedSteps =
-        !steps.isEmpty() ? steps : part.count() > 1 ? List.of(Step.DATA) : List.of(Step.values());
+        !steps.isEmpty()
+            ? steps
+            : part.count() > 1 ? List.of(Step.DATA) : List.of(Step.SCHEMA, Step.DATA, Step.ANALYZE);
     if (selectedSteps.contains(Step.SCHEMA)) {
       executeStatements(
           Stream.concat(

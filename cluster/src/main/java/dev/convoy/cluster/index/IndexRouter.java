@@ -105,7 +105,9 @@ public final class IndexRouter {
   /** A timestamp at midnight has no time of day: the column may hold only dates. */
   private int getTimeShard(long keyHash, FlatVector times, int row, int tableShardId) {
     long time =
-        TimeSlices.isSliceable(times.getType()) && !times.isNull(row)
+        index.storage().sortKey().getFirst() != 0
+                && TimeSlices.isSliceable(times.getType())
+                && !times.isNull(row)
             ? ((LongVector) times).getValues()[row]
             : 0;
     TimeSlices slices = new TimeSlices(shardCount);

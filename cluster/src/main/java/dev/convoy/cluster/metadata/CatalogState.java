@@ -145,7 +145,8 @@ final class CatalogState {
     Map<Long, Long> versions = new HashMap<>();
     tables.forEach(
         (tableId, table) -> {
-          if (table.hasStaleStatistics()) {
+          // Plans on an index use the statistics of its table.
+          if (table.hasStaleStatistics() && !schema.indexes().containsKey(tableId)) {
             versions.put(tableId, table.version());
           }
         });

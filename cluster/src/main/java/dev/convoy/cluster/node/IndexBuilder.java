@@ -190,7 +190,7 @@ final class IndexBuilder {
           IntStream.range(0, topology.getTopology().getShardCount())
               .mapToObj(shardId -> new IndexBuildWorker.RemoveDeletedRows(indexId, shardId))
               .toList());
-      statistics.analyzeTable(indexId);
+
       gateway.changeSchema(new SchemaChange.FinishIndexBuild(indexId));
     }
     return true;
