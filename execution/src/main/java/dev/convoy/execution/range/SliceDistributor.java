@@ -156,7 +156,12 @@ final class SliceDistributor {
         () -> {});
   }
 
-  /** A chunk of totals, ordered by keys and position. */
+  private boolean isDescending() { return definition.order().getFirst().isDescending(); }
+
+/** Returns the order of the join, reversed if its position descends. */
+private List<SortKey> getAscendingOrder() { return definition.order().stream().map(key -> new SortKey(key.column(), key.isDescending() != isDescending(), key.isNullsFirst() != isDescending())).toList(); }
+
+/** A chunk of totals, ordered by keys and position. */
   private final class SortedTotals {
     private final Batch rows;
     private final int[] groupStarts;
@@ -177,7 +182,7 @@ final class SliceDistributor {
               totals,
               groupIds,
               groups.getGroupCount(),
-              new RowOrder(layout, List.of(new SortKey(definition.position(), false, false))),
+              new RowOrder(layout, getAscendingOrder()),
               context);
       rows = sorted.selectRows(totals, layout, layout, definition.position());
       groupStarts = sorted.starts();
@@ -202,15 +207,12 @@ final class SliceDistributor {
 
     Batch mergeForWorker(int worker, int[] distances) {
       int count = findRanges(distances);
-      Map<Column, Vector> vectors = new HashMap<>();
+      int[] firstRows = isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
+List<Column> copied = definition.merges().isEmpty() ? layout : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
+Map<Column, Vector> vectors = SliceOperators.selectVectors(rows, layout, copied, firstRows, count);
       vectors.put(
           definition.receiver(), ConstantVector.of(SqlType.BIGINT, receiverValues[worker], count));
-      for (Column column :
-          PlanNode.concatenate(definition.keys(), List.of(definition.position()))) {
-        FlatVector values = FlatVector.create(column.type());
-        values.appendSelected(getVector(column), starts, 0, count);
-        vectors.put(column, values);
-      }
+      
       for (int index = 0; index < aggregators.size(); index++) {
         Column state = definition.merges().get(index).output();
         FlatVector results = FlatVector.create(state.type());

@@ -1,5 +1,9 @@
 package dev.convoy.execution.range;
 
+import dev.convoy.types.vector.FlatVector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
@@ -29,7 +33,7 @@ public final class SliceOperators {
       OperatorContext context) {
     return switch (node.step()) {
       case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
-      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
+      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker, context).openOutput();
       case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
     };
   }
@@ -67,12 +71,13 @@ public final class SliceOperators {
         node.getOutputColumns().stream()
             .map(
                 column ->
-                    vectors.containsKey(column)
-                        ? vectors.get(column)
-                        : ConstantVector.of(
-                            column.type(),
-                            column.equals(node.definition().role()) ? Long.valueOf(role) : null,
-                            rowCount))
+                    column.equals(node.definition().role()) ? ConstantVector.of(column.type(), role, rowCount) : Objects.requireNonNullElseGet(vectors.get(column), () -> ConstantVector.of(column.type(), null, rowCount)))
             .toArray(Vector[]::new));
   }
+
+/** Returns copies of {@code columns} of the rows {@code rows[0, count)} of {@code batch}. */
+static Map<Column, Vector> selectVectors(Batch batch, List<Column> layout, List<Column> columns, int[] rows, int count) {
+ Map<Column, Vector> vectors = new HashMap<>();
+ for (Column column : columns) { FlatVector values = FlatVector.create(column.type()); values.appendSelected(batch.getVector(ColumnLayout.getIndex(layout, column)), rows, 0, count); vectors.put(column, values); }
+ return vectors; }
 }

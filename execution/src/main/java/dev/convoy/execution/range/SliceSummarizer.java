@@ -1,5 +1,10 @@
 package dev.convoy.execution.range;
 
+import java.util.Arrays;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.sort.RowOrder;
+import dev.convoy.execution.sort.RowSorter;
+
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -30,7 +35,7 @@ final class SliceSummarizer {
   private final RangeSlices node;
   private final RangeSlices.Definition definition;
   private final BatchSource input;
-  private final int worker;
+  private final int worker; private final OperatorContext context;
   private final List<Column> layout;
   private final SliceClassifier classifier;
   private final RowSelector selector;
@@ -43,8 +48,7 @@ final class SliceSummarizer {
   /** The groups of keys and slice, with one position and the merged states of each. */
   private record Totals(GroupIdTable groups, LongVector positions, List<CallAccumulator> states) {}
 
-  SliceSummarizer(RangeSlices node, BatchSource input, int[] shardWorkers, int worker) {
-    this.node = node;
+  SliceSummarizer(RangeSlices node, BatchSource input, int[] shardWorkers, int worker, OperatorContext context) { this.node = node; this.context = context;
     this.input = input;
     this.worker = worker;
     definition = node.definition();
@@ -66,11 +70,12 @@ final class SliceSummarizer {
         break;
       }
       classifier.classifyRows(batch);
-      addRightRows(batch);
-      int count = classifier.selectRows(batch.getRowCount(), worker, false, rows);
-      if (count > 0) {
-        return BatchSource.of(List.of(selector.selectRows(batch, rows, count)));
-      }
+      List<Batch> output = new ArrayList<>();
+Batch rightRows = selectRightRows(batch);
+if (rightRows.getRowCount() > 0 && definition.merges().isEmpty()) { output.add(selectFirstRows(rightRows)); } else if (rightRows.getRowCount() > 0) { addRightRows(rightRows); }
+int count = classifier.selectRows(batch.getRowCount(), worker, false, rows);
+if (count > 0) { output.add(selector.selectRows(batch, rows, count)); }
+if (!output.isEmpty()) { return BatchSource.of(output); }
     }
     return totals.groups.getGroupCount() == 0 ? null : new BatchSlicer(removeTotals());
   }
@@ -84,7 +89,8 @@ final class SliceSummarizer {
         definition.merges().stream().map(call -> CallAccumulator.create(call, layout)).toList());
   }
 
-  private void addRightRows(Batch batch) {
+  /** Returns the right rows that have a slice, and stores their slices. */
+private Batch selectRightRows(Batch batch) {
     long[] roles = getLongs(batch, definition.role());
     slices.reset(batch.getRowCount());
     long[] sliceValues = slices.getValues();
@@ -96,16 +102,22 @@ final class SliceSummarizer {
         rows[count++] = row;
       }
     }
-    if (count == 0) {
-      return;
-    }
-    slices.reset(count);
-    Batch selected = count == batch.getRowCount() ? batch : selector.selectRows(batch, rows, count);
-    totals.groups.insertGroups(
-        selected
-            .selectColumns(ColumnLayout.getIndexes(layout, definition.keys()))
-            .appendColumns(new Batch(count, slices)),
-        groupIds);
+    slices.reset(count); return count == batch.getRowCount() ? batch : selector.selectRows(batch, rows, count); }
+
+private void insertGroups(Batch selected, GroupIdTable groups) {
+groups.insertGroups( selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())).appendColumns(new Batch(selected.getRowCount(), slices)), groupIds); }
+
+/** Returns the first row of each group of one batch as its total. */
+private Batch selectFirstRows(Batch selected) {
+ GroupIdTable groups = createTotals().groups;
+ insertGroups(selected, groups);
+ RowSorter.SortedGroups sorted = RowSorter.sortGroups(selected, groupIds, groups.getGroupCount(), new RowOrder(layout, definition.order()), context);
+ int[] firstRows = new int[groups.getGroupCount()];
+ Arrays.setAll(firstRows, group -> sorted.rows()[sorted.starts()[group]]);
+ return SliceOperators.createTotals(node, SliceOperators.selectVectors(selected, layout, layout, firstRows, firstRows.length), SliceOperators.TOTAL_ROLE, firstRows.length);
+}
+
+private void addRightRows(Batch selected) { insertGroups(selected, totals.groups);
     long[] positions = getLongs(selected, definition.position());
     for (int index = 0; totals.positions.getRowCount() < totals.groups.getGroupCount(); index++) {
       totals.positions.appendLong(positions[totals.groups.getNewRows()[index]]);

@@ -80,12 +80,14 @@ public final class SlicedJoinPlanner {
   private boolean isApplicable() {
     return TimeSlices.isSliceable(position.type())
         && !keys.contains(position)
-        && join.aggregates().stream().allMatch(RowStates::isSupported)
+        && (selectsFirstRow() || join.aggregates().stream().allMatch(RowStates::isSupported))
         && isWholePeriodShift(join.lower())
         && isWholePeriodShift(join.upper());
   }
 
-  private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
+  private boolean selectsFirstRow() { return join.aggregates().stream().allMatch(call -> call.name().equals(RangeSelfJoin.FIRST_VALUE)); }
+
+private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
     if (bound == null || bound.value().equals(position)) {
       return true;
     }
@@ -99,8 +101,7 @@ public final class SlicedJoinPlanner {
 
   private Candidate createJoin(
       Candidate rows, Column key, Set<Constant> spreadKeys, RelationEstimate estimate) {
-    AggregateSplit split =
-        requireNonNull(AggregateSplit.splitCalls(join.aggregates(), context.ids()));
+    AggregateSplit split = selectsFirstRow() ? new AggregateSplit(List.of(), join.aggregates()) : requireNonNull(AggregateSplit.splitCalls(join.aggregates(), context.ids()));
     RangeSelfJoin merging =
         new RangeSelfJoin(
             join.input(),
@@ -116,9 +117,7 @@ public final class SlicedJoinPlanner {
         new RangeSlices.Definition(
             Stream.concat(Stream.of(key), keys.stream()).distinct().toList(),
             List.copyOf(spreadKeys),
-            position,
-            join.role(),
-            split.mergingCalls().stream()
+            join.order(), join.role(), split.mergingCalls().stream().limit(split.partialCalls().size())
                 .map(
                     call ->
                         new AggregateCall(

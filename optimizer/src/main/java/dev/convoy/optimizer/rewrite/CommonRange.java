@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.types.SqlType;
+import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -79,7 +82,17 @@ final class CommonRange {
         : new ValueRange.End(end.value(), bound.isInclusive() || !end.isInclusive());
   }
 
-  boolean isConstant() {
+  /** Returns a timestamp in the common range, or null unless that is a constant range of timestamps. */
+@Nullable Constant findPosition() {
+  SqlType type = range.position().type();
+  if (constantRange == null || !TimeSlices.isSliceable(type)) { return null; }
+  ValueRange.End end = constantRange.lower() != null ? constantRange.lower() : constantRange.upper();
+  if (end == null || !(end.value() instanceof Long value)) { return null; }
+  long position = end.isInclusive() ? value : value + (constantRange.lower() != null ? 1 : -1);
+  return constantRange.contains(ValueRange.createPoint(position)) ? new Constant(type, position) : null;
+}
+
+boolean isConstant() {
     return constantRange != null;
   }
 

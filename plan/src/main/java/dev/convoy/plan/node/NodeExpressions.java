@@ -316,7 +316,7 @@ public final class NodeExpressions {
               new RangeSlices.Definition(
                   mapAll(definition.keys(), read),
                   definition.spreadKeys(),
-                  read.apply(definition.position()),
+                  mapOrder(definition.order(), read),
                   read.apply(definition.role()),
                   mapCalls(definition.merges(), read, read),
                   define.apply(definition.receiver())));
