@@ -99,21 +99,7 @@ public final class Binder {
     return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
   }
 
-  /** Binds {@code conditionSql} over a scan of all columns of {@code table}, in their order. */
-  public Filter bindTableFilter(TableDescriptor table, String conditionSql) {
-    BindingContext context = createContext(Parameters.createValues(List.of()));
-    Scan scan = FromBinder.createScan(context, table, false);
-    Scope scope =
-        Scope.createRoot(context)
-            .withNamespace(
-                Namespace.createTable(
-                    table.name(), FromBinder.getColumnNames(table), scan.columns()));
-    return new Filter(
-        scan,
-        scope
-            .enterClause(Clause.WHERE)
-            .bindCondition("WHERE", SqlParser.parseExpression(conditionSql)));
-  }
+  
 
   /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */
   public static SqlType resolveType(TypeName name) {

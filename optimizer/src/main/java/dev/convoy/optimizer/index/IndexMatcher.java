@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.index;
 
+import dev.convoy.optimizer.binder.IndexBinder;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.optimizer.cost.EstimateCorrections;
@@ -28,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class IndexMatcher {
   /** A scan of {@code index} that returns the same rows as a scan of {@code table}. */
   public record Match(TableDescriptor table, IndexDescriptor index, Scan scan) {
-    /**
-     * Returns the column of the index key at {@code ordinal}, or null if the scan does not read it.
-     */
-    public @Nullable Column findKeyColumn(int ordinal) {
-      int columnIndex = ordinal < index.keyColumnCount() ? scan.ordinals().indexOf(ordinal) : -1;
+    /** Returns the column by which the index is partitioned, or null if the scan does not read it. */
+public @Nullable Column findKeyColumn() { return findColumn(0); }
+
+/** Returns the column by which the rows of a key are ordered, or null if the scan does not read it. */
+public @Nullable Column findSortColumn() { return findColumn(index.storage().sortKey().getFirst()); }
+
+private @Nullable Column findColumn(int ordinal) { int columnIndex = scan.ordinals().indexOf(ordinal);
       return columnIndex < 0 ? null : scan.columns().get(columnIndex);
     }
   }
@@ -40,7 +44,7 @@ public final class IndexMatcher {
   private final Catalog catalog;
   private final boolean isEnabled;
   // The maps are keyed by the table id of an index's storage.
-  private final Map<Long, Filter> predicates = new HashMap<>();
+  private final Map<Long, Expression> predicates = new HashMap<>();
   private final Map<Long, Match> matched = new HashMap<>();
   private final Map<Long, Set<Constant>> spreadKeys = new HashMap<>();
 
@@ -127,23 +131,12 @@ public final class IndexMatcher {
    * others.
    */
   private @Nullable Expression bindPredicate(Scan scan, IndexDescriptor index, String sql) {
-    Filter bound =
-        predicates.computeIfAbsent(
-            index.storage().tableId(),
-            _ -> {
-              Filter filter =
-                  new Binder(catalog, EvaluationContext.DEFAULT, SqlFunctionProvider.NONE)
-                      .bindTableFilter(scan.table(), sql);
-              return new Filter(filter.input(), Implication.normalizePredicate(filter.predicate()));
-            });
-    Map<Column, Column> columns = new HashMap<>();
-    for (Column column : Expressions.getColumns(bound.predicate())) {
-      int ordinal = bound.input().getOutputColumns().indexOf(column);
-      if (ordinal < 0 || !scan.ordinals().contains(ordinal)) {
-        return null;
-      }
-      columns.put(column, scan.columns().get(scan.ordinals().indexOf(ordinal)));
-    }
-    return Expressions.substitute(bound.predicate(), columns);
-  }
-}
+    // Each column's id is its ordinal.
+Expression predicate = predicates.computeIfAbsent(index.getIndexId(), _ -> { IdAllocator ids = new IdAllocator();
+ return Implication.normalizePredicate(IndexBinder.bindPredicate(scan.table(), sql, scan.table().columns().stream().map(column -> ids.createColumn(column.name(), column.type())).toList())); });
+Map<Column, Column> columns = new HashMap<>();
+for (Column column : Expressions.getColumns(predicate)) {
+ int columnIndex = scan.ordinals().indexOf(column.id());
+ if (columnIndex < 0) { return null; }
+ columns.put(column, scan.columns().get(columnIndex)); }
+return Expressions.substitute(predicate, columns); } }

@@ -39,7 +39,7 @@ final class IndexScanPlanner {
       RelationEstimate table,
       RelationEstimate scanned,
       CostModel model) {
-    Column key = match.findKeyColumn(0);
+    Column key = match.findKeyColumn();
     List<Expression> keyConjuncts = new ArrayList<>();
     List<Expression> clusteredConjuncts = new ArrayList<>();
     List<Expression> evaluated = new ArrayList<>();

@@ -91,7 +91,7 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
     if (candidate.node instanceof Scan) {
       return candidate.ownCost
           * (candidate.estimate.getColumn(column).isClustered()
-                  || (candidate.index != null && column.equals(candidate.index.findKeyColumn(0)))
+                  || (candidate.index != null && column.equals(candidate.index.findKeyColumn()))
               ? CLUSTERED_SAVING
               : UNCLUSTERED_SAVING);
     }

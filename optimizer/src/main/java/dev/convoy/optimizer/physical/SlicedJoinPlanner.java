@@ -218,7 +218,7 @@ private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
    */
   static double estimateResidentFraction(Candidate rows, Column column) {
     if (rows.index != null) {
-      return column.equals(rows.index.findKeyColumn(1)) ? 1 : 0;
+      return column.equals(rows.index.findSortColumn()) ? 1 : 0;
     }
     double rowCount = 0;
     double residentCount = 0;

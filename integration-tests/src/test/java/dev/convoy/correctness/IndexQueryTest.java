@@ -1,0 +1,69 @@
+package dev.convoy.correctness;
+
+import java.util.List;
+import java.sql.SQLException;
+import dev.convoy.testing.SqlClient;
+import org.junit.jupiter.api.Test;
+import dev.convoy.testing.TestCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Queries on an index return the table's answers while its spread keys grow. */
+class IndexQueryTest {
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT k, count(*), sum(amount) FROM growing GROUP BY k HAVING count(*) > 40",
+          "SELECT count(*), sum(amount) FROM growing WHERE k = 7",
+          "SELECT count(*) FROM growing s WHERE amount > (SELECT avg(amount) FROM growing WHERE k IS NOT DISTINCT FROM s.k)",
+          """
+          SELECT sum((SELECT count(*) FROM growing WHERE k = s.k AND at >= s.at - interval '2 days' AND at < s.at))
+          FROM growing s WHERE at >= '2026-01-05' AND at < '2026-01-06'""");
+
+  @Test
+  void matchesTheTableWhileKeysBecomeSpread() throws SQLException {
+    try (SqlClient reader = new SqlClient(TestCluster.getShared().connect(1));
+        SqlClient writer = new SqlClient(TestCluster.getShared().connect(2))) {
+      writer.execute("CREATE TABLE growing (id integer, k integer, at timestamp, amount integer)");
+      writer.execute(createInsert("n % 5000", 100_000));
+      writer.execute("CREATE INDEX growing_by_key ON growing (k, at) INCLUDE (amount)");
+      writer.execute("ANALYZE growing");
+      assertThat(compareAnswers(reader)).contains("growing_by_key", "Shards:").doesNotContain("spread keys");
+
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      compareAnswers(reader);
+      writer.execute(createInsert("7", 20_000));
+      compareAnswers(reader);
+      reader.execute(createInsert("7", 100));
+      compareAnswers(reader);
+      reader.execute(createInsert("NULL", 20_000));
+      compareAnswers(reader);
+      reader.execute("COMMIT");
+
+      writer.execute("ANALYZE growing");
+      assertThat(compareAnswers(reader)).contains("2 spread keys", "RangeSlices").doesNotContain("Shards:");
+      writer.execute("UPDATE growing SET id = -id WHERE k = 7");
+      compareAnswers(reader);
+      writer.execute("DROP TABLE growing");
+    }
+  }
+
+  private static String createInsert(String key, int rowCount) {
+    return "INSERT INTO growing SELECT n, %s, timestamp '2026-01-01' + n * 7919 %% 10007 * interval '1 minute', n %% 97 FROM generate_series(1, %d) n"
+        .formatted(key, rowCount);
+  }
+
+  /** Repeats each query, so that results are cached, under several plans. Returns the plans. */
+  private static String compareAnswers(SqlClient client) throws SQLException {
+    StringBuilder plans = new StringBuilder();
+    for (String sql : QUERIES) {
+      client.execute("SET convoy.enable_indexes = off; SET convoy.cost_noise_seed = 0");
+      List<String> expected = client.queryRows(sql);
+      assertThat(client.queryRows("EXPLAIN " + sql).toString()).doesNotContain("growing_by_key");
+      for (int seed : new int[] {0, 0, 0, 1, 2, 3}) {
+        client.execute("SET convoy.enable_indexes = on; SET convoy.cost_noise_seed = " + seed);
+        String plan = String.join("\n", client.queryRows("EXPLAIN " + sql));
+        assertThat(client.queryRows(sql)).as(plan).containsExactlyInAnyOrderElementsOf(expected);
+        plans.append(plan);
+      }
+    }
+    return plans.toString();
+  }
+}
