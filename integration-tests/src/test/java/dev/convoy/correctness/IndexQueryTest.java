@@ -1,11 +1,13 @@
 package dev.convoy.correctness;
 
-import java.util.List;
-import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
-import org.junit.jupiter.api.Test;
-import dev.convoy.testing.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** Queries on an index return the table's answers while its spread keys grow. */
 class IndexQueryTest {
   private static final List<String> QUERIES =
@@ -25,7 +27,9 @@ class IndexQueryTest {
       writer.execute(createInsert("n % 5000", 100_000));
       writer.execute("CREATE INDEX growing_by_key ON growing (k, at) INCLUDE (amount)");
       writer.execute("ANALYZE growing");
-      assertThat(compareAnswers(reader)).contains("growing_by_key", "Shards:").doesNotContain("spread keys");
+      assertThat(compareAnswers(reader))
+          .contains("growing_by_key", "Shards:")
+          .doesNotContain("spread keys");
 
       reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
       compareAnswers(reader);
@@ -38,7 +42,9 @@ class IndexQueryTest {
       reader.execute("COMMIT");
 
       writer.execute("ANALYZE growing");
-      assertThat(compareAnswers(reader)).contains("2 spread keys", "RangeSlices").doesNotContain("Shards:");
+      assertThat(compareAnswers(reader))
+          .contains("2 spread keys", "RangeSlices")
+          .doesNotContain("Shards:");
       writer.execute("UPDATE growing SET id = -id WHERE k = 7");
       compareAnswers(reader);
       writer.execute("DROP TABLE growing");

@@ -1,15 +1,15 @@
 package dev.convoy.correctness;
 
-import java.util.ArrayList;
-import java.sql.Connection;
-import java.util.List;
 import dev.convoy.testing.QueryOutcome;
-import java.util.Random;
+import dev.convoy.testing.SqlClient;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
-import java.util.stream.Stream;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 
 /** Adds indexes with spread keys to small tables. */
 final class RandomIndexes {
@@ -19,25 +19,34 @@ final class RandomIndexes {
   private RandomIndexes() {}
 
   /**
-   * Adds a covering index for each of {@code keys}, a parenthesized key list that a WHERE clause may follow.
-   * The keys of two rows become spread, and most rows are then written again, so that some rows of a spread
-   * key are on the shard of its hash and the others are not.
+   * Adds a covering index for each of {@code keys}, a parenthesized key list that a WHERE clause
+   * may follow. The keys of two rows become spread, and most rows are then written again, so that
+   * some rows of a spread key are on the shard of its hash and the others are not.
    */
-  static void addIndexes(Connection connection, String table, List<String> keys, Random random) throws SQLException {
+  static void addIndexes(Connection connection, String table, List<String> keys, Random random)
+      throws SQLException {
     List<String> columns = listColumns(connection, table);
     String columnList = String.join(", ", columns);
     SqlClient client = new SqlClient(connection);
     for (String key : keys) {
-      client.execute("CREATE INDEX ON " + table + key.replaceFirst("\\)", ") INCLUDE (" + columnList + ")"));
+      client.execute(
+          "CREATE INDEX ON " + table + key.replaceFirst("\\)", ") INCLUDE (" + columnList + ")"));
     }
     // Keys stay spread after a rollback, also if the statement then fails on its primary key.
     client.execute("BEGIN");
     QueryOutcome.execute(
         connection,
         "INSERT INTO %s SELECT %s FROM (SELECT * FROM %1$s ORDER BY md5(concat(%s, %d)) LIMIT 2) t, generate_series(1, %d) copy_number"
-            .formatted(table, columnList.replace("\"id\"", "-row_number() OVER ()"), columnList, random.nextInt(), SAMPLED_ROW_COUNT));
+            .formatted(
+                table,
+                columnList.replace("\"id\"", "-row_number() OVER ()"),
+                columnList,
+                random.nextInt(),
+                SAMPLED_ROW_COUNT));
     client.execute("ROLLBACK");
-    client.execute("UPDATE %s SET %s = %2$s WHERE md5(concat(%s)) < 'c'".formatted(table, columns.getLast(), columnList));
+    client.execute(
+        "UPDATE %s SET %s = %2$s WHERE md5(concat(%s)) < 'c'"
+            .formatted(table, columns.getLast(), columnList));
   }
 
   /** Adds indexes on the first column and on a random one. */
@@ -46,7 +55,10 @@ final class RandomIndexes {
     addIndexes(
         connection,
         table,
-        Stream.of(columns.getFirst(), columns.get(random.nextInt(columns.size()))).distinct().map(column -> "(" + column + ")").toList(),
+        Stream.of(columns.getFirst(), columns.get(random.nextInt(columns.size())))
+            .distinct()
+            .map(column -> "(" + column + ")")
+            .toList(),
         random);
   }
 

@@ -72,8 +72,12 @@ final class RandomQueryTest {
               + "CREATE INDEX ON skewed (k); CREATE INDEX ON mixed (k); CREATE INDEX ON sparse (k); ANALYZE");
       convoy.execute(RandomTables.createScript(dataSeed, true));
     }
-    if (dataSeed % 2 == 1) { try (Connection convoy = TestCluster.getShared().connect(1)) { RandomTables.addIndexes(convoy, dataSeed); } }
-AtomicLong nextSeed = new AtomicLong(start);
+    if (dataSeed % 2 == 1) {
+      try (Connection convoy = TestCluster.getShared().connect(1)) {
+        RandomTables.addIndexes(convoy, dataSeed);
+      }
+    }
+    AtomicLong nextSeed = new AtomicLong(start);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Callable<Boolean>> clients =
           IntStream.range(0, Integer.getInteger("random.threadCount", 3))

@@ -1,8 +1,8 @@
 package dev.convoy.correctness;
 
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Random;
@@ -79,12 +79,30 @@ final class RandomTables {
   }
 
   /** Adds two random indexes to each table. */
-static void addIndexes(Connection connection, long seed) throws SQLException {
- Random random = new Random(seed);
- List<String> keys = List.of("(x, d)", "(y, t)", "(s, t)", "(n)", "(d)", "(id)", "(k) WHERE x > 0", "(x, t) WHERE x IS NOT NULL");
- for (Table table : TABLES) { if (!table.options().contains("replicated")) { RandomIndexes.addIndexes(connection, table.name(), List.of("(k, t)", keys.get(random.nextInt(keys.size()))), random); } } }
+  static void addIndexes(Connection connection, long seed) throws SQLException {
+    Random random = new Random(seed);
+    List<String> keys =
+        List.of(
+            "(x, d)",
+            "(y, t)",
+            "(s, t)",
+            "(n)",
+            "(d)",
+            "(id)",
+            "(k) WHERE x > 0",
+            "(x, t) WHERE x IS NOT NULL");
+    for (Table table : TABLES) {
+      if (!table.options().contains("replicated")) {
+        RandomIndexes.addIndexes(
+            connection,
+            table.name(),
+            List.of("(k, t)", keys.get(random.nextInt(keys.size()))),
+            random);
+      }
+    }
+  }
 
-/** Small values, which the queries name, stay frequent at every size. */
+  /** Small values, which the queries name, stay frequent at every size. */
   private static int drawInteger(Random random, int bound) {
     return random.nextInt(ROW_FACTOR > 1 && random.nextInt(3) > 0 ? bound * ROW_FACTOR : bound);
   }

@@ -1,6 +1,5 @@
 package dev.convoy.correctness;
 
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.PlanVariant;
@@ -8,6 +7,7 @@ import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Random;
@@ -45,19 +45,47 @@ class RangeJoinTest {
         SqlClient reference = new SqlClient(ReferenceServer.getShared().connect())) {
       for (String statement : SCHEMA.split(";", -1)) {
         convoy.execute(statement);
-        reference.execute(statement); } }
-try (Connection convoy = TestCluster.getShared().connect(1)) {
- RandomIndexes.addIndexes(convoy, "range_events", List.of("(k, stamp)"), new Random(1));
- // Spreads 1 and NULL in any case, and moves two thirds of their rows to their slices.
- new SqlClient(convoy).execute("BEGIN; INSERT INTO range_events (id, k) SELECT -n, nullif(n % 2, 0) FROM generate_series(1, 20000) n; ROLLBACK; UPDATE range_events SET k = k WHERE id % 3 > 0"); } }
+        reference.execute(statement);
+      }
+    }
+    try (Connection convoy = TestCluster.getShared().connect(1)) {
+      RandomIndexes.addIndexes(convoy, "range_events", List.of("(k, stamp)"), new Random(1));
+      // Spreads 1 and NULL in any case, and moves two thirds of their rows to their slices.
+      new SqlClient(convoy)
+          .execute(
+              "BEGIN; INSERT INTO range_events (id, k) SELECT -n, nullif(n % 2, 0) FROM generate_series(1, 20000) n; ROLLBACK; UPDATE range_events SET k = k WHERE id % 3 > 0");
+    }
+  }
 
-@Test void joinsSpreadKeysByTimeSlices() throws IOException, SQLException {
- String plans = compareQueries("unnest", true, random -> {
-   String correlation = pick(random, "p.k = s.k AND ", "p.k IS NOT DISTINCT FROM s.k AND ") + createCorrelation(random, "stamp").replace("5 hours", "16 hours").replace(" + 1", "");
-   String subquery = pick(random, "avg(p.amount) @", "count(*) @", "min(p.kind) @", "sum(p.id) FILTER (WHERE p.amount > 2) @", "max(p.stamp) @",
-      "p.id @ ORDER BY p.stamp DESC, p.kind, p.id LIMIT 1", "p.kind @ ORDER BY p.stamp, p.id DESC LIMIT 1");
-   return "SELECT s.id, s.kind, (SELECT %s) FROM range_events s WHERE %s".formatted(subquery.replace("@", "FROM range_events p WHERE " + correlation), createOuterFilter(random)); });
- assertThat(plans.split("RangeSlices DISTRIBUTE", -1)).hasSizeGreaterThan(QUERY_COUNT / 4); }
+  @Test
+  void joinsSpreadKeysByTimeSlices() throws IOException, SQLException {
+    String plans =
+        compareQueries(
+            "unnest",
+            true,
+            random -> {
+              String correlation =
+                  pick(random, "p.k = s.k AND ", "p.k IS NOT DISTINCT FROM s.k AND ")
+                      + createCorrelation(random, "stamp")
+                          .replace("5 hours", "16 hours")
+                          .replace(" + 1", "");
+              String subquery =
+                  pick(
+                      random,
+                      "avg(p.amount) @",
+                      "count(*) @",
+                      "min(p.kind) @",
+                      "sum(p.id) FILTER (WHERE p.amount > 2) @",
+                      "max(p.stamp) @",
+                      "p.id @ ORDER BY p.stamp DESC, p.kind, p.id LIMIT 1",
+                      "p.kind @ ORDER BY p.stamp, p.id DESC LIMIT 1");
+              return "SELECT s.id, s.kind, (SELECT %s) FROM range_events s WHERE %s"
+                  .formatted(
+                      subquery.replace("@", "FROM range_events p WHERE " + correlation),
+                      createOuterFilter(random));
+            });
+    assertThat(plans.split("RangeSlices DISTRIBUTE", -1)).hasSizeGreaterThan(QUERY_COUNT / 4);
+  }
 
   @Test
   void aggregatesRangeOfSameTable() throws IOException, SQLException {
@@ -183,10 +211,16 @@ try (Connection convoy = TestCluster.getShared().connect(1)) {
     return options[random.nextInt(options.length)];
   }
 
-  private static String compareQueries(String strategy, Function<Random, String> generator) throws IOException, SQLException { return compareQueries(strategy, false, generator); }
+  private static String compareQueries(String strategy, Function<Random, String> generator)
+      throws IOException, SQLException {
+    return compareQueries(strategy, false, generator);
+  }
 
-/** Asserts that each plan of each query gives PostgreSQL's rows, and returns the plans. */
-  private static String compareQueries(String strategy, boolean alwaysUsesIndexes, Function<Random, String> generator) throws IOException, SQLException { StringBuilder plans = new StringBuilder();
+  /** Asserts that each plan of each query gives PostgreSQL's rows, and returns the plans. */
+  private static String compareQueries(
+      String strategy, boolean alwaysUsesIndexes, Function<Random, String> generator)
+      throws IOException, SQLException {
+    StringBuilder plans = new StringBuilder();
     Random random = new Random(1);
     try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));
         SqlClient reference = new SqlClient(ReferenceServer.getShared().connect())) {
@@ -201,7 +235,10 @@ try (Connection convoy = TestCluster.getShared().connect(1)) {
                   planIndex == 1,
                   false,
                   planIndex == 0 ? 0 : random.nextInt(1, Integer.MAX_VALUE));
-          convoy.execute(variant.toSql() + "SET convoy.enable_indexes = " + (alwaysUsesIndexes || planIndex % 2 == index % 2));
+          convoy.execute(
+              variant.toSql()
+                  + "SET convoy.enable_indexes = "
+                  + (alwaysUsesIndexes || planIndex % 2 == index % 2));
           plans.append(convoy.queryRows("EXPLAIN " + sql));
           assertThat(convoy.queryRows(sql).stream().sorted().toList())
               .as("%s; %s", variant.toSql(), sql)

@@ -134,7 +134,9 @@ public final class StatisticsCatalog implements Catalog {
             name,
             ordinals.stream().map(table.columns()::get).toList(),
             TableDistribution.SHARDED,
-            0, List.of(), List.of(1));
+            0,
+            List.of(),
+            List.of(1));
     List<@Nullable Object> spreadKeys = new ArrayList<>();
     getStatistics(table.tableId())
         .columns()

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public final class KeyedPartitions {
 
   private final Side build;
   private final Side probe;
-  private final BiFunction<Batch, BatchSource, BatchSource> processor;
+  private final BiFunction<RowBuffer, BatchSource, BatchSource> processor;
   private final @Nullable BinaryOperator<BatchSource> externalProcessor;
   private final OperatorContext context;
 
@@ -53,7 +54,22 @@ public final class KeyedPartitions {
     this.externalProcessor = externalProcessor;
     this.build = build;
     this.probe = probe;
-    this.processor = processor;
+    this.processor = (rows, probeRows) -> processor.apply(rows.removeRows(), probeRows);
+    this.context = context;
+  }
+
+  /**
+   * For an operator with one input, whose {@code processor} gets a partition as separate batches.
+   */
+  KeyedPartitions(
+      Side input,
+      Function<RowBuffer, BatchSource> processor,
+      @Nullable BinaryOperator<BatchSource> externalProcessor,
+      OperatorContext context) {
+    this.externalProcessor = externalProcessor;
+    this.build = input;
+    this.probe = input;
+    this.processor = (rows, _) -> processor.apply(rows);
     this.context = context;
   }
 
@@ -106,7 +122,7 @@ public final class KeyedPartitions {
                       .toList());
             }
           }
-          return processor.apply(rows.removeRows(), probeInput);
+          return processor.apply(rows, probeInput);
         },
         () -> {
           buildInput.close();

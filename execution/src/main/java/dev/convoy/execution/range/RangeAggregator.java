@@ -18,7 +18,9 @@ public interface RangeAggregator {
   /** Returns the fastest aggregator for {@code call} over {@code rows}, whose vectors are flat. */
   static RangeAggregator create(
       AggregateCall call, List<Column> layout, Batch rows, OperatorContext context) {
-    RangeAggregator prefixSums = PrefixAggregator.tryCreate(call, layout, rows);
+    RangeAggregator prefixSums =
+        PrefixAggregator.tryCreate(
+            call, layout, List.of(new RowRange(rows, 0, rows.getRowCount())));
     return prefixSums != null
         ? prefixSums
         : new TreeAggregator(call, layout, new PagedRows(rows), context);

@@ -41,6 +41,10 @@ final class RowBuffer {
         Math.max(copy.getRetainedBytes(), (long) Long.BYTES * types.size() * copy.getRowCount());
   }
 
+  List<Batch> getBatches() {
+    return batches;
+  }
+
   int getRowCount() {
     return rowCount;
   }

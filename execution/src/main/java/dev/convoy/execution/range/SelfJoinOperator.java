@@ -10,8 +10,6 @@ import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
-import dev.convoy.plan.evaluation.CompiledExpression;
-import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -28,7 +26,6 @@ import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
@@ -36,10 +33,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,11 +45,6 @@ import org.jspecify.annotations.Nullable;
  * advance through the right ones.
  */
 public final class SelfJoinOperator implements BatchSource {
-  /** One end of the range, in sort order. */
-  private record End(CompiledExpression value, boolean isStart, boolean isInclusive) {}
-
-  private final boolean isDescending;
-  private final List<End> ends = new ArrayList<>();
   private final int[] outputIndexes;
   private final BatchSource leftRows;
   private final BatchSource leftPositions;
@@ -60,11 +52,7 @@ public final class SelfJoinOperator implements BatchSource {
   private final RowSelector keySelector;
   private final RowSorter.SortedGroups left;
   private final int[] rightStarts;
-  private final FlatVector positions;
-  private final List<RangeAggregator> aggregators;
-  private final FlatVector[] results;
-  private final int[] rangeStarts = new int[Batch.MAX_ROW_COUNT];
-  private final int[] rangeEnds = new int[Batch.MAX_ROW_COUNT];
+  private final SelfJoinRanges ranges;
   private final int[] leftGroupIds = new int[Batch.MAX_ROW_COUNT];
   private int group;
   private int leftIndex;
@@ -74,8 +62,10 @@ public final class SelfJoinOperator implements BatchSource {
         new KeyedPartitions.Side(node.input().getOutputColumns(), getKeys(node));
     return new KeyedPartitions(
             side,
-            side,
-            (rows, _) -> new SelfJoinOperator(node, rows, context),
+            rows ->
+                Objects.requireNonNullElseGet(
+                    MergingSelfJoin.tryCreate(node, rows, context),
+                    () -> new SelfJoinOperator(node, rows.removeRows(), context)),
             SpilledRangeJoin.supportsCalls(node.aggregates())
                 ? (rows, _) -> joinOnDisk(node, rows, context)
                 : null,
@@ -144,7 +134,7 @@ public final class SelfJoinOperator implements BatchSource {
     return new RangeBound(values.getLast().column(), bound.isInclusive());
   }
 
-  private static List<Column> getKeys(RangeSelfJoin node) {
+  static List<Column> getKeys(RangeSelfJoin node) {
     return node.keys().stream().map(JoinKey::left).toList();
   }
 
@@ -171,27 +161,8 @@ public final class SelfJoinOperator implements BatchSource {
     rightStarts = right.starts();
 
     Column position = node.order().getFirst().column();
-    List<Column> payload =
-        Stream.concat(Stream.of(position), RangeJoins.getReadColumns(node.aggregates()).stream())
-            .distinct()
-            .toList();
+    List<Column> payload = SelfJoinRanges.getRightColumns(node);
     Batch rightRows = right.selectRows(rows, layout, payload, position);
-    positions = rightRows.getVector(0).flatten();
-    aggregators =
-        node.aggregates().stream()
-            .map(
-                call ->
-                    call.name().equals(RangeSelfJoin.FIRST_VALUE)
-                        ? createFirstValue(
-                            rightRows
-                                .getVector(payload.indexOf(call.arguments().getFirst()))
-                                .flatten())
-                        : RangeAggregator.create(call, payload, rightRows, context))
-            .toList();
-    results =
-        node.aggregates().stream()
-            .map(call -> FlatVector.create(call.output().type()))
-            .toArray(FlatVector[]::new);
 
     Set<Column> leftColumns = new LinkedHashSet<>(node.columns());
     NodeExpressions.getExpressions(node)
@@ -218,18 +189,15 @@ public final class SelfJoinOperator implements BatchSource {
     groupKeys =
         groups.getGroupKeys().selectColumns(ColumnLayout.getIndexes(getKeys(node), keyColumns));
     keySelector = new RowSelector(groupKeys.getTypes());
-    isDescending = node.order().getFirst().isDescending();
-    for (boolean isStart : new boolean[] {true, false}) {
-      RangeSelfJoin.Bound bound = isStart != isDescending ? node.lower() : node.upper();
-      if (bound != null) {
-        ends.add(
-            new End(
-                ExpressionCompiler.compile(
-                    bound.value(), leftLayout, context.getEvaluationContext()),
-                isStart,
-                bound.isInclusive()));
-      }
-    }
+    ranges =
+        new SelfJoinRanges(
+            node,
+            rightRows.getVector(0).flatten(),
+            node.aggregates().stream()
+                .map(call -> SelfJoinRanges.createAggregator(call, payload, rightRows, context))
+                .toList(),
+            leftLayout,
+            context);
   }
 
   /**
@@ -301,25 +269,6 @@ public final class SelfJoinOperator implements BatchSource {
     return new RowSorter.SortedGroups(rows, starts, keys);
   }
 
-  private static RangeAggregator createFirstValue(FlatVector values) {
-    return (starts, ends, from, to, output) -> {
-      if (values.getRowCount() == 0) {
-        IntStream.range(from, to).forEach(_ -> output.appendNull());
-        return;
-      }
-      int[] rows = new int[to - from];
-      for (int i = from; i < to; i++) {
-        rows[i - from] = Math.min(starts[i], values.getRowCount() - 1);
-      }
-      int shift = output.getRowCount() - from;
-      output.appendSelected(values, rows, 0, rows.length);
-      boolean[] nulls = output.getWritableNulls();
-      for (int i = from; i < to; i++) {
-        nulls[i + shift] |= starts[i] == ends[i];
-      }
-    };
-  }
-
   @Override
   public @Nullable Batch readBatch() {
     Batch values = leftRows.readBatch();
@@ -332,29 +281,14 @@ public final class SelfJoinOperator implements BatchSource {
       while (leftIndex == leftStarts[group + 1]) {
         group++;
       }
-      rangeStarts[row] = rightStarts[group];
-      rangeEnds[row] = rightStarts[group + 1];
+      ranges.setCandidates(row, row + 1, rightStarts[group], rightStarts[group + 1]);
       leftGroupIds[row] = group;
     }
     Batch rows =
         values
             .appendColumns(keySelector.selectRows(groupKeys, leftGroupIds, rowCount))
             .appendColumns(requireNonNull(leftPositions.readBatch()));
-    for (End end : ends) {
-      SortedSearch.narrowRanges(
-          positions,
-          isDescending,
-          end.value().evaluate(rows).flatten(),
-          end.isStart(),
-          end.isInclusive(),
-          rangeStarts,
-          rangeEnds);
-    }
-    for (int index = 0; index < results.length; index++) {
-      results[index].clear();
-      aggregators.get(index).appendResults(rangeStarts, rangeEnds, 0, rowCount, results[index]);
-    }
-    return rows.selectColumns(outputIndexes).appendColumns(new Batch(rowCount, results));
+    return rows.selectColumns(outputIndexes).appendColumns(ranges.aggregateRanges(rows));
   }
 
   @Override

@@ -8,6 +8,8 @@ import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Finds the slice and the receiving worker of each row of a batch, for {@link RangeSlices}. */
@@ -24,6 +26,7 @@ final class SliceClassifier {
   private final SpreadKeyHashes spreadKeys;
   private final int[] keyIndexes;
   private final int positionIndex;
+  private final BitSet receiverSet = new BitSet();
   private final VectorHasher hasher = new VectorHasher();
 
   /** {@code shardWorkers} holds the worker of each shard. */
@@ -41,28 +44,45 @@ final class SliceClassifier {
     LongVector vector = (LongVector) batch.getVector(positionIndex).flatten();
     long[] positions = vector.getValues();
     int rowCount = batch.getRowCount();
+    receiverSet.clear();
     int row = 0;
     while (row < rowCount) {
+      int start = row;
       long hash = keyHashes[row];
       if (!spreadKeys.containsHash(hash)) {
-        receivers[row++] = NO_RECEIVER;
+        do {
+          row++;
+        } while (row < rowCount && keyHashes[row] == hash);
+        Arrays.fill(receivers, start, row, NO_RECEIVER);
         continue;
       }
       long slice = timeSlices.getSlice(positions[row]);
       int receiver = shardWorkers[timeSlices.getShard(hash, slice)];
       long first = positions[row];
-      long length = timeSlices.getRemainingLength(first);
+      // An overflow only ends the run early.
+      long limit = first + timeSlices.getRemainingLength(first);
       do {
-        slices[row] = slice;
-        receivers[row++] = receiver;
+        row++;
       } while (row < rowCount
           && keyHashes[row] == hash
           && positions[row] >= first
-          && Long.compareUnsigned(positions[row] - first, length) < 0);
+          && positions[row] < limit);
+      Arrays.fill(slices, start, row, slice);
+      Arrays.fill(receivers, start, row, receiver);
+      receiverSet.set(receiver);
     }
     for (row = 0; vector.mayHaveNulls() && row < rowCount; row++) {
       receivers[row] = vector.isNull(row) ? NO_RECEIVER : receivers[row];
     }
+  }
+
+  boolean hasSpreadKeys() {
+    return !receiverSet.isEmpty();
+  }
+
+  /** Returns whether all rows of the last batch are certainly resident on {@code worker}. */
+  boolean isResident(int worker) {
+    return receiverSet.cardinality() == (receiverSet.get(worker) ? 1 : 0);
   }
 
   /**

@@ -9,7 +9,6 @@ import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.SortKey;
@@ -25,7 +24,6 @@ import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -156,12 +154,23 @@ final class SliceDistributor {
         () -> {});
   }
 
-  private boolean isDescending() { return definition.order().getFirst().isDescending(); }
+  private boolean isDescending() {
+    return definition.order().getFirst().isDescending();
+  }
 
-/** Returns the order of the join, reversed if its position descends. */
-private List<SortKey> getAscendingOrder() { return definition.order().stream().map(key -> new SortKey(key.column(), key.isDescending() != isDescending(), key.isNullsFirst() != isDescending())).toList(); }
+  /** Returns the order of the join, reversed if its position descends. */
+  private List<SortKey> getAscendingOrder() {
+    return definition.order().stream()
+        .map(
+            key ->
+                new SortKey(
+                    key.column(),
+                    key.isDescending() != isDescending(),
+                    key.isNullsFirst() != isDescending()))
+        .toList();
+  }
 
-/** A chunk of totals, ordered by keys and position. */
+  /** A chunk of totals, ordered by keys and position. */
   private final class SortedTotals {
     private final Batch rows;
     private final int[] groupStarts;
@@ -207,12 +216,15 @@ private List<SortKey> getAscendingOrder() { return definition.order().stream().m
 
     Batch mergeForWorker(int worker, int[] distances) {
       int count = findRanges(distances);
-      int[] firstRows = isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
-List<Column> copied = definition.merges().isEmpty() ? layout : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
-Map<Column, Vector> vectors = SliceOperators.selectVectors(rows, layout, copied, firstRows, count);
+      int[] firstRows =
+          isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
+      List<Column> copied =
+          definition.merges().isEmpty() ? layout : definition.getIdentifyingColumns();
+      Map<Column, Vector> vectors =
+          SliceOperators.selectVectors(rows, layout, copied, firstRows, count);
       vectors.put(
           definition.receiver(), ConstantVector.of(SqlType.BIGINT, receiverValues[worker], count));
-      
+
       for (int index = 0; index < aggregators.size(); index++) {
         Column state = definition.merges().get(index).output();
         FlatVector results = FlatVector.create(state.type());

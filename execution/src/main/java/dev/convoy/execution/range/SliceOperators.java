@@ -1,9 +1,5 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.types.vector.FlatVector;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Objects;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
@@ -12,9 +8,13 @@ import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the steps of {@link RangeSlices}. */
@@ -33,7 +33,8 @@ public final class SliceOperators {
       OperatorContext context) {
     return switch (node.step()) {
       case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
-      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker, context).openOutput();
+      case SUMMARIZE ->
+          new SliceSummarizer(node, input, shardWorkers, worker, context).openOutput();
       case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
     };
   }
@@ -48,11 +49,12 @@ public final class SliceOperators {
       public @Nullable Batch readBatch() {
         for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
           classifier.classifyRows(batch);
+          if (classifier.isResident(worker)) {
+            return batch;
+          }
           int count = classifier.selectRows(batch.getRowCount(), worker, true, selected);
           if (count > 0) {
-            return count == batch.getRowCount()
-                ? batch
-                : selector.selectRows(batch, selected, count);
+            return selector.selectRows(batch, selected, count);
           }
         }
         return null;
@@ -71,13 +73,23 @@ public final class SliceOperators {
         node.getOutputColumns().stream()
             .map(
                 column ->
-                    column.equals(node.definition().role()) ? ConstantVector.of(column.type(), role, rowCount) : Objects.requireNonNullElseGet(vectors.get(column), () -> ConstantVector.of(column.type(), null, rowCount)))
+                    column.equals(node.definition().role())
+                        ? ConstantVector.of(column.type(), role, rowCount)
+                        : Objects.requireNonNullElseGet(
+                            vectors.get(column),
+                            () -> ConstantVector.of(column.type(), null, rowCount)))
             .toArray(Vector[]::new));
   }
 
-/** Returns copies of {@code columns} of the rows {@code rows[0, count)} of {@code batch}. */
-static Map<Column, Vector> selectVectors(Batch batch, List<Column> layout, List<Column> columns, int[] rows, int count) {
- Map<Column, Vector> vectors = new HashMap<>();
- for (Column column : columns) { FlatVector values = FlatVector.create(column.type()); values.appendSelected(batch.getVector(ColumnLayout.getIndex(layout, column)), rows, 0, count); vectors.put(column, values); }
- return vectors; }
+  /** Returns copies of {@code columns} of the rows {@code rows[0, count)} of {@code batch}. */
+  static Map<Column, Vector> selectVectors(
+      Batch batch, List<Column> layout, List<Column> columns, int[] rows, int count) {
+    Map<Column, Vector> vectors = new HashMap<>();
+    for (Column column : columns) {
+      FlatVector values = FlatVector.create(column.type());
+      values.appendSelected(batch.getVector(ColumnLayout.getIndex(layout, column)), rows, 0, count);
+      vectors.put(column, values);
+    }
+    return vectors;
+  }
 }

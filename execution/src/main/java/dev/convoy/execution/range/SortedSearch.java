@@ -4,6 +4,7 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
@@ -14,7 +15,17 @@ public final class SortedSearch {
   private static final int BLOCK_SIZE = 64;
   private static final int MAX_LINEAR_LENGTH = 8;
 
+  private static final int LOOKAHEAD_LENGTH = 4;
+
   private SortedSearch() {}
+
+  /**
+   * Returns the first index in the ascending {@code values[from, to)} above {@code limit}, else
+   * {@code to}.
+   */
+  static int findFirstAbove(long[] values, int from, int to, long limit) {
+    return values[to - 1] <= limit ? to : findFirstAtLeast(values, from, to, 0, limit + 1);
+  }
 
   /**
    * Returns the first index in {@code [from, to]} whose value sorts after row {@code targetRow} of
@@ -252,6 +263,17 @@ public final class SortedSearch {
   /** As {@link #findFirstAtLeast}, in time that grows with the distance from {@code from}. */
   private static int advance(long[] values, int from, int to, long inversion, long target) {
     int base = from;
+    if (to - base >= LOOKAHEAD_LENGTH) {
+      // Where two runs interleave at random, a branch on each value would be mispredicted.
+      int belowCount = 0;
+      for (int index = 0; index < LOOKAHEAD_LENGTH; index++) {
+        belowCount += (int) LongPaths.isLess(values[base + index] ^ inversion, target);
+      }
+      base += belowCount;
+      if (belowCount < LOOKAHEAD_LENGTH) {
+        return base;
+      }
+    }
     int linearEnd = Math.min(to, from + MAX_LINEAR_LENGTH);
     while (base < linearEnd && (values[base] ^ inversion) < target) {
       base++;

@@ -1,21 +1,17 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
-import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -98,8 +94,6 @@ public final class Binder {
     }
     return new Constant(type, ConstantEvaluator.evaluate(value, evaluation));
   }
-
-  
 
   /** Resolves a parameter type of PREPARE, which ignores a length, precision and scale. */
   public static SqlType resolveType(TypeName name) {

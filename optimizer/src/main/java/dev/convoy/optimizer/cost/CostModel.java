@@ -85,6 +85,7 @@ public final class CostModel {
   private final int nodeCount;
   private final double loadWeight;
   private final @Nullable SplittableRandom noise;
+  private final boolean favorsIndexes;
 
   /** A {@code noiseSeed} other than 0 adds random costs that outweigh those of small tables. */
   public CostModel(int workerCount, int nodeCount, long noiseSeed) {
@@ -94,6 +95,15 @@ public final class CostModel {
     double scale = (this.nodeCount - 1) / (this.nodeCount - 1 + MIDSIZE_NODE_COUNT);
     loadWeight = LOCAL_LOAD_WEIGHT + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * scale;
     noise = noiseSeed == 0 ? null : new SplittableRandom(noiseSeed);
+    favorsIndexes = noiseSeed % 3 != 0;
+  }
+
+  /**
+   * Returns whether costs are random, but spare indexes and their operators. Noise alone would
+   * rarely choose an index for all scans of a plan.
+   */
+  public boolean favorsIndexes() {
+    return favorsIndexes;
   }
 
   /**

@@ -1,9 +1,6 @@
 package dev.convoy.optimizer.index;
 
 import dev.convoy.optimizer.binder.IndexBinder;
-import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.optimizer.binder.Binder;
-import dev.convoy.optimizer.binder.SqlFunctionProvider;
 import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.optimizer.rewrite.Implication;
 import dev.convoy.plan.catalog.Catalog;
@@ -14,9 +11,8 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,13 +26,23 @@ import org.jspecify.annotations.Nullable;
 public final class IndexMatcher {
   /** A scan of {@code index} that returns the same rows as a scan of {@code table}. */
   public record Match(TableDescriptor table, IndexDescriptor index, Scan scan) {
-    /** Returns the column by which the index is partitioned, or null if the scan does not read it. */
-public @Nullable Column findKeyColumn() { return findColumn(0); }
+    /**
+     * Returns the column by which the index is partitioned, or null if the scan does not read it.
+     */
+    public @Nullable Column findKeyColumn() {
+      return findColumn(0);
+    }
 
-/** Returns the column by which the rows of a key are ordered, or null if the scan does not read it. */
-public @Nullable Column findSortColumn() { return findColumn(index.storage().sortKey().getFirst()); }
+    /**
+     * Returns the column by which the rows of a key are ordered, or null if the scan does not read
+     * it.
+     */
+    public @Nullable Column findSortColumn() {
+      return findColumn(index.storage().sortKey().getFirst());
+    }
 
-private @Nullable Column findColumn(int ordinal) { int columnIndex = scan.ordinals().indexOf(ordinal);
+    private @Nullable Column findColumn(int ordinal) {
+      int columnIndex = scan.ordinals().indexOf(ordinal);
       return columnIndex < 0 ? null : scan.columns().get(columnIndex);
     }
   }
@@ -132,11 +138,27 @@ private @Nullable Column findColumn(int ordinal) { int columnIndex = scan.ordina
    */
   private @Nullable Expression bindPredicate(Scan scan, IndexDescriptor index, String sql) {
     // Each column's id is its ordinal.
-Expression predicate = predicates.computeIfAbsent(index.getIndexId(), _ -> { IdAllocator ids = new IdAllocator();
- return Implication.normalizePredicate(IndexBinder.bindPredicate(scan.table(), sql, scan.table().columns().stream().map(column -> ids.createColumn(column.name(), column.type())).toList())); });
-Map<Column, Column> columns = new HashMap<>();
-for (Column column : Expressions.getColumns(predicate)) {
- int columnIndex = scan.ordinals().indexOf(column.id());
- if (columnIndex < 0) { return null; }
- columns.put(column, scan.columns().get(columnIndex)); }
-return Expressions.substitute(predicate, columns); } }
+    Expression predicate =
+        predicates.computeIfAbsent(
+            index.getIndexId(),
+            _ -> {
+              IdAllocator ids = new IdAllocator();
+              return Implication.normalizePredicate(
+                  IndexBinder.bindPredicate(
+                      scan.table(),
+                      sql,
+                      scan.table().columns().stream()
+                          .map(column -> ids.createColumn(column.name(), column.type()))
+                          .toList()));
+            });
+    Map<Column, Column> columns = new HashMap<>();
+    for (Column column : Expressions.getColumns(predicate)) {
+      int columnIndex = scan.ordinals().indexOf(column.id());
+      if (columnIndex < 0) {
+        return null;
+      }
+      columns.put(column, scan.columns().get(columnIndex));
+    }
+    return Expressions.substitute(predicate, columns);
+  }
+}

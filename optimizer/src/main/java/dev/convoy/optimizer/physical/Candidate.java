@@ -156,7 +156,9 @@ public final class Candidate {
         output,
         outputEstimate,
         outputFraction,
-        getCostOfWork(work, model) + model.getOperatorCost(output.placement()));
+        (model.favorsIndexes() && output.spread() != null)
+            ? 0
+            : getCostOfWork(work, model) + model.getOperatorCost(output.placement()));
   }
 
   /** Returns an exchange that delivers {@code target}. This candidate must not be replicated. */

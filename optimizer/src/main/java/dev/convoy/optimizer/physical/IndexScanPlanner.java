@@ -77,8 +77,10 @@ final class IndexScanPlanner {
         distribution,
         scanned,
         frequency + (1 - frequency) / workerCount,
-        model.getCost(work, readFrequency + (1 - readFrequency) / workerCount, 1)
-            + model.getOperatorCost(Distribution.ALL_WORKERS));
+        model.favorsIndexes()
+            ? 0
+            : model.getCost(work, readFrequency + (1 - readFrequency) / workerCount, 1)
+                + model.getOperatorCost(Distribution.ALL_WORKERS));
   }
 
   /**

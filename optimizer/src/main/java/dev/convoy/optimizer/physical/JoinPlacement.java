@@ -95,8 +95,15 @@ record JoinPlacement(Candidate left, Candidate right) {
           placements.stream()
               .filter(placement -> !placement.getDriver().distribution.isReplicated())
               .toList();
+      List<JoinPlacement> spread =
+          partitioned.stream()
+              .filter(
+                  placement ->
+                      left.model.favorsIndexes()
+                          && placement.getDriver().distribution.spread() != null)
+              .toList();
       placements.removeAll(partitioned);
-      placements.addAll(left.model.selectAlternatives(partitioned));
+      placements.addAll(left.model.selectAlternatives(spread.isEmpty() ? partitioned : spread));
     }
     return placements;
   }

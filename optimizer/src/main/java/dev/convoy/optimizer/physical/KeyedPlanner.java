@@ -33,7 +33,7 @@ public final class KeyedPlanner {
   private static final double MIN_UNREDUCED_FRACTION = 0.7;
 
   /** The part of the sort of a range join that the order of an index saves. */
-  private static final double ORDERED_INPUT_SAVING = 0.6;
+  private static final double ORDERED_INPUT_SAVING = 0.75;
 
   private KeyedPlanner() {}
 

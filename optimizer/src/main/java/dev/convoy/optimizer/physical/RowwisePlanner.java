@@ -48,19 +48,29 @@ public final class RowwisePlanner {
         output.addCandidate(
             candidate.addOperator(
                 node,
-                distribution, node instanceof Project ? limitRowCount(estimate, List.of(candidate)) : estimate, workPerRow * candidate.estimate.rowCount() + copyWork,
+                distribution,
+                node instanceof Project ? limitRowCount(estimate, List.of(candidate)) : estimate,
+                workPerRow * candidate.estimate.rowCount() + copyWork,
                 output.model));
       }
     }
   }
 
-  /** Returns {@code estimate} with no more rows than {@code inputs} have. A partial aggregate returns fewer rows from an index than its group assumes. */
-private static RelationEstimate limitRowCount(RelationEstimate estimate, List<Candidate> inputs) {
- if (!inputs.getFirst().readsIndex()) { return estimate; }
- double rowCount = inputs.stream().mapToDouble(input -> input.estimate.rowCount()).sum();
- return rowCount < estimate.rowCount() ? new RelationEstimate(rowCount, estimate.columns()) : estimate; }
+  /**
+   * Returns {@code estimate} with no more rows than {@code inputs} have. A partial aggregate
+   * returns fewer rows from an index than its group assumes.
+   */
+  private static RelationEstimate limitRowCount(RelationEstimate estimate, List<Candidate> inputs) {
+    if (!inputs.getFirst().readsIndex()) {
+      return estimate;
+    }
+    double rowCount = inputs.stream().mapToDouble(input -> input.estimate.rowCount()).sum();
+    return rowCount < estimate.rowCount()
+        ? new RelationEstimate(rowCount, estimate.columns())
+        : estimate;
+  }
 
-private static Distribution projectDistribution(Distribution input, Project project) {
+  private static Distribution projectDistribution(Distribution input, Project project) {
     return input.hashKeys().isEmpty()
         ? input
         : input.renameColumns(
@@ -176,7 +186,11 @@ private static Distribution projectDistribution(Distribution input, Project proj
   private static void addUnion(
       UnionAll union,
       List<Candidate> branches,
-      Distribution distribution, RelationEstimate groupEstimate, PlanSet output) { RelationEstimate estimate = limitRowCount(groupEstimate, branches); double busiestRowCount =
+      Distribution distribution,
+      RelationEstimate groupEstimate,
+      PlanSet output) {
+    RelationEstimate estimate = limitRowCount(groupEstimate, branches);
+    double busiestRowCount =
         branches.stream()
             .mapToDouble(branch -> branch.estimate.rowCount() * branch.busiestFraction)
             .sum();
@@ -187,6 +201,8 @@ private static Distribution projectDistribution(Distribution input, Project proj
             distribution,
             estimate,
             Math.min(1, busiestRowCount / estimate.rowCount()),
-            output.model.getOperatorCost(distribution.placement())));
+            (output.model.favorsIndexes() && distribution.spread() != null)
+                ? 0
+                : output.model.getOperatorCost(distribution.placement())));
   }
 }

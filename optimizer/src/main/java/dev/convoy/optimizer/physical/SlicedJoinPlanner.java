@@ -12,6 +12,7 @@ import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Exchange;
@@ -85,9 +86,12 @@ public final class SlicedJoinPlanner {
         && isWholePeriodShift(join.upper());
   }
 
-  private boolean selectsFirstRow() { return join.aggregates().stream().allMatch(call -> call.name().equals(RangeSelfJoin.FIRST_VALUE)); }
+  private boolean selectsFirstRow() {
+    return join.aggregates().stream()
+        .allMatch(call -> call.name().equals(RangeSelfJoin.FIRST_VALUE));
+  }
 
-private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
+  private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
     if (bound == null || bound.value().equals(position)) {
       return true;
     }
@@ -101,7 +105,10 @@ private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
 
   private Candidate createJoin(
       Candidate rows, Column key, Set<Constant> spreadKeys, RelationEstimate estimate) {
-    AggregateSplit split = selectsFirstRow() ? new AggregateSplit(List.of(), join.aggregates()) : requireNonNull(AggregateSplit.splitCalls(join.aggregates(), context.ids()));
+    AggregateSplit split =
+        selectsFirstRow()
+            ? new AggregateSplit(List.of(), join.aggregates())
+            : requireNonNull(AggregateSplit.splitCalls(join.aggregates(), context.ids()));
     RangeSelfJoin merging =
         new RangeSelfJoin(
             join.input(),
@@ -117,7 +124,10 @@ private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
         new RangeSlices.Definition(
             Stream.concat(Stream.of(key), keys.stream()).distinct().toList(),
             List.copyOf(spreadKeys),
-            join.order(), join.role(), split.mergingCalls().stream().limit(split.partialCalls().size())
+            join.order(),
+            join.role(),
+            split.mergingCalls().stream()
+                .limit(split.partialCalls().size())
                 .map(
                     call ->
                         new AggregateCall(
@@ -153,7 +163,9 @@ private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
         new Project(rows.node, assignments),
         rows.distribution.renameColumns(List.copyOf(columns), List.copyOf(columns)),
         CardinalityEstimator.estimateProject(rows.estimate, assignments),
-        CostModel.getAccumulateWork(rows.estimate.rowCount(), states.size()),
+        states.values().stream()
+            .mapToDouble(state -> CostModel.getExpressionWork(state, rows.estimate.rowCount()))
+            .sum(),
         model);
   }
 
@@ -219,6 +231,10 @@ private boolean isWholePeriodShift(RangeSelfJoin.@Nullable Bound bound) {
   static double estimateResidentFraction(Candidate rows, Column column) {
     if (rows.index != null) {
       return column.equals(rows.index.findSortColumn()) ? 1 : 0;
+    }
+    if (rows.node instanceof Project && rows.inputs.getFirst().node instanceof Aggregate) {
+      // These rows are as few as the totals, wherever they belong.
+      return 1;
     }
     double rowCount = 0;
     double residentCount = 0;

@@ -1,12 +1,11 @@
 package dev.convoy.optimizer.rewrite;
 
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.types.SqlType;
 import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Not;
@@ -18,6 +17,7 @@ import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,17 +82,26 @@ final class CommonRange {
         : new ValueRange.End(end.value(), bound.isInclusive() || !end.isInclusive());
   }
 
-  /** Returns a timestamp in the common range, or null unless that is a constant range of timestamps. */
-@Nullable Constant findPosition() {
-  SqlType type = range.position().type();
-  if (constantRange == null || !TimeSlices.isSliceable(type)) { return null; }
-  ValueRange.End end = constantRange.lower() != null ? constantRange.lower() : constantRange.upper();
-  if (end == null || !(end.value() instanceof Long value)) { return null; }
-  long position = end.isInclusive() ? value : value + (constantRange.lower() != null ? 1 : -1);
-  return constantRange.contains(ValueRange.createPoint(position)) ? new Constant(type, position) : null;
-}
+  /**
+   * Returns a timestamp in the common range, or null unless that is a constant range of timestamps.
+   */
+  @Nullable Constant findPosition() {
+    SqlType type = range.position().type();
+    if (constantRange == null || !TimeSlices.isSliceable(type)) {
+      return null;
+    }
+    ValueRange.End end =
+        constantRange.lower() != null ? constantRange.lower() : constantRange.upper();
+    if (end == null || !(end.value() instanceof Long value)) {
+      return null;
+    }
+    long position = end.isInclusive() ? value : value + (constantRange.lower() != null ? 1 : -1);
+    return constantRange.contains(ValueRange.createPoint(position))
+        ? new Constant(type, position)
+        : null;
+  }
 
-boolean isConstant() {
+  boolean isConstant() {
     return constantRange != null;
   }
 

@@ -72,9 +72,18 @@ final class FormGenerator {
     return joins
         .findForAggregate(aggregate, apply.guard())
         .map(
-            range -> { List<Form> forms = new ArrayList<>(createRangeForms( "range_group_join", range, variant -> joins.createGroupJoin(outerRows, variant, aggregate.aggregates())));
-CommonTotals.createGroupJoin(outerRows, range, aggregate.aggregates(), context).ifPresent(plan -> forms.add(1, new Form(CommonTotals.STRATEGIES, plan)));
-return forms; });
+            range -> {
+              List<Form> forms =
+                  new ArrayList<>(
+                      createRangeForms(
+                          "range_group_join",
+                          range,
+                          variant ->
+                              joins.createGroupJoin(outerRows, variant, aggregate.aggregates())));
+              CommonTotals.createGroupJoin(outerRows, range, aggregate.aggregates(), context)
+                  .ifPresent(plan -> forms.add(1, new Form(CommonTotals.STRATEGIES, plan)));
+              return forms;
+            });
   }
 
   private Optional<List<Form>> createAsOfJoinForms() {

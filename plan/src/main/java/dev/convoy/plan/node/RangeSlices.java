@@ -34,14 +34,27 @@ public record RangeSlices(PlanNode input, Step step, Definition definition) impl
    * What all steps share.
    *
    * @param keys the keys of the join, starting with the one that has {@code spreadKeys}
-   * @param merges calls that merge a state column, which is both their argument and their output. If there are none, a total is the first of its rows in {@code order}, as an as-of join needs.
+   * @param merges calls that merge a state column, which is both their argument and their output.
+   *     If there are none, a total is the first of its rows in {@code order}, as an as-of join
+   *     needs.
    * @param receiver a bigint whose hash selects the worker that needs a row
    */
   public record Definition(
       List<Column> keys,
       List<Constant> spreadKeys,
-      List<SortKey> order, Column role, List<AggregateCall> merges, Column receiver) {
- public Column position() { return order.getFirst().column(); } }
+      List<SortKey> order,
+      Column role,
+      List<AggregateCall> merges,
+      Column receiver) {
+    /** Returns the columns that a total copies from one of its rows. */
+    public List<Column> getIdentifyingColumns() {
+      return PlanNode.concatenate(keys, List.of(position()));
+    }
+
+    public Column position() {
+      return order.getFirst().column();
+    }
+  }
 
   @Override
   public List<Column> getOutputColumns() {
