@@ -190,6 +190,8 @@ final class DataStatementRunner {
         activity.getCanceller().checkCancellation();
         if (isAutocommit) {
           transactions.commitWrites().ifPresent(trace::setCommitVersion);
+          // A committed statement must not fail while it sends the rows of RETURNING.
+          activity.getCanceller().finishCommand();
         } else {
           transactions.markWrites();
           context.transaction().flush();
@@ -219,6 +221,7 @@ final class DataStatementRunner {
   void flushBatch() {
     if (isInBatch()) {
       batchContext = null;
+      activity.getCanceller().watchWrites(transactions.getTransaction());
       transactions.getTransaction().flush();
     }
   }
@@ -240,7 +243,7 @@ final class DataStatementRunner {
             || !Transaction.CONCURRENT_UPDATE_MESSAGE.equals(failure.getMessage()));
   }
 
-  private boolean isInBatch() {
+  boolean isInBatch() {
     return batchContext != null;
   }
 
@@ -303,7 +306,9 @@ final class DataStatementRunner {
     if (transactions.hasWrites()) {
       transactions.addCommitAction(() -> analyzeCommittedTables(analyze.tables()));
     } else {
-      node.cluster().analyzeTables(analyze.tables());
+      activity
+          .getCanceller()
+          .runInterruptibly(() -> node.cluster().analyzeTables(analyze.tables()));
     }
     return new StatementResult.Command(analyze.commandTag());
   }
