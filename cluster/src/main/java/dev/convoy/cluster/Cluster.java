@@ -39,6 +39,12 @@ public interface Cluster extends AutoCloseable {
   List<ShardSize> measureTableBytes();
 
   /**
+   * Returns the last members that this node has seen, without blocking. All are DOWN, and no group
+   * has a leader.
+   */
+  ClusterStatus getKnownMembers();
+
+  /**
    * Starts moving all replicas off {@code nodeId}; the node leaves {@link #getStatus} afterwards.
    */
   void removeNode(int nodeId);

@@ -13,4 +13,8 @@ public record ClusterStatus(
 
   /** A shard; {@code leaderNodeId} is 0 if no leader is known. */
   public record ShardStatus(int shardId, List<Integer> replicaNodeIds, int leaderNodeId) {}
+
+  public List<Integer> listNodeIds() {
+    return nodes.stream().map(status -> status.node().nodeId()).toList();
+  }
 }

@@ -114,6 +114,9 @@ public interface Transaction extends AutoCloseable {
    */
   boolean isDeadlockVictim();
 
+  /** Returns the time so far during which a write has waited for a locked row. */
+  long getLockWaitNanos();
+
   /** Discards everything after the savepoint, which stays valid. */
   void rollbackToSavepoint(int savepointId);
 

@@ -207,4 +207,20 @@ class PrivilegeTest {
       Thread.sleep(20);
     }
   }
+
+  @Test
+  void protectsIndexesAsTheirTables() throws SQLException {
+    administrator.execute(
+        "CREATE INDEX by_amount ON invoices (amount); GRANT ALL ON invoices TO anna");
+    for (String sql :
+        List.of(
+            "TABLE convoy_index.by_amount",
+            "DROP INDEX by_amount",
+            "CREATE INDEX ON invoices (id)")) {
+      anna.assertFails("42501", sql);
+    }
+    for (SqlClient client : List.of(anna, ben)) {
+      client.execute("CREATE TEMP TABLE scratch (id integer); CREATE INDEX by_id ON scratch (id)");
+    }
+  }
 }

@@ -43,7 +43,60 @@ class StatusPageTest {
     }
   }
 
+  @Test
+  void findsASlowStatementOfAnotherNodeAndItsLockWait() throws SQLException {
+    try (SqlClient holder = new SqlClient(cluster.connect(2));
+        SqlClient waiter = new SqlClient(cluster.connect(1))) {
+      holder.execute("CREATE TABLE page_locks (id integer PRIMARY KEY)");
+      holder.execute("BEGIN; INSERT INTO page_locks VALUES (1)");
+      waiter.execute("SET statement_timeout = '3s'");
+      waiter.assertFails("57014", "INSERT INTO page_locks VALUES (1)");
+      String id = waiter.queryValue("SELECT query_id FROM convoy.last_query");
+      waiter.execute("SET jit = off;".repeat(1001));
+      assertThat(waiter.queryRows("SELECT 1 FROM convoy.query_log WHERE query_id = " + id))
+          .isEmpty();
+      assertThat(
+              holder.queryValue(
+                  """
+          SELECT node_id, row_count, sqlstate, lock_wait_ms > execution_ms,
+            abs(duration_ms - (snapshot_ms + planning_ms + queue_ms + execution_ms + lock_wait_ms + commit_ms + retry_ms + client_ms)) < 0.1
+          FROM convoy.slow_queries WHERE query_id = %s"""
+                      .formatted(id)))
+          .isEqualTo("1|0|57014|t|t");
+      assertThat(loadPage("/query/" + id))
+          .contains("to node 1", "error 57014", "<td>Lock waits</td>", "<td>Queueing</td>");
+    }
+  }
+
+  @Test
+  void showsTheLastKnownNodesWithoutTheMetadataGroup() throws Exception {
+    try (TestCluster broken = new TestCluster(3, 2)) {
+      assertThat(loadPage(broken, "/"))
+          .contains("http-equiv=\"refresh\"", "Slowest statements of the last hour");
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        ProcessHandle process = broken.getProcess(nodeId);
+        process.destroyForcibly();
+        process.onExit().get();
+      }
+      String page = loadPage(broken, "/");
+      // A leader answers until it notices that it has lost its quorum.
+      for (int count = 0; count < 20 && !page.contains("last known nodes"); count++) {
+        page = loadPage(broken, "/");
+      }
+      assertThat(page)
+          .contains(
+              "last known nodes",
+              "Shards with only 1 of 3 replicas up: [0, 1]",
+              "<span class=\"down\">down</span>",
+              "<span class=\"up\">up</span>");
+    }
+  }
+
   private String loadPage(String path) {
+    return loadPage(cluster, path);
+  }
+
+  private String loadPage(TestCluster target, String path) {
     return CommandResult.run(
             Map.of(),
             List.of(
@@ -56,7 +109,7 @@ class StatusPageTest {
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
                 "--user-data-dir=" + profileDirectory,
                 "--dump-dom",
-                "http://127.0.0.1:" + cluster.getHttpPort(3) + path))
+                "http://127.0.0.1:" + target.getHttpPort(3) + path))
         .getCheckedOutput();
   }
 }

@@ -374,6 +374,12 @@ final class GatewayTransaction implements Transaction {
   }
 
   @Override
+  public long getLockWaitNanos() {
+    Participants current = participants;
+    return current == null ? 0 : current.getLockWaitNanos();
+  }
+
+  @Override
   public boolean isDeadlockVictim() {
     Participants current = participants;
     return current != null && current.isDeadlockVictim();

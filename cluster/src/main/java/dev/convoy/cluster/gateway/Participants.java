@@ -45,6 +45,8 @@ final class Participants {
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
 
   private volatile boolean isDeadlockVictim;
+  private long lockWaitNanos;
+  private long lockWaitEndNanos = System.nanoTime();
 
   /**
    * The channels that hold back this transaction's prepares; null outside {@link #combineWrites}.
@@ -289,6 +291,17 @@ final class Participants {
     return isDeadlockVictim;
   }
 
+  synchronized long getLockWaitNanos() {
+    return lockWaitNanos;
+  }
+
+  /** Counts the time since {@code startNanos}, except where other waits have covered it. */
+  private synchronized void recordLockWait(long startNanos) {
+    long now = System.nanoTime();
+    lockWaitNanos += Math.min(now - startNanos, now - lockWaitEndNanos);
+    lockWaitEndNanos = now;
+  }
+
   /** Sends one prepare until it is no longer blocked. */
   private final class Attempts {
     private final ShardChannel channel;
@@ -310,6 +323,9 @@ final class Participants {
     }
 
     void sendUnlessFailed(@Nullable Throwable cause) {
+      if (backoffMillis > 0) {
+        recordLockWait(firstBlockedNanos);
+      }
       Throwable reason = cause == null ? failure.get() : cause;
       if (reason != null) {
         result.completeExceptionally(reason);

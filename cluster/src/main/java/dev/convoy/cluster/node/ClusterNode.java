@@ -298,6 +298,23 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
+  public ClusterStatus getKnownMembers() {
+    Topology known = topology.getTopology();
+    return new ClusterStatus(
+        known.nodes().stream()
+            .map(
+                node ->
+                    new ClusterStatus.NodeStatus(
+                        node, NodeState.DOWN, known.leavingNodeIds().contains(node.nodeId())))
+            .toList(),
+        known.metadataGroup().nodeIds(),
+        0,
+        IntStream.range(0, known.getShardCount())
+            .mapToObj(id -> new ClusterStatus.ShardStatus(id, known.getGroup(id).nodeIds(), 0))
+            .toList());
+  }
+
+  @Override
   public void removeNode(int nodeId) {
     Futures.await(metadata.execute(new MetadataCommand.RemoveNode(nodeId, false)));
   }

@@ -130,6 +130,9 @@ public final class IndexBinder {
       return skipCreation(
           "no index was created: there is no access method \"" + create.method() + "\"");
     }
+    if (!table.schema().equals(BindingContext.USER_SCHEMA)) {
+      return skipCreation("no index was created: \"" + table.name() + "\" is a temporary table");
+    }
     if (table.distribution() == TableDistribution.REPLICATED) {
       return skipCreation(
           "no index was created: every shard has all rows of \"" + table.name() + "\"");

@@ -8,15 +8,20 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The recent statements of a node, and the metrics that sum up all of them. Thread-safe. */
+/**
+ * The recent and the slowest statements of a node, and the metrics that sum up all of them.
+ * Thread-safe.
+ */
 public final class QueryLog {
-  private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
-  private static final int CAPACITY = 1000;
+
+  private static final int MAX_RECENT_COUNT = 1000;
+  private static final long MAX_RECENT_BYTES = 16 << 20;
 
   private final Deque<StatementTrace> traces = new ArrayDeque<>();
+  private final SlowStatements<StatementTrace> slowTraces = new SlowStatements<>();
+  private final StatementIds ids;
   private final Histogram duration;
   private final Counter errors;
   private final Counter planningSeconds;
@@ -25,7 +30,10 @@ public final class QueryLog {
   private final Counter retries;
   private final Counter spilledBytes;
 
-  public QueryLog(PrometheusRegistry registry) {
+  private long recentBytes;
+
+  public QueryLog(int nodeId, PrometheusRegistry registry) {
+    ids = new StatementIds(nodeId);
     duration =
         Histogram.builder()
             .name("convoy_statement_duration_seconds")
@@ -57,9 +65,30 @@ public final class QueryLog {
             .register(registry);
   }
 
-  /** Returns the recent statements, oldest first. */
-  public synchronized List<StatementTrace> getTraces() {
-    return List.copyOf(traces);
+  /**
+   * Returns the recent statements, oldest first: those of {@code userName}, or all if it is null.
+   */
+  public List<StatementTrace> listRecentTraces(@Nullable String userName) {
+    return copyRecentTraces().stream().filter(trace -> trace.belongsTo(userName)).toList();
+  }
+
+  synchronized List<StatementTrace> listSlowTraces(@Nullable String userName) {
+    return slowTraces.listStatements(System.nanoTime()).stream()
+        .filter(trace -> trace.belongsTo(userName))
+        .toList();
+  }
+
+  StatementTrace startTrace(int processId, String userName, String sql) {
+    return new StatementTrace(ids.allocateId(), processId, userName, sql);
+  }
+
+  /**
+   * Records that a finished statement has failed after all, because its writes were buffered or not
+   * yet committed.
+   */
+  void failFinishedTrace(StatementTrace trace, SqlException failure) {
+    trace.setFailure(failure);
+    errors.labelValues(failure.getState().getCode()).inc();
   }
 
   void finishTrace(StatementTrace trace) {
@@ -67,24 +96,28 @@ public final class QueryLog {
         statistics -> {
           cpuSeconds.inc(statistics.cpuNanos() / 1e9);
           roundTrips.inc(statistics.roundTripCount());
-          retries.inc(trace.getAttemptCount() - 1);
+          retries.inc(trace.getAttemptCount(statistics) - 1);
           spilledBytes.inc(statistics.spilledBytes());
         });
     duration.observe(trace.getDurationNanos() / 1e9);
     planningSeconds.inc(trace.getPlanningNanos() / 1e9);
-    SqlException failure = trace.getFailure();
-    if (failure != null) {
-      errors.labelValues(failure.getState().getCode()).inc();
-      if (failure.getState() == SqlState.INTERNAL_ERROR) {
-        LOGGER.error("Internal error in statement: {}", trace.getSql(), failure);
-      }
+    if (trace.getState() != SqlState.SUCCESSFUL_COMPLETION) {
+      errors.labelValues(trace.getState().getCode()).inc();
     }
-    synchronized (this) {
-      if (traces.size() == CAPACITY) {
-        traces.removeFirst();
-      }
-      traces.addLast(trace);
+    addTrace(trace);
+  }
+
+  private synchronized void addTrace(StatementTrace trace) {
+    slowTraces.addStatement(trace, trace.getServerNanos(), System.nanoTime());
+    traces.addLast(trace);
+    recentBytes += trace.estimateBytes();
+    while (traces.size() > MAX_RECENT_COUNT || recentBytes > MAX_RECENT_BYTES) {
+      recentBytes -= traces.removeFirst().estimateBytes();
     }
+  }
+
+  private synchronized List<StatementTrace> copyRecentTraces() {
+    return List.copyOf(traces);
   }
 
   private static Counter.Builder createCounter(String name, String help) {

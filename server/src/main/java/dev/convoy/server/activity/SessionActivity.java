@@ -87,7 +87,7 @@ public final class SessionActivity {
   }
 
   public StatementTrace startTrace(String sql) {
-    StatementTrace trace = new StatementTrace(processId, getUserName(), sql);
+    StatementTrace trace = queryLog.startTrace(processId, getUserName(), sql);
     currentTrace = trace;
     return trace;
   }
@@ -97,6 +97,17 @@ public final class SessionActivity {
     StatementTrace trace = currentTrace;
     if (trace != null && trace.isRunning()) {
       trace.setFailure(failure);
+    }
+  }
+
+  /**
+   * Records for the previous statement that its writes have failed at the end of the implicit
+   * transaction.
+   */
+  public void failPreviousTrace(SqlException failure) {
+    StatementTrace trace = previousTrace;
+    if (trace != null) {
+      queryLog.failFinishedTrace(trace, failure);
     }
   }
 

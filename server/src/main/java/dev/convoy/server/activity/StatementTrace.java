@@ -3,64 +3,61 @@ package dev.convoy.server.activity;
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
-/** The record of one statement. Its session writes it; any thread may read it. */
+/**
+ * The record of one statement. Its session writes it; any thread may read it. Once finished, it has
+ * a bounded size.
+ */
 public final class StatementTrace {
   private static final int MAX_SQL_LENGTH = 8192;
-  private static final AtomicLong LAST_ID = new AtomicLong();
+  private static final int MAX_MESSAGE_LENGTH = 1000;
+  private static final int FIXED_BYTES = 1000;
 
-  private final long id = LAST_ID.incrementAndGet();
+  private final long id;
   private final int processId;
   private final String userName;
   private final String sql;
   private final Instant startTime = Instant.now();
   private final long startNanos = System.nanoTime();
+  private final AtomicLongArray phaseNanos = new AtomicLongArray(Phase.values().length);
   private volatile long durationNanos = -1;
   private volatile long rowCount;
-  private volatile long planningNanos;
   private volatile int retryCount;
   private volatile @Nullable Long snapshotVersion;
   private volatile @Nullable Long commitVersion;
-  private volatile @Nullable SqlException failure;
+  private volatile SqlState state = SqlState.SUCCESSFUL_COMPLETION;
+  private volatile String errorMessage = "";
   private volatile @Nullable OptimizedPlan plan;
+  private volatile PlanSummary planSummary = PlanSummary.EMPTY;
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile boolean readsLastQuery;
 
-  StatementTrace(int processId, String userName, String sql) {
+  StatementTrace(long id, int processId, String userName, String sql) {
+    this.id = id;
     this.processId = processId;
     this.userName = userName;
-    this.sql = sql.length() > MAX_SQL_LENGTH ? sql.substring(0, MAX_SQL_LENGTH) + "..." : sql;
+    this.sql = truncateText(sql, MAX_SQL_LENGTH);
   }
 
-  /** Returns a number that is unique on this node until it restarts. */
-  public long getId() {
-    return id;
-  }
-
-  public int getProcessId() {
-    return processId;
-  }
-
-  public String getUserName() {
-    return userName;
-  }
-
-  public String getSql() {
-    return sql;
+  public static String truncateText(String text, int maxLength) {
+    return text.length() > maxLength ? text.substring(0, maxLength) + "..." : text;
   }
 
   public Instant getStartTime() {
     return startTime;
-  }
-
-  public boolean isRunning() {
-    return durationNanos < 0;
   }
 
   /** Returns the time until the end of the statement, or until now if it is running. */
@@ -77,57 +74,57 @@ public final class StatementTrace {
   }
 
   public long getPlanningNanos() {
-    return planningNanos;
+    return getNanos(Phase.PLANNING);
   }
 
   public void setPlanningNanos(long planningNanos) {
-    this.planningNanos = planningNanos;
+    phaseNanos.set(Phase.PLANNING.ordinal(), planningNanos);
   }
 
-  /** Returns 1, plus the retries after write conflicts and after node failures. */
-  public int getAttemptCount() {
-    return retryCount + Math.max(1, getStatistics().attemptCount());
+  public void addNanos(Phase phase, long nanos) {
+    phaseNanos.addAndGet(phase.ordinal(), nanos);
   }
 
-  public void setRetryCount(int retryCount) {
-    this.retryCount = retryCount;
+  /** Calls {@code action}, and adds its time to {@code phase}. */
+  public <T> T measurePhase(Phase phase, Supplier<T> action) {
+    long phaseStartNanos = System.nanoTime();
+    try {
+      return action.get();
+    } finally {
+      addNanos(phase, System.nanoTime() - phaseStartNanos);
+    }
   }
 
-  public @Nullable Long getSnapshotVersion() {
-    return snapshotVersion;
+  /**
+   * Starts retry number {@code newRetryCount} after a write conflict. The time so far becomes that
+   * of retries, except for lock waits.
+   */
+  public void startRetry(int newRetryCount) {
+    retryCount = newRetryCount;
+    Stream.of(Phase.SNAPSHOT, Phase.PLANNING, Phase.COMMIT)
+        .forEach(phase -> phaseNanos.set(phase.ordinal(), 0));
+    phaseNanos.set(Phase.RETRY.ordinal(), getDurationNanos() - getNanos(Phase.LOCK_WAIT));
   }
 
   public void setSnapshotVersion(long version) {
     snapshotVersion = version;
   }
 
-  public @Nullable Long getCommitVersion() {
-    return commitVersion;
-  }
-
   public void setCommitVersion(long version) {
     commitVersion = version;
   }
 
-  public @Nullable SqlException getFailure() {
-    return failure;
-  }
-
   public void setFailure(SqlException failure) {
-    this.failure = failure;
-  }
-
-  public @Nullable OptimizedPlan getPlan() {
-    return plan;
+    errorMessage = truncateText(failure.getMessage(), MAX_MESSAGE_LENGTH);
+    state = failure.getState();
+    if (failure.getState() == SqlState.INTERNAL_ERROR) {
+      LoggerFactory.getLogger(StatementTrace.class)
+          .error("Internal error in statement: {}", sql, failure);
+    }
   }
 
   public void setPlan(OptimizedPlan plan) {
     this.plan = plan;
-  }
-
-  /** Returns the counters, which are 0 until all nodes have reported. */
-  public QueryStatistics getStatistics() {
-    return statistics.getNow(QueryStatistics.EMPTY);
   }
 
   /** Waits until all nodes have reported. The statement must have ended. */
@@ -144,12 +141,87 @@ public final class StatementTrace {
     readsLastQuery = true;
   }
 
+  /** Returns the current values. The counters are 0 until all nodes have reported. */
+  public StatementRecord toRecord(boolean hasPlanText) {
+    QueryStatistics counters = statistics.getNow(QueryStatistics.EMPTY);
+    long totalNanos = getDurationNanos();
+    Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
+    Arrays.stream(Phase.values()).forEach(phase -> nanos.put(phase, getNanos(phase)));
+    // STATS
+    nanos.put(
+        Phase.EXECUTION,
+        Math.max(0, totalNanos - nanos.values().stream().mapToLong(Long::longValue).sum()));
+    return new StatementRecord(
+        id,
+        processId,
+        userName,
+        sql,
+        SessionActivity.toMicroseconds(startTime),
+        totalNanos,
+        nanos,
+        state == SqlState.SUCCESSFUL_COMPLETION ? rowCount : 0,
+        getAttemptCount(counters),
+        snapshotVersion,
+        commitVersion,
+        state,
+        errorMessage,
+        counters,
+        hasPlanText ? planSummary : planSummary.withoutText());
+  }
+
+  long getId() {
+    return id;
+  }
+
+  String getSql() {
+    return sql;
+  }
+
+  SqlState getState() {
+    return state;
+  }
+
+  /** A null {@code visibleUserName} stands for all users. */
+  boolean belongsTo(@Nullable String visibleUserName) {
+    return visibleUserName == null || visibleUserName.equals(userName);
+  }
+
+  boolean isRunning() {
+    return durationNanos < 0;
+  }
+
   boolean readsLastQuery() {
     return readsLastQuery;
   }
 
+  /** See {@link StatementRecord#getServerNanos}. */
+  long getServerNanos() {
+    return getDurationNanos() - getNanos(Phase.CLIENT);
+  }
+
+  /** Returns 1, plus the retries after write conflicts and after node failures. */
+  int getAttemptCount(QueryStatistics counters) {
+    return retryCount + Math.max(1, counters.attemptCount());
+  }
+
+  /** Returns the heap that the finished trace retains. */
+  long estimateBytes() {
+    return FIXED_BYTES
+        + (long) Character.BYTES
+            * (sql.length() + MAX_MESSAGE_LENGTH + planSummary.estimateCharacterCount());
+  }
+
   void finish(Consumer<QueryStatistics> statisticsConsumer) {
     durationNanos = System.nanoTime() - startNanos;
+    OptimizedPlan lastPlan = plan;
+    plan = null;
+    if (lastPlan != null) {
+      planSummary = PlanSummary.of(lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles());
+    }
     var _ = statistics.thenAccept(statisticsConsumer);
+  }
+
+  private long getNanos(Phase phase) {
+    return phaseNanos.get(phase.ordinal());
   }
 }

@@ -19,6 +19,7 @@ import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.security.Role;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.FileDescriptors;
 import dev.convoy.types.SqlException;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -42,6 +43,8 @@ public final class HttpEndpoint implements AutoCloseable {
   /** Required by commands. A page of another origin cannot make a browser send it. */
   public static final String COMMAND_HEADER = "Convoy-Command";
 
+  private static final int MAX_CONNECTION_COUNT = 256;
+
   private static final Pattern LOOPBACK_HOST =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
 
@@ -56,7 +59,9 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   static {
-    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty(
+        "jdk.httpserver.maxConnections",
+        Long.toString(Math.min(MAX_CONNECTION_COUNT, FileDescriptors.readLimit() / 16)));
     System.setProperty("sun.net.httpserver.maxReqTime", "30");
     System.setProperty("sun.net.httpserver.nodelay", "true");
   }
@@ -157,22 +162,25 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private Response routeRequest(HttpExchange exchange, String path, Role viewer)
       throws IOException {
+    String visibleUserName = viewer.isSuperuser() ? null : viewer.name();
     if (path.equals("/")) {
-      return new Response(new StatusPages(node, viewer).renderOverview());
+      return new Response(new OverviewPage(node, visibleUserName).renderPage());
     }
     if (path.equals("/metrics")) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
       PrometheusTextFormatWriter.create().write(body, registry.scrape());
       return new Response(HTTP_OK, PrometheusTextFormatWriter.CONTENT_TYPE, body.toString(UTF_8));
     }
-    if (path.matches(StatusPages.QUERY_PATH + "\\d{1,18}")) {
-      return new StatusPages(node, viewer)
-          .renderQuery(Long.parseLong(path.substring(StatusPages.QUERY_PATH.length())))
-          .map(Response::new)
+    if (path.matches(StatementPage.PATH + "[1-8]?\\d{1,18}")) {
+      return node.queryLog()
+          .findStatement(
+              Long.parseLong(path.substring(StatementPage.PATH.length())), visibleUserName)
+          .map(statement -> new Response(new StatementPage(statement).renderPage()))
           .orElseGet(
               () ->
                   new Response(
-                      HTTP_NOT_FOUND, "this statement is not among the recent ones of this node"));
+                      HTTP_NOT_FOUND,
+                      "the node of this statement no longer has it, or does not answer"));
     }
     if (path.matches(ABANDON_PATH + "\\d{1,5}") && exchange.getRequestMethod().equals("POST")) {
       if (!viewer.isSuperuser() || !exchange.getRequestHeaders().containsKey(COMMAND_HEADER)) {

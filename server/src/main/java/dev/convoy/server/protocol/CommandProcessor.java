@@ -272,6 +272,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       portal = new Portal(query, readParameters(message, query), message.readFormats());
       session.getObjects().addPortal(portalName, portal);
     } catch (SqlException failure) {
+      session.logRejectedQuery(query, failure);
       analyzePendingParse();
       throw failure;
     }

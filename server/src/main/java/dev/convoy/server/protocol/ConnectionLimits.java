@@ -1,9 +1,7 @@
 package dev.convoy.server.protocol;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +30,6 @@ final class ConnectionLimits {
           maxSessionCount,
           descriptorLimit);
     }
-  }
-
-  static long readDescriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? system.getMaxFileDescriptorCount()
-        : Integer.MAX_VALUE;
   }
 
   int getMaxSocketCount() {

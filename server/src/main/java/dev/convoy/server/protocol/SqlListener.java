@@ -3,6 +3,7 @@ package dev.convoy.server.protocol;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.FileDescriptors;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -32,8 +33,7 @@ public final class SqlListener implements AutoCloseable {
   }
 
   public void startAccepting(NodeServices node, AccessPolicy policy, int maxConnectionCount) {
-    ConnectionLimits limits =
-        new ConnectionLimits(maxConnectionCount, ConnectionLimits.readDescriptorLimit());
+    ConnectionLimits limits = new ConnectionLimits(maxConnectionCount, FileDescriptors.readLimit());
     Semaphore socketSlots = new Semaphore(limits.getMaxSocketCount());
     Thread.ofPlatform()
         .daemon()

@@ -1,6 +1,7 @@
 package dev.convoy.server.session;
 
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
@@ -37,7 +38,7 @@ record ControlStatementRunner(
       transactions.rollBack();
       return new StatementResult.Command("ROLLBACK");
     }
-    transactions.commit().ifPresent(trace::setCommitVersion);
+    trace.measurePhase(Phase.COMMIT, transactions::commit).ifPresent(trace::setCommitVersion);
     return new StatementResult.Command("COMMIT");
   }
 

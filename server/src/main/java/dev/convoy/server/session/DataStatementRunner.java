@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.Authorizer;
@@ -66,7 +67,8 @@ final class DataStatementRunner {
   /** Takes the statement's snapshot, which the caller closes. */
   private StatementContext openContext(StatementTrace trace) {
     batchContext = null;
-    Snapshot snapshot = transactions.getTransaction().acquireSnapshot();
+    Snapshot snapshot =
+        trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot);
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
       return createContext(
@@ -97,7 +99,7 @@ final class DataStatementRunner {
     try {
       StatementResult.Rows rows = read.apply(context);
       return rows.withSource(
-          new ObservedSource(rows.source(), (_, _) -> context.snapshot().close()));
+          new ObservedSource(rows.source(), (_, _, _) -> context.snapshot().close()));
     } catch (RuntimeException | Error failure) {
       context.snapshot().close();
       throw failure;
@@ -183,15 +185,20 @@ final class DataStatementRunner {
     int savepointId =
         canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : 0;
     for (int retryCount = 0; ; retryCount++) {
-      trace.setRetryCount(retryCount);
       StatementContext context = openContext(trace);
+      long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
         StatementResult result = write.apply(context);
         activity.getCanceller().checkCancellation();
         if (isAutocommit) {
-          transactions.commitWrites().ifPresent(trace::setCommitVersion);
-          // A committed statement must not fail while it sends the rows of RETURNING.
-          activity.getCanceller().finishCommand();
+          context.transaction().flush();
+          trace
+              .measurePhase(Phase.COMMIT, transactions::commitWrites)
+              .ifPresent(trace::setCommitVersion);
+          if (result instanceof StatementResult.Rows) {
+            // A committed statement must not fail while it sends the rows of RETURNING.
+            activity.getCanceller().finishCommand();
+          }
         } else {
           transactions.markWrites();
           context.transaction().flush();
@@ -204,6 +211,9 @@ final class DataStatementRunner {
             || hasRetryTimeExpired(trace, failure, retryCount)) {
           throw failure;
         }
+      } finally {
+        trace.addNanos(
+            Phase.LOCK_WAIT, context.transaction().getLockWaitNanos() - previousLockWaitNanos);
       }
       if (isAutocommit) {
         transactions.discardWrites();
@@ -213,6 +223,7 @@ final class DataStatementRunner {
       long backoffLimit = Math.min(MAX_BACKOFF_MICROSECONDS, 1000L << Math.min(retryCount, 10));
       LockSupport.parkNanos(
           TimeUnit.MICROSECONDS.toNanos(ThreadLocalRandom.current().nextLong(backoffLimit)));
+      trace.startRetry(retryCount + 1);
       activity.getCanceller().checkCancellation();
     }
   }

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 final class ObservedSource implements BatchSource {
   /** Runs after the source is closed. */
   interface Listener {
-    void handleEnd(long rowCount, @Nullable SqlException failure);
+    /** {@code idleNanos} is the time between the reads. */
+    void handleEnd(long rowCount, long idleNanos, @Nullable SqlException failure);
   }
 
   // Null once it is closed, so that an exhausted cursor retains no plan and no buffers.
   private @Nullable BatchSource source;
   private final Listener listener;
+  private final long startNanos = System.nanoTime();
+  private long readNanos;
   private long rowCount;
   private @Nullable SqlException failure;
 
@@ -30,7 +33,7 @@ final class ObservedSource implements BatchSource {
     }
     Batch batch;
     try {
-      batch = source == null ? null : source.readBatch();
+      batch = source == null ? null : readTimed(source);
     } catch (RuntimeException | VirtualMachineError cause) {
       SqlException exception = SqlException.from(cause);
       failure = exception;
@@ -49,12 +52,22 @@ final class ObservedSource implements BatchSource {
   public void close() {
     BatchSource openSource = source;
     if (openSource != null) {
+      long idleNanos = System.nanoTime() - startNanos - readNanos;
       source = null;
       try {
         openSource.close();
       } finally {
-        listener.handleEnd(rowCount, failure);
+        listener.handleEnd(rowCount, idleNanos, failure);
       }
+    }
+  }
+
+  private @Nullable Batch readTimed(BatchSource openSource) {
+    long readStartNanos = System.nanoTime();
+    try {
+      return openSource.readBatch();
+    } finally {
+      readNanos += System.nanoTime() - readStartNanos;
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.AccessCatalog;
@@ -191,6 +192,24 @@ public final class Session implements AutoCloseable {
 
   /** Commits the implicit transaction, if there is one. */
   public void synchronize() {
+    try {
+      commitImplicitTransaction();
+    } catch (SqlException failure) {
+      activity.failPreviousTrace(failure);
+      throw failure;
+    }
+    publishIdleStatus();
+  }
+
+  /** Logs a statement that has failed before it could start. */
+  public void logRejectedQuery(PreparedQuery query, SqlException failure) {
+    ParsedStatement parsed = query.getParsed();
+    if (parsed != null) {
+      var _ = failTrace(activity.startTrace(PasswordRedaction.redactStatement(parsed)), failure);
+    }
+  }
+
+  private void commitImplicitTransaction() {
     if (dataRunner.isInBatch()) {
       var _ = callInCommand(() -> runCommand("INSERT", dataRunner::flushBatch));
     }
@@ -201,7 +220,6 @@ public final class Session implements AutoCloseable {
         version.ifPresent(trace::setCommitVersion);
       }
     }
-    publishIdleStatus();
   }
 
   public void handleFailure(SqlException failure) {
@@ -252,7 +270,8 @@ public final class Session implements AutoCloseable {
       return rows.withSource(
           new ObservedSource(
               rows.source(),
-              (rowCount, failure) -> {
+              (rowCount, idleNanos, failure) -> {
+                trace.addNanos(Phase.CLIENT, idleNanos);
                 trace.setRowCount(rowCount);
                 if (failure != null) {
                   trace.setFailure(failure);

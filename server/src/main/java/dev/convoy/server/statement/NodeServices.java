@@ -6,6 +6,7 @@ import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
@@ -18,7 +19,7 @@ public record NodeServices(
     Cluster cluster,
     NodeResources resources,
     QueryCoordinator coordinator,
-    QueryLog queryLog,
+    ClusterQueryLog queryLog,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     QueryResources sessionMemory)
@@ -32,7 +33,7 @@ public record NodeServices(
       NodeResources resources,
       PrometheusRegistry registry) {
     ClusterNode cluster = ClusterNode.start(config, transport, resources);
-    QueryLog queryLog = new QueryLog(registry);
+    QueryLog queryLog = new QueryLog(transport.getLocalNodeId(), registry);
     QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.addLoadListener(coordinator::recordLoads);
@@ -42,7 +43,7 @@ public record NodeServices(
         cluster,
         resources,
         coordinator,
-        queryLog,
+        new ClusterQueryLog(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)));

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 public final class SystemCatalog implements Catalog {
   private static final List<VirtualTable<?>> TABLES =
       Stream.of(
+              StatementTables.createTables(),
               ConvoyTables.createTables(),
               PostgresTables.createTables(),
               AccessTables.createTables())

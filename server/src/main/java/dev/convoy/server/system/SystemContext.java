@@ -3,7 +3,7 @@ package dev.convoy.server.system;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.server.activity.QueryLog;
+import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
@@ -19,7 +19,7 @@ public record SystemContext(
     Cluster cluster,
     Authorizer authorizer,
     Snapshot snapshot,
-    QueryLog queryLog,
+    ClusterQueryLog queryLog,
     SessionRegistry sessions,
     SessionActivity session,
     StatementTrace trace,

@@ -1,0 +1,158 @@
+package dev.convoy.server.activity;
+
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the query logs of all nodes on demand, so that a statement itself sends nothing. A null
+ * user name stands for all users.
+ */
+public final class ClusterQueryLog {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** The slowest statements, slowest first, of the nodes that have answered. */
+  public record Ranking(List<StatementRecord> statements, List<Integer> unreachableNodeIds) {}
+
+  record SlowestRequest(@Nullable String userName, int maxCount) {}
+
+  record LookupRequest(@Nullable String userName, long statementId) {}
+
+  record DurationsReply(List<Long> serverNanos) {}
+
+  record RecordsReply(List<StatementRecord> statements) {}
+
+  private record Candidate(int nodeId, long serverNanos) {}
+
+  private static final Endpoint<SlowestRequest, DurationsReply> DURATIONS =
+      new Endpoint<>(
+          "query_log.durations",
+          TrafficClass.INTERACTIVE,
+          SlowestRequest.class,
+          DurationsReply.class);
+  private static final Endpoint<SlowestRequest, RecordsReply> SLOWEST =
+      new Endpoint<>(
+          "query_log.slowest", TrafficClass.INTERACTIVE, SlowestRequest.class, RecordsReply.class);
+  private static final Endpoint<LookupRequest, RecordsReply> LOOKUP =
+      new Endpoint<>(
+          "query_log.lookup", TrafficClass.INTERACTIVE, LookupRequest.class, RecordsReply.class);
+
+  private final Transport transport;
+  private final QueryLog localLog;
+
+  public ClusterQueryLog(Transport transport, QueryLog localLog) {
+    this.transport = transport;
+    this.localLog = localLog;
+    registerHandler(
+        DURATIONS,
+        request ->
+            new DurationsReply(
+                listLocalSlowest(request).map(StatementTrace::getServerNanos).toList()));
+    registerHandler(
+        SLOWEST,
+        request ->
+            new RecordsReply(
+                listLocalSlowest(request).map(trace -> trace.toRecord(false)).toList()));
+    registerHandler(LOOKUP, this::findLocalStatement);
+  }
+
+  public QueryLog getLocalLog() {
+    return localLog;
+  }
+
+  /** Asks for the durations first, so that at most {@code maxCount} records are sent in all. */
+  public Ranking rankStatements(List<Integer> nodeIds, @Nullable String userName, int maxCount) {
+    Map<Integer, DurationsReply> durations =
+        callNodes(nodeIds, DURATIONS, _ -> new SlowestRequest(userName, maxCount));
+    Map<Integer, Integer> counts =
+        durations.entrySet().stream()
+            .flatMap(
+                reply ->
+                    reply.getValue().serverNanos().stream()
+                        .map(nanos -> new Candidate(reply.getKey(), nanos)))
+            .sorted(Comparator.comparingLong(Candidate::serverNanos).reversed())
+            .limit(maxCount)
+            .collect(Collectors.toMap(Candidate::nodeId, _ -> 1, Integer::sum));
+    Map<Integer, RecordsReply> records =
+        callNodes(
+            counts.keySet(),
+            SLOWEST,
+            nodeId -> new SlowestRequest(userName, counts.getOrDefault(nodeId, 0)));
+    return new Ranking(
+        records.values().stream()
+            .flatMap(reply -> reply.statements().stream())
+            .sorted(Comparator.comparingLong(StatementRecord::getServerNanos).reversed())
+            .toList(),
+        nodeIds.stream()
+            .filter(
+                nodeId -> !(counts.containsKey(nodeId) ? records : durations).containsKey(nodeId))
+            .toList());
+  }
+
+  /** Returns a statement with its plan, unless its node no longer has it or does not answer. */
+  public Optional<StatementRecord> findStatement(long statementId, @Nullable String userName) {
+    return callNodes(
+            List.of(StatementIds.getNodeId(statementId)),
+            LOOKUP,
+            _ -> new LookupRequest(userName, statementId))
+        .values()
+        .stream()
+        .flatMap(reply -> reply.statements().stream())
+        .findFirst();
+  }
+
+  private Stream<StatementTrace> listLocalSlowest(SlowestRequest request) {
+    return localLog.listSlowTraces(request.userName()).stream()
+        .sorted(Comparator.comparingLong(StatementTrace::getServerNanos).reversed())
+        .limit(request.maxCount());
+  }
+
+  private RecordsReply findLocalStatement(LookupRequest request) {
+    return new RecordsReply(
+        Stream.concat(
+                localLog.listRecentTraces(request.userName()).stream(),
+                localLog.listSlowTraces(request.userName()).stream())
+            .filter(trace -> trace.getId() == request.statementId())
+            .limit(1)
+            .map(trace -> trace.toRecord(true))
+            .toList());
+  }
+
+  private <Q, R> void registerHandler(Endpoint<Q, R> endpoint, Function<Q, R> handler) {
+    transport.registerHandler(
+        endpoint,
+        (_, request) ->
+            CompletableFuture.supplyAsync(
+                () -> handler.apply(request), Thread::startVirtualThread));
+  }
+
+  /** Returns the replies that arrive in time, by node id. */
+  private <Q, R> Map<Integer, R> callNodes(
+      Collection<Integer> nodeIds, Endpoint<Q, R> endpoint, IntFunction<Q> requestFactory) {
+    Map<Integer, R> replies = new ConcurrentHashMap<>();
+    CompletableFuture.allOf(
+            nodeIds.stream()
+                .map(
+                    nodeId ->
+                        transport
+                            .call(nodeId, endpoint, requestFactory.apply(nodeId), TIMEOUT)
+                            .thenAccept(reply -> replies.put(nodeId, reply)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> true)
+        .join();
+    return replies;
+  }
+}
