@@ -9,8 +9,10 @@ import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.KeyFilter;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
+import java.util.function.ToIntBiFunction;
 
 /**
  * One condition of a scan, applied block by block. It records its cost, by which the scan orders
@@ -84,17 +86,22 @@ abstract sealed class BlockFilter {
           || codes.overlaps(reader.getMinimum(block), reader.getMaximum(block));
     }
 
+    boolean matchesBlock(int block) {
+      return (codes.containsNull() || reader.getNullCount(block) == 0)
+          && codes.containsAll(reader.getMinimum(block), reader.getMaximum(block));
+    }
+
     @Override
     void filterRows(int block, RowSelection selection, int[] scratch) {
-      long minimum = reader.getMinimum(block);
-      long maximum = reader.getMaximum(block);
-      boolean matchesAll =
-          (codes.containsNull() || reader.getNullCount(block) == 0)
-              && codes.containsAll(minimum, maximum);
-      if (!matchesAll && reader.getHeader().format().storesCodes()) {
-        selection.retainRows(
-            scratch,
-            selector.selectRows(codes, reader.readCodes(selection), minimum, maximum, scratch));
+      if (matchesBlock(block) || !reader.getHeader().format().storesCodes()) {
+        return;
+      }
+      ToIntBiFunction<LongVector, int[]> selectCodes =
+          (vector, rows) ->
+              selector.selectRows(
+                  codes, vector, reader.getMinimum(block), reader.getMaximum(block), rows);
+      if (!reader.tryFilterRuns(selection, selectCodes, scratch)) {
+        selection.retainRows(scratch, selectCodes.applyAsInt(reader.readCodes(selection), scratch));
       }
     }
   }
@@ -134,6 +141,11 @@ abstract sealed class BlockFilter {
 
     @Override
     void filterRows(int block, RowSelection selection, int[] scratch) {
+      if (hasRanges
+          && reader.getMinimum(block) != reader.getMaximum(block)
+          && reader.tryFilterRuns(selection, filter::selectRows, scratch)) {
+        return;
+      }
       if (remainingSkipCount > 0) {
         remainingSkipCount--;
         return;

@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
@@ -120,7 +121,13 @@ final class RecentRows {
     int[] candidates = null;
     for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
       int[] matches = findRows(storedOrdinals[entry.getKey()], entry.getValue());
-      candidates = candidates == null ? matches : intersectRows(candidates, matches);
+      candidates =
+          candidates == null
+              ? matches
+              : Arrays.copyOf(
+                  candidates,
+                  RowSelection.intersectRows(
+                      candidates, candidates.length, matches, matches.length));
       if (candidates.length == 0) {
         return new Batch(0);
       }
@@ -136,20 +143,6 @@ final class RecentRows {
     BatchBuilder copy = new BatchBuilder(Arrays.stream(indexes).mapToObj(types::get).toList());
     copy.appendSelected(rows.toBatch().selectColumns(indexes), selected, 0, count);
     return copy.toBatch();
-  }
-
-  private static int[] intersectRows(int[] left, int[] right) {
-    int count = 0;
-    int index = 0;
-    for (int row : left) {
-      while (index < right.length && right[index] < row) {
-        index++;
-      }
-      if (index < right.length && right[index] == row) {
-        left[count++] = row;
-      }
-    }
-    return Arrays.copyOf(left, count);
   }
 
   /** Returns whether a flush through {@code version} moves or drops {@code row}. */

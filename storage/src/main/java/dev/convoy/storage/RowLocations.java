@@ -51,7 +51,7 @@ record RowLocations(int[] recentRows, List<SegmentRows> segmentRows, int rowCoun
 
   private static int[] findPositions(
       Segment segment, ValueSet ids, ValueSelector selector, int maxCount) {
-    segment.prefetchColumn(Segment.ROW_ID_ORDINAL);
+    segment.loadColumns(List.of(Segment.ROW_ID_ORDINAL));
     ColumnReader reader = new ColumnReader(SqlType.BIGINT, Segment.ROW_ID_ORDINAL);
     reader.open(segment);
     RowSelection selection = new RowSelection();

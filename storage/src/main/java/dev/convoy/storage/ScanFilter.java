@@ -6,13 +6,19 @@ import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.segment.Chunk;
+import dev.convoy.storage.segment.ColumnHeader;
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,12 +76,50 @@ final class ScanFilter {
     residuals.add(new Residual(conjunct, columns));
   }
 
-  /** Returns whether the values of a column are needed even if all are in its value set. */
-  boolean decodesColumn(int columnIndex) {
-    Column column = request.columns().get(columnIndex);
-    return columnIndex < request.outputCount()
-        || residuals.stream().anyMatch(residual -> residual.columns.contains(column))
-        || request.keyFilters().stream().anyMatch(keyFilter -> keyFilter.column().equals(column));
+  /**
+   * Returns the columns of {@code segment} in which few keys are searched, or else {@link
+   * #listReadRanges}.
+   */
+  List<Chunk> listSearchedRanges(Segment segment) {
+    List<Chunk> ranges = new ArrayList<>();
+    for (KeyHint hint : keyHints) {
+      ColumnHeader column = segment.getColumn(storedOrdinals[hint.getColumnIndex()]);
+      if (hint.isSelective(column)) {
+        ranges.add(column.getExtent());
+      }
+    }
+    return ranges.isEmpty() ? listReadRanges(segment) : ranges;
+  }
+
+  /** Returns the parts of {@code segment} that the scan reads if many rows match. */
+  List<Chunk> listReadRanges(Segment segment) {
+    List<Chunk> ranges = new ArrayList<>();
+    BitSet columnIndexes = new BitSet();
+    columnIndexes.set(0, request.outputCount());
+    valueSets.forEach(
+        (index, values) -> {
+          if (!segment.getColumn(storedOrdinals[index]).isWithin(values)) {
+            columnIndexes.set(index);
+          }
+        });
+    request
+        .keyFilters()
+        .forEach(keyFilter -> columnIndexes.set(getColumnIndex(keyFilter.column())));
+    InversionFilter inversions = InversionFilter.find(this, segment);
+    if (inversions != null) {
+      ranges.add(inversions.stored().entries());
+    }
+    for (Residual residual : residuals) {
+      if (inversions == null || !inversions.residual().equals(residual)) {
+        Arrays.stream(residual.columnIndexes).forEach(columnIndexes::set);
+      }
+    }
+    for (int index = columnIndexes.nextSetBit(0);
+        index >= 0;
+        index = columnIndexes.nextSetBit(index + 1)) {
+      ranges.add(segment.getColumn(storedOrdinals[index]).getExtent());
+    }
+    return ranges;
   }
 
   /** See {@link KeyHint}. */
@@ -117,6 +161,14 @@ final class ScanFilter {
 
   int getColumnIndex(Column column) {
     return request.columns().indexOf(column);
+  }
+
+  SqlType getStoredType(int storedOrdinal) {
+    return storedOrdinal < 0 ? SqlType.BIGINT : request.table().columns().get(storedOrdinal).type();
+  }
+
+  ColumnReader createReader(int storedOrdinal) {
+    return new ColumnReader(getStoredType(storedOrdinal), storedOrdinal);
   }
 
   int[] getStoredOrdinals() {

@@ -1,75 +1,88 @@
 package dev.convoy.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.convoy.storage.segment.Chunk;
+import dev.convoy.storage.segment.ResidentPages;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.segment.ValueSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the columns of one scan read from disk ahead of their use. A search for keys needs only the
- * key columns entirely, until two blocks of one segment match. Not thread-safe.
+ * Returns the candidate segments of one scan, and has them read from disk ahead of their use. Not
+ * thread-safe.
  */
 final class ScanPrefetcher {
-  private final ScanFilter filter;
+  // The limits of what is being read from disk while the current segment is scanned.
+  private static final int MAX_SEGMENT_COUNT = 64;
+  private static final int MAX_BYTES = 4 << 20;
+
+  private static final int SEGMENTS_PER_CHECKPOINT = 128;
+
+  private final ListIterator<StoredSegment> segments;
+  private final Predicate<StoredSegment> isCandidate;
   private final ScanTask task;
-  private final int[] storedOrdinals;
-  // By column index: the codes for which a segment's header makes reading the column unnecessary.
-  private final @Nullable ValueSet[] sufficientCodes;
-  private @Nullable Segment current;
-  private int matchingBlockCount;
-  private boolean hasManyMatches;
+  private final Queue<Candidate> candidates = new ArrayDeque<>();
+  private Function<Segment, List<Chunk>> listRanges;
+  private long byteCount;
 
-  ScanPrefetcher(ScanFilter filter, ScanTask task) {
-    this.filter = filter;
+  private record Candidate(StoredSegment stored, ResidentPages.Prefetch prefetch, long byteCount) {}
+
+  ScanPrefetcher(
+      List<StoredSegment> segments,
+      Predicate<StoredSegment> isCandidate,
+      Function<Segment, List<Chunk>> listRanges,
+      ScanTask task) {
+    this.segments = segments.listIterator();
+    this.isCandidate = isCandidate;
+    this.listRanges = listRanges;
     this.task = task;
-    storedOrdinals = filter.getStoredOrdinals();
-    sufficientCodes = new ValueSet[storedOrdinals.length];
-    filter
-        .getValueSets()
-        .forEach(
-            (index, codes) -> sufficientCodes[index] = filter.decodesColumn(index) ? null : codes);
   }
 
-  /** Starts reading the columns of {@code segment}. */
-  void prefetchSegment(Segment segment) {
-    boolean isSearch = false;
-    for (KeyHint hint : filter.getKeyHints()) {
-      int ordinal = storedOrdinals[hint.getColumnIndex()];
-      if (!hasManyMatches && hint.isSelective(segment.getColumn(ordinal))) {
-        isSearch = true;
-        segment.prefetchColumn(ordinal);
+  /** Returns the next candidate, or null. It waits for the disk while other tasks use the core. */
+  @Nullable StoredSegment awaitNextSegment() {
+    while (candidates.size() < MAX_SEGMENT_COUNT && byteCount < MAX_BYTES && segments.hasNext()) {
+      StoredSegment stored = segments.next();
+      if (segments.nextIndex() % SEGMENTS_PER_CHECKPOINT == 0) {
+        task.checkpoint();
+      }
+      if (isCandidate.test(stored)) {
+        addCandidate(stored);
       }
     }
-    for (int index = 0; index < storedOrdinals.length && !isSearch; index++) {
-      ValueSet codes = sufficientCodes[index];
-      if (codes == null || !segment.getColumn(storedOrdinals[index]).isWithin(codes)) {
-        segment.prefetchColumn(storedOrdinals[index]);
-      }
+    if (candidates.isEmpty()) {
+      return null;
     }
+    Candidate next = removeCandidate();
+    next.prefetch().await(task::awaitDisk);
+    return next.stored();
   }
 
-  /**
-   * Moves to {@code segment}, and waits for its prefetched columns while other tasks use the core.
-   */
-  void awaitSegment(Segment segment) {
-    current = segment;
-    matchingBlockCount = 0;
-    for (int ordinal : storedOrdinals) {
-      if (segment.isColumnPending(ordinal)) {
-        task.awaitDisk(() -> segment.loadColumn(ordinal));
-      }
+  /** Reads other ranges from now on, starting with those of {@code current}. */
+  void changeRanges(Function<Segment, List<Chunk>> newListRanges, Segment current) {
+    listRanges = newListRanges;
+    ResidentPages.Prefetch prefetch = current.prefetch(listRanges.apply(current));
+    for (int remaining = candidates.size(); remaining > 0; remaining--) {
+      addCandidate(removeCandidate().stored());
     }
+    prefetch.await(task::awaitDisk);
   }
 
-  /** Returns true once, if the segments that were prefetched so far now need more columns. */
-  boolean recordMatchingBlock() {
-    if (hasManyMatches || filter.getKeyHints().isEmpty() || ++matchingBlockCount < 2) {
-      return false;
+  private void addCandidate(StoredSegment stored) {
+    List<Chunk> ranges = listRanges.apply(stored.segment());
+    long rangeBytes = 0;
+    for (Chunk range : ranges) {
+      rangeBytes += range.length();
     }
-    hasManyMatches = true;
-    prefetchSegment(requireNonNull(current));
-    awaitSegment(requireNonNull(current));
-    return true;
+    candidates.add(new Candidate(stored, stored.segment().prefetch(ranges), rangeBytes));
+    byteCount += rangeBytes;
+  }
+
+  private Candidate removeCandidate() {
+    byteCount -= candidates.element().byteCount();
+    return candidates.remove();
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.PageReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -36,7 +37,12 @@ final class SegmentScanner {
   private int filteredBlockCount;
   private boolean selectsDeletedRows;
 
+  private final PageReader inversionPages = new PageReader(SqlType.BIGINT);
+
   private @Nullable StoredSegment stored;
+  // The only rows that can match, if the segment lists them.
+  private int @Nullable [] listedPositions;
+
   // The filters that the current segment needs: those that may run in any order on any row, and the
   // others.
   private final List<BlockFilter> pureFilters = new ArrayList<>();
@@ -76,6 +82,21 @@ final class SegmentScanner {
    */
   boolean isCandidate(StoredSegment candidate) {
     Segment segment = candidate.segment();
+    if (!mayMatchRanges(segment)) {
+      return false;
+    }
+    for (KeyHint hint : filter.getKeyHints()) {
+      if (!hint.mayMatch(segment, readers[hint.getColumnIndex()].getStoredOrdinal())) {
+        return false;
+      }
+    }
+    InversionFilter inversions = InversionFilter.find(filter, segment);
+    return (inversions == null || inversions.stored().rowCount() > 0)
+        && visibility.seesInsert().test(candidate.stamp());
+  }
+
+  /** Returns false only if the column ranges of {@code segment} show that no row matches. */
+  boolean mayMatchRanges(Segment segment) {
     for (BlockFilter.CodeSet valueFilter : valueFilters) {
       if (!valueFilter.mayMatchSegment(segment)) {
         return false;
@@ -86,12 +107,7 @@ final class SegmentScanner {
         return false;
       }
     }
-    for (KeyHint hint : filter.getKeyHints()) {
-      if (!hint.mayMatch(segment, readers[hint.getColumnIndex()].getStoredOrdinal())) {
-        return false;
-      }
-    }
-    return visibility.seesInsert().test(candidate.stamp());
+    return true;
   }
 
   /** Moves to {@code next}, a candidate. */
@@ -113,7 +129,13 @@ final class SegmentScanner {
     }
     addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
     pureFilters.addAll(keyFilters);
-    conjuncts.forEach(this::addConjunct);
+    InversionFilter inversions = InversionFilter.find(filter, segment);
+    listedPositions = inversions == null ? null : inversions.readPositions(segment, inversionPages);
+    for (BlockFilter.Conjunct conjunct : conjuncts) {
+      if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
+        addConjunct(conjunct);
+      }
+    }
     pureFilters.removeIf(
         candidate ->
             candidate instanceof BlockFilter.CodeSet codes && codes.matchesSegment(segment));
@@ -178,6 +200,15 @@ final class SegmentScanner {
   void selectRows(int block, RowSelection selection) {
     StoredSegment current = requireNonNull(stored);
     selection.selectBlock(block, current.segment().getBlockRowCount(block));
+    if (listedPositions != null) {
+      selection.retainRows(
+          scratch,
+          findListedRows(
+              listedPositions, current.segment().getBlockStart(block), selection.getRowCount()));
+      if (selection.getRowCount() == 0) {
+        return;
+      }
+    }
     if (selectsDeletedRows) {
       selection.retainRows(scratch, findDeletedRows(current, block));
       applyFilters(pureFiltersByCost, block, selection);
@@ -205,6 +236,21 @@ final class SegmentScanner {
       selection.removeRows(scratch, deletedCount);
     }
     applyFilters(orderedFilters, block, selection);
+  }
+
+  /**
+   * Writes those of {@code positions} that are in a block to {@code scratch}, and returns their
+   * count.
+   */
+  private int findListedRows(int[] positions, int blockStart, int blockRowCount) {
+    int index = Arrays.binarySearch(positions, blockStart);
+    int count = 0;
+    for (int i = index >= 0 ? index : -index - 1;
+        i < positions.length && positions[i] - blockStart < blockRowCount;
+        i++) {
+      scratch[count++] = positions[i] - blockStart;
+    }
+    return count;
   }
 
   private void applyFilters(List<BlockFilter> filters, int block, RowSelection selection) {

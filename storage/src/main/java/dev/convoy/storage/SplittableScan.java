@@ -1,6 +1,7 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
@@ -86,4 +87,9 @@ public interface SplittableScan extends BatchSource {
    * Reads the rows that {@link #openParts} without key filters omits only because they are deleted.
    */
   BatchSource openDeletedRows(Part part);
+
+  /**
+   * Returns about how many times fewer rows a {@link SummaryScan} returns than this unread scan.
+   */
+  double estimateRowsPerRun(List<Statistic> statistics);
 }

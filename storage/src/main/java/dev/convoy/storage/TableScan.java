@@ -1,18 +1,24 @@
 package dev.convoy.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.expression.Column;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +27,26 @@ final class TableScan implements SplittableScan {
   // The matches of several blocks are combined until a batch has this many rows.
   private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
-  // The limits of the candidates that are being read from disk while the current one is scanned.
-  private static final int MAX_PREFETCHED_SEGMENT_COUNT = 64;
-  private static final int MAX_PREFETCHED_ROW_COUNT = 1 << 20;
+  private static final BitSet NO_BLOCKS = new BitSet();
 
   private final ScanFilter filter;
   private final Visibility visibility;
   private final StoredTable.Contents contents;
   private final ScanTask task;
   private final SegmentScanner scanner;
-  private final ScanPrefetcher prefetcher;
+
   private final int[] outputIndexes;
   private final RowSelection blockSelection = new RowSelection();
   private final RowSelection batchSelection = new RowSelection();
-  private final Queue<StoredSegment> candidates = new ArrayDeque<>();
+  // The blocks that a summary scan has answered, by segment id.
+  private final Map<Long, BitSet> skippedBlocksById = new HashMap<>();
   private List<StoredSegment> segments;
-  private int candidateRowCount;
-  private int nextSegment;
+  private @Nullable ScanPrefetcher prefetcher;
+  private @Nullable Segment currentSegment;
+  private BitSet skippedBlocks = NO_BLOCKS;
+  // A search for keys reads only the key columns entirely, until two blocks of one segment match.
+  private boolean isSearch;
+  private int matchingBlockCount;
   private int nextBlock;
   private int blockCount;
   private int nextRecentRow;
@@ -51,10 +60,13 @@ final class TableScan implements SplittableScan {
     segments = contents.segments();
     this.task = task;
     scanner = new SegmentScanner(filter, visibility);
+
     if (visibility.selectsDeletedRows()) {
       scanner.selectDeletedRows();
     }
-    prefetcher = new ScanPrefetcher(filter, task);
+
+    isSearch = !filter.getKeyHints().isEmpty();
+
     outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
   }
 
@@ -63,12 +75,13 @@ final class TableScan implements SplittableScan {
    * order.
    */
   static Batch readSegment(Segment segment, List<Integer> ordinals, List<SqlType> types) {
+    segment.loadColumns(ordinals);
     FlatVector[] vectors = new FlatVector[ordinals.size()];
     RowSelection selection = new RowSelection();
     for (int i = 0; i < vectors.length; i++) {
       ColumnReader reader = new ColumnReader(types.get(ordinals.get(i)), ordinals.get(i));
       reader.open(segment);
-      segment.prefetchColumn(ordinals.get(i));
+
       vectors[i] = FlatVector.create(types.get(ordinals.get(i)));
       vectors[i].reset(segment.getRowCount());
       vectors[i].clear();
@@ -136,6 +149,54 @@ final class TableScan implements SplittableScan {
   }
 
   @Override
+  public double estimateRowsPerRun(List<Statistic> statistics) {
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    double rowCount = 1;
+    double runCount = 1;
+    for (StoredSegment stored : segments) {
+      Segment segment = stored.segment();
+      if (scanner.mayMatchRanges(segment)) {
+        rowCount += segment.getRowCount();
+        runCount +=
+            summaries.canRead(segment) ? segment.getSummary().runCount() : segment.getRowCount();
+      }
+    }
+    return rowCount / runCount;
+  }
+
+  /**
+   * Returns the runs that summaries store. Once all have been read, this unread scan omits their
+   * rows.
+   */
+  Supplier<@Nullable Batch> detachStoredRuns(List<Statistic> statistics) {
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    Map<Boolean, List<StoredSegment>> bySummary =
+        segments.stream()
+            .collect(Collectors.partitioningBy(stored -> summaries.canRead(stored.segment())));
+    List<StoredSegment> remaining = new ArrayList<>(requireNonNull(bySummary.get(false)));
+    segments = remaining;
+    ScanPrefetcher summarized =
+        new ScanPrefetcher(
+            requireNonNull(bySummary.get(true)),
+            scanner::isCandidate,
+            summaries::listReadRanges,
+            task);
+    return () -> {
+      Batch runs = isClosed ? null : summaries.readRuns();
+      for (StoredSegment stored;
+          !isClosed && runs == null && (stored = summarized.awaitNextSegment()) != null;
+          runs = summaries.readRuns()) {
+        BitSet answeredBlocks = summaries.openSegment(stored);
+        if (answeredBlocks.cardinality() < stored.segment().getBlockCount()) {
+          remaining.add(stored);
+          skippedBlocksById.put(stored.id(), answeredBlocks);
+        }
+      }
+      return runs;
+    };
+  }
+
+  @Override
   public @Nullable Batch readBatch() {
     if (isClosed) {
       return null;
@@ -164,42 +225,41 @@ final class TableScan implements SplittableScan {
         blockSelection.clear();
       } else if (nextBlock == blockCount) {
         return;
-      } else if (scanner.mayMatchBlock(nextBlock++)) {
-        task.checkpoint();
-        scanner.selectRows(nextBlock - 1, blockSelection);
-        if (blockSelection.getRowCount() > 0 && prefetcher.recordMatchingBlock()) {
-          candidates.forEach(candidate -> prefetcher.prefetchSegment(candidate.segment()));
-        }
+      } else {
+        selectBlock(nextBlock++);
       }
+    }
+  }
+
+  private void selectBlock(int block) {
+    if (skippedBlocks.get(block) || !scanner.mayMatchBlock(block)) {
+      return;
+    }
+    task.checkpoint();
+    scanner.selectRows(block, blockSelection);
+    if (isSearch && blockSelection.getRowCount() > 0 && ++matchingBlockCount == 2) {
+      isSearch = false;
+      requireNonNull(prefetcher)
+          .changeRanges(filter::listReadRanges, requireNonNull(currentSegment));
     }
   }
 
   private boolean openNextSegment() {
-    if (!findCandidates()) {
+    if (prefetcher == null) {
+      prefetcher =
+          new ScanPrefetcher(segments, scanner::isCandidate, filter::listSearchedRanges, task);
+    }
+    StoredSegment stored = prefetcher.awaitNextSegment();
+    if (stored == null) {
       return false;
     }
-    StoredSegment stored = candidates.remove();
-    candidateRowCount -= stored.segment().getRowCount();
-    prefetcher.awaitSegment(stored.segment());
     scanner.openSegment(stored);
+    currentSegment = stored.segment();
+    skippedBlocks = skippedBlocksById.getOrDefault(stored.id(), NO_BLOCKS);
+    matchingBlockCount = 0;
     nextBlock = 0;
     blockCount = stored.segment().getBlockCount();
     return true;
-  }
-
-  /** Tops up {@code candidates}, and returns whether there is one. */
-  private boolean findCandidates() {
-    while (candidates.size() < MAX_PREFETCHED_SEGMENT_COUNT
-        && candidateRowCount < MAX_PREFETCHED_ROW_COUNT
-        && nextSegment < segments.size()) {
-      StoredSegment stored = segments.get(nextSegment++);
-      if (scanner.isCandidate(stored)) {
-        prefetcher.prefetchSegment(stored.segment());
-        candidateRowCount += stored.segment().getRowCount();
-        candidates.add(stored);
-      }
-    }
-    return !candidates.isEmpty();
   }
 
   private @Nullable Batch readRecentRows() {

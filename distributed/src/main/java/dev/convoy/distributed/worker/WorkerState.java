@@ -68,6 +68,7 @@ import dev.convoy.plan.node.With;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
 import dev.convoy.storage.SplittableScan;
+import dev.convoy.storage.SummaryScan;
 import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -112,6 +113,9 @@ final class WorkerState {
       Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
   private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
   private final Map<PlanNode, TopKeyBound> scanBounds =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+  // The rewritten aggregation that each of its nodes belongs to.
+  private final Map<PlanNode, SummarizedAggregation> summarizedNodes =
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
 
@@ -189,6 +193,8 @@ final class WorkerState {
     BatchSource operator =
         switch (plan) {
           case Scan scan -> createScan(scan, context);
+          case Values runs when summarizedNodes.containsKey(runs) ->
+              createRunScan(requireNonNull(summarizedNodes.get(runs)), context);
           case Values values -> ValuesOperator.create(values, evaluation);
           case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
           case Project project -> createProjection(project, context);
@@ -276,23 +282,75 @@ final class WorkerState {
   }
 
   private BatchSource monitor(PlanNode plan, BatchSource operator, OperatorContext context) {
-    return new MonitoredOperator(plan, operator, context.getTask(), node.profiler());
+    SummarizedAggregation summarized = summarizedNodes.get(plan);
+    return new MonitoredOperator(
+        summarized == null ? plan : requireNonNull(summarized.originals().get(plan)),
+        operator,
+        context.getTask(),
+        node.profiler());
   }
 
   private BatchSource createAggregate(Aggregate aggregate, OperatorContext context) {
+    SummarizedAggregation summarized =
+        TopKeyBound.tryCreate(aggregate) == null
+            ? SummarizedAggregation.tryRewrite(aggregate, plan -> !isCached(plan))
+            : null;
+    return summarized == null
+        ? createAggregate(aggregate, null, context)
+        : Concatenation.defer(() -> createAggregate(aggregate, summarized, context), () -> {});
+  }
+
+  private BatchSource createAggregate(
+      Aggregate aggregate, @Nullable SummarizedAggregation summarized, OperatorContext context) {
+    double rowsPerRun = summarized == null ? 0 : estimateRowsPerRun(summarized, context);
     NodeCache cache = node.cache();
     BatchSource cached =
-        cache == null
+        cache == null || rowsPerRun >= SummarizedAggregation.MIN_ROWS_PER_UNCACHED_RUN
             ? null
             : CachedAggregation.tryCreate(
                 aggregate, scan -> getShardScans(scan, context), cache, context);
-    return cached != null
-        ? cached
-        : AggregateOperator.create(
-            aggregate,
-            createBoundedInput(
-                aggregate.input(), TopKeyBound.tryCreate(aggregate), List.of(), context),
-            context);
+    if (cached != null) {
+      return cached;
+    }
+    if (summarized != null && rowsPerRun >= SummarizedAggregation.MIN_ROWS_PER_RUN) {
+      summarized.originals().keySet().forEach(plan -> summarizedNodes.put(plan, summarized));
+      return AggregateOperator.create(
+          summarized.aggregate(), createOperator(summarized.aggregate().input(), context), context);
+    }
+    return AggregateOperator.create(
+        aggregate,
+        createBoundedInput(aggregate.input(), TopKeyBound.tryCreate(aggregate), List.of(), context),
+        context);
+  }
+
+  /** Asks this worker's first shard. */
+  private double estimateRowsPerRun(SummarizedAggregation summarized, OperatorContext context) {
+    List<Supplier<BatchSource>> shardScans = getShardScans(summarized.scan(), context);
+    if (shardScans.isEmpty()) {
+      return 0;
+    }
+    try (BatchSource rows = shardScans.getFirst().get()) {
+      return rows instanceof SplittableScan scan
+          ? scan.estimateRowsPerRun(summarized.statistics())
+          : 0;
+    }
+  }
+
+  private BatchSource createRunScan(SummarizedAggregation summarized, OperatorContext context) {
+    Iterator<Supplier<BatchSource>> remaining =
+        getShardScans(summarized.scan(), context).iterator();
+    return new Concatenation(
+        () ->
+            remaining.hasNext()
+                ? SummaryScan.open(remaining.next().get(), summarized.statistics())
+                : null,
+        () -> {});
+  }
+
+  /** Returns whether the rows of {@code plan} are cached for other queries. */
+  private boolean isCached(PlanNode plan) {
+    return node.program().directives().stream()
+        .anyMatch(directive -> directive.node().equals(plan));
   }
 
   private BatchSource createLimitInput(Limit limit, OperatorContext context) {
@@ -304,9 +362,7 @@ final class WorkerState {
    */
   private BatchSource createBoundedInput(
       PlanNode input, @Nullable TopKeyBound bound, List<SortKey> order, OperatorContext context) {
-    if (bound == null
-        || node.program().directives().stream()
-            .anyMatch(directive -> directive.node().equals(input))) {
+    if (bound == null || isCached(input)) {
       return createTopInput(input, order, context);
     }
     scanBounds.put(input, bound);

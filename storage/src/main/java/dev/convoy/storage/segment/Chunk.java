@@ -21,6 +21,11 @@ public record Chunk(int offset, int length) {
     return (int) checksum.getValue();
   }
 
+  /** Returns the offset after the checksum. */
+  int getEnd() {
+    return offset + length + Integer.BYTES;
+  }
+
   void write(ByteWriter output) {
     output.writeVarLong(offset);
     output.writeVarLong(length);

@@ -31,6 +31,11 @@ public record ColumnHeader(
     return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
   }
 
+  /** Returns the range of all chunks that a scan of the column reads. */
+  public Chunk getExtent() {
+    return new Chunk(offset, directory.offset() + directory.length() - offset);
+  }
+
   void write(ByteWriter output) {
     output.writeByte(format.ordinal());
     output.writeVarLong(minimum);

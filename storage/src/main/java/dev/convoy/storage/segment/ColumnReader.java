@@ -18,6 +18,7 @@ import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
 import java.util.UUID;
+import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one column, segment after segment, into vectors that it reuses. Not thread-safe. */
@@ -34,6 +35,7 @@ public final class ColumnReader {
   private final FlatVector values;
   private final FlatVector blockValues;
   private int[] dictionaryIndexes = new int[0];
+  private boolean[] nullScratch = new boolean[0];
   private byte[] directory = NO_BYTES;
   private byte[] chunk = NO_BYTES;
 
@@ -41,6 +43,7 @@ public final class ColumnReader {
   private @Nullable ColumnHeader header;
   private ColumnFormat format = ColumnFormat.LONG;
   private boolean isDirectoryLoaded;
+  private int loadedBlock;
   private int decodedBlock;
   private int decodedValuesBlock;
   private @Nullable TextVector dictionary;
@@ -61,6 +64,7 @@ public final class ColumnReader {
     header = newSegment.getColumn(storedOrdinal);
     format = header.format();
     isDirectoryLoaded = false;
+    loadedBlock = -1;
     decodedBlock = -1;
     decodedValuesBlock = -1;
     dictionary = null;
@@ -190,6 +194,28 @@ public final class ColumnReader {
     return selectedCodes;
   }
 
+  /**
+   * If {@code selection} is a whole block that stores runs, keeps the runs that {@code selectCodes}
+   * selects, and returns true.
+   *
+   * @param selectCodes writes the ascending indexes of the matching codes, and returns their count
+   */
+  public boolean tryFilterRuns(
+      RowSelection selection, ToIntBiFunction<LongVector, int[]> selectCodes, int[] scratch) {
+    long[] runLengths =
+        selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0
+            ? codec.tryReadRuns(loadBlock(selection.getBlock(0)), selectedCodes)
+            : null;
+    if (runLengths == null) {
+      return false;
+    }
+    int count = selectCodes.applyAsInt(selectedCodes, scratch);
+    if (count < selectedCodes.getRowCount()) {
+      selection.retainRuns(runLengths, scratch, count);
+    }
+    return true;
+  }
+
   private void appendCodes(int block, int[] rows, int start, int count) {
     if (decodedBlock == block) {
       selectedCodes.appendSelected(blockCodes, rows, start, count);
@@ -197,9 +223,9 @@ public final class ColumnReader {
     }
     ByteReader input = loadBlock(block);
     if (count * RANDOM_READ_COST < getSegment().getBlockRowCount(block)
-        && LongBlockCodec.isPacked(input)) {
+        && LongBlockCodec.canReadSelected(input)) {
       selectedCodes.extend(count);
-      LongBlockCodec.readSelected(
+      codec.readSelected(
           input,
           getSegment().getBlockRowCount(block),
           rows,
@@ -207,6 +233,7 @@ public final class ColumnReader {
           count,
           selectedCodes.getValues());
       if (getNullCount(block) > 0) {
+        nullScratch = nullScratch.length == 0 ? new boolean[Batch.MAX_ROW_COUNT] : nullScratch;
         NullRows.readSelected(
             chunk,
             getNullCount(block),
@@ -214,7 +241,8 @@ public final class ColumnReader {
             rows,
             start,
             count,
-            selectedCodes.getWritableNulls());
+            selectedCodes.getWritableNulls(),
+            nullScratch);
       }
       return;
     }
@@ -225,7 +253,10 @@ public final class ColumnReader {
   /** Copies a block to {@code chunk}, and returns a reader after its NULL rows. */
   private ByteReader loadBlock(int block) {
     int length = getDirectoryInt(block, 20);
-    chunk = getSegment().readChunk(getDirectoryInt(block, 16), length, chunk);
+    if (loadedBlock != block) {
+      chunk = getSegment().readChunk(getDirectoryInt(block, 16), length, chunk);
+      loadedBlock = block;
+    }
     int nullBytes =
         NullRows.getByteCount(getNullCount(block), getSegment().getBlockRowCount(block));
     return new ByteReader(chunk, nullBytes, length - nullBytes);

@@ -5,8 +5,10 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the codes of one block in the smallest suitable encoding. Not thread-safe. */
 final class LongBlockCodec {
@@ -17,10 +19,13 @@ final class LongBlockCodec {
   private static final byte RUNS = 2;
   // Several sequences that each count up by one: their starts, and for each row its sequence.
   private static final byte INTERLEAVED = 3;
+  // As DELTA, but the few negative or large differences are stored apart: their rows and values.
+  private static final byte PATCHED_DELTA = 4;
   // Shorter runs decode slower than packed values, because each run costs a branch misprediction.
-  private static final int MIN_MEAN_RUN_LENGTH = 64;
+  private static final int MIN_MEAN_RUN_LENGTH = 12;
   // Deltas decode three times slower than packed values, and rule out reading single rows.
   private static final int MIN_DELTA_SAVING_BITS = 6;
+  private static final int ROW_INDEX_BITS = Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
   private static final int SEQUENCE_SLOT_COUNT = 4 * Batch.MAX_ROW_COUNT;
 
   private long[] first = new long[0];
@@ -30,8 +35,7 @@ final class LongBlockCodec {
     reserveScratch(count);
     PackedLongs packed = PackedLongs.fit(codes, count);
     if (packed.width() > 0
-        && (tryWriteRuns(codes, count, output)
-            || tryWriteDeltas(codes, count, packed.width(), output))) {
+        && (tryWriteRuns(codes, count, output) || tryWriteDeltas(codes, count, packed, output))) {
       return;
     }
     output.writeByte(PACKED);
@@ -98,8 +102,8 @@ final class LongBlockCodec {
     return true;
   }
 
-  private boolean tryWriteDeltas(long[] codes, int count, int packedWidth, ByteWriter output) {
-    if (count < 16 || packedWidth < MIN_DELTA_SAVING_BITS) {
+  private boolean tryWriteDeltas(long[] codes, int count, PackedLongs packed, ByteWriter output) {
+    if (count < 16 || packed.width() < MIN_DELTA_SAVING_BITS) {
       return false;
     }
     long[] deltas = first;
@@ -107,14 +111,71 @@ final class LongBlockCodec {
       deltas[i] = codes[i] - codes[i - 1];
     }
     deltas[0] = deltas[1];
-    PackedLongs packed = PackedLongs.fit(deltas, count);
-    if (packedWidth - packed.width() < MIN_DELTA_SAVING_BITS) {
+    PackedLongs packedDeltas = PackedLongs.fit(deltas, count);
+    int maxWidth = packed.width() - MIN_DELTA_SAVING_BITS;
+    long limit =
+        choosePatchLimit(deltas, count, packed, Math.min(maxWidth, packedDeltas.width() - 1));
+    if (limit == 0 && packedDeltas.width() > maxWidth) {
       return false;
     }
-    output.writeByte(DELTA);
+    output.writeByte(limit == 0 ? DELTA : PATCHED_DELTA);
     output.writeVarLong(codes[0] - deltas[0]);
-    packed.write(deltas, count, output);
+    if (limit == 0) {
+      packedDeltas.write(deltas, count, output);
+    } else {
+      writePatched(deltas, count, limit, output);
+    }
     return true;
+  }
+
+  /**
+   * Returns the limit from which differences are best stored apart, or 0 if a row would take more
+   * than {@code maxWidth} bits.
+   */
+  private static long choosePatchLimit(long[] deltas, int count, PackedLongs packed, int maxWidth) {
+    long negativeCount = 0;
+    for (int i = 0; i < count; i++) {
+      negativeCount += deltas[i] >>> 63;
+    }
+    int stepWidth = Long.SIZE - Long.numberOfLeadingZeros(packed.step());
+    if (negativeCount > count / 8 || packed.width() + stepWidth >= Long.SIZE) {
+      return 0;
+    }
+    // Rounding makes the histogram approximate, which affects only the size.
+    int[] countsByWidth = new int[Long.SIZE + 1];
+    double reciprocal = 1.000001 / (double) packed.step();
+    for (int i = 0; i < count; i++) {
+      countsByWidth[
+          Long.SIZE - Long.numberOfLeadingZeros((long) ((double) deltas[i] * reciprocal))]++;
+    }
+    long limit = 0;
+    for (int width = 0, patchCount = count, fewestBits = maxWidth * count;
+        width <= maxWidth;
+        width++) {
+      patchCount -= countsByWidth[width];
+      int bitCount = width * count + patchCount * (ROW_INDEX_BITS + packed.width() + 1);
+      if (bitCount <= fewestBits) {
+        fewestBits = bitCount;
+        limit = packed.step() << width;
+      }
+    }
+    return limit;
+  }
+
+  private void writePatched(long[] deltas, int count, long limit, ByteWriter output) {
+    long[] patches = new long[count];
+    int patchCount = 0;
+    for (int i = 0; i < count; i++) {
+      if (deltas[i] < 0 || deltas[i] >= limit) {
+        second[patchCount] = i;
+        patches[patchCount++] = deltas[i];
+        deltas[i] = 0;
+      }
+    }
+    writePacked(deltas, count, output);
+    output.writeVarLong(patchCount);
+    writePacked(patches, patchCount, output);
+    writePacked(second, patchCount, output);
   }
 
   private static void writePacked(long[] values, int count, ByteWriter output) {
@@ -126,7 +187,7 @@ final class LongBlockCodec {
     byte encoding = input.readByte();
     switch (encoding) {
       case PACKED -> readPacked(input, codes, count);
-      case DELTA -> readDeltas(input, codes, count);
+      case DELTA, PATCHED_DELTA -> readDeltas(input, codes, count, encoding == PATCHED_DELTA);
       case RUNS -> readRuns(input, codes);
       case INTERLEAVED -> readInterleaved(input, codes, count);
       default ->
@@ -135,35 +196,86 @@ final class LongBlockCodec {
   }
 
   /** Returns whether {@link #readSelected} can read the next block. */
-  static boolean isPacked(ByteReader input) {
-    return input.getBuffer()[input.getPosition()] == PACKED;
+  static boolean canReadSelected(ByteReader input) {
+    byte encoding = input.getBuffer()[input.getPosition()];
+    return encoding == PACKED || encoding == RUNS;
   }
 
   /** See {@link PackedLongs#readSelected}. */
-  static void readSelected(
+  void readSelected(
       ByteReader input, int totalCount, int[] rows, int offset, int count, long[] codes) {
-    input.skip(1);
-    PackedLongs.readParameters(input).readSelected(input, totalCount, rows, offset, count, codes);
+    if (input.readByte() == PACKED) {
+      PackedLongs.readParameters(input).readSelected(input, totalCount, rows, offset, count, codes);
+      return;
+    }
+    var _ = readPairs(input);
+    for (int i = offset, run = 0, runEnd = (int) second[0]; i < offset + count; i++) {
+      while (rows[i] >= runEnd) {
+        runEnd += (int) second[++run];
+      }
+      codes[i] = first[run];
+    }
   }
 
   private static void readPacked(ByteReader input, long[] values, int count) {
     PackedLongs.readParameters(input).read(input, values, count);
   }
 
-  private static void readDeltas(ByteReader input, long[] codes, int count) {
-    long code = input.readVarLong();
+  private void readDeltas(ByteReader input, long[] codes, int count, boolean isPatched) {
+    long firstCode = input.readVarLong();
     readPacked(input, codes, count);
+    int patchCount = isPatched ? readPairs(input) : 0;
+    for (int i = 0; i < patchCount; i++) {
+      codes[(int) second[i]] = first[i];
+    }
+    accumulateDeltas(firstCode, codes, count);
+  }
+
+  private static void accumulateDeltas(long firstCode, long[] codes, int count) {
+    long code = firstCode;
     for (int i = 0; i < count; i++) {
       code += codes[i];
       codes[i] = code;
     }
   }
 
+  /** Reads a count, and that many values into each scratch array. */
+  private int readPairs(ByteReader input) {
+    int count = input.readVarInt();
+    reserveScratch(count);
+    readPacked(input, first, count);
+    readPacked(input, second, count);
+    return count;
+  }
+
+  /**
+   * If the next block is stored as runs, reads their codes into {@code runCodes} and returns their
+   * lengths, valid until the next read.
+   */
+  long @Nullable [] tryReadRuns(ByteReader input, LongVector runCodes) {
+    if (input.getBuffer()[input.getPosition()] != RUNS) {
+      return null;
+    }
+    input.skip(1);
+    runCodes.reset(readPairs(input));
+    System.arraycopy(first, 0, runCodes.getValues(), 0, runCodes.getRowCount());
+    return second;
+  }
+
+  /**
+   * Writes any number of {@code values} as one chunk of <em>pages</em>, each encoded like a block.
+   */
+  Chunk writePages(long[] values, int count, ByteWriter output) {
+    int offset = output.getSize();
+    for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
+      long[] page = Arrays.copyOfRange(values, start, Math.min(count, start + Batch.MAX_ROW_COUNT));
+      write(page, page.length, output);
+    }
+    return Chunk.finish(output, offset);
+  }
+
   private void readRuns(ByteReader input, long[] codes) {
-    int runCount = input.readVarInt();
-    reserveScratch(runCount);
-    readPacked(input, first, runCount);
-    readPacked(input, second, runCount);
+    int runCount = readPairs(input);
     for (int run = 0, start = 0; run < runCount; run++) {
       int end = start + (int) second[run];
       Arrays.fill(codes, start, end, first[run]);

@@ -1,7 +1,6 @@
 package dev.convoy.storage.segment;
 
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.vector.Batch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -60,7 +59,7 @@ final class NullRows {
 
   /**
    * Sets {@code nulls[i]} to whether {@code rows[i]} is NULL, for {@code count} indexes from {@code
-   * offset}.
+   * offset}. {@code scratch} has a flag per row, which is false before and after.
    */
   static void readSelected(
       byte[] chunk,
@@ -69,17 +68,20 @@ final class NullRows {
       int[] rows,
       int offset,
       int count,
-      boolean[] nulls) {
-    byte[] bitmap = chunk;
-    if (isList(nullCount, rowCount)) {
-      bitmap = new byte[Batch.MAX_ROW_COUNT / Byte.SIZE];
-      for (int i = 0; i < nullCount; i++) {
-        int row = (short) SHORTS.get(chunk, i * Short.BYTES);
-        bitmap[row >>> 3] |= (byte) (1 << (row & 7));
+      boolean[] nulls,
+      boolean[] scratch) {
+    if (!isList(nullCount, rowCount)) {
+      for (int i = offset; i < offset + count; i++) {
+        nulls[i] = ((chunk[rows[i] >>> 3] >>> (rows[i] & 7)) & 1) != 0;
       }
+      return;
+    }
+    for (int i = 0; i < nullCount; i++) {
+      scratch[(short) SHORTS.get(chunk, i * Short.BYTES)] = true;
     }
     for (int i = offset; i < offset + count; i++) {
-      nulls[i] = ((bitmap[rows[i] >>> 3] >>> (rows[i] & 7)) & 1) != 0;
+      nulls[i] = scratch[rows[i]];
     }
+    Arrays.fill(scratch, 0, rowCount, false);
   }
 }

@@ -14,7 +14,8 @@ final class PagePrefetcher {
   private static final int MADV_RANDOM = 1;
   private static final int MADV_WILLNEED = 3;
   private static final int MADV_POPULATE_READ = 22;
-  private static final int PAGE_BYTES = readPageSize();
+  private static final int MAX_PREFETCH_BYTES = 128 << 10;
+  static final int PAGE_BYTES = readPageSize();
   private static final MethodHandle MADVISE =
       Linker.nativeLinker()
           .downcallHandle(
@@ -37,15 +38,14 @@ final class PagePrefetcher {
     }
   }
 
-  /** Returns the bytes of {@code mapping} from the page of {@code start} to before {@code end}. */
-  static MemorySegment slicePages(MemorySegment mapping, int start, int end) {
-    long alignedStart = start & -PAGE_BYTES;
-    return mapping.asSlice(alignedStart, end - alignedStart);
-  }
-
   /** Starts reading {@code pages}. */
   static void prefetch(MemorySegment pages) {
-    advise(pages, MADV_WILLNEED);
+    // One call reads no more than the device's read-ahead, which may be as small as this.
+    for (long offset = 0; offset < pages.byteSize(); offset += MAX_PREFETCH_BYTES) {
+      advise(
+          pages.asSlice(offset, Math.min(MAX_PREFETCH_BYTES, pages.byteSize() - offset)),
+          MADV_WILLNEED);
+    }
   }
 
   /**

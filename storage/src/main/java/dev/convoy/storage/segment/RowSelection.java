@@ -3,6 +3,7 @@ package dev.convoy.storage.segment;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * At most one batch of rows of a segment, as <em>pieces</em> that each lie in one block. A
@@ -14,6 +15,8 @@ public final class RowSelection {
   private static final int MIN_ROWS_PER_GAP = 32;
   private static final int GAP_SEARCH_STEP = 8;
 
+  private static final int[] ALL_ROWS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+
   private final int[] gaps = new int[MAX_GAP_COUNT];
   private int[] rows = new int[0];
   private int[] blocks = new int[4];
@@ -21,6 +24,23 @@ public final class RowSelection {
   private int pieceCount;
   private boolean isDense;
   private int gapCount;
+
+  /**
+   * Keeps those of the ascending {@code rows} that are among {@code others}, and returns their
+   * count.
+   */
+  public static int intersectRows(int[] rows, int rowCount, int[] others, int otherCount) {
+    int count = 0;
+    for (int i = 0, index = 0; i < otherCount; i++) {
+      while (index < rowCount && rows[index] < others[i]) {
+        index++;
+      }
+      if (index < rowCount && rows[index] == others[i]) {
+        rows[count++] = rows[index++];
+      }
+    }
+    return count;
+  }
 
   public void clear() {
     pieceCount = 0;
@@ -57,6 +77,24 @@ public final class RowSelection {
       }
     }
     pieceEnds[0] = count;
+    isDense = false;
+  }
+
+  /**
+   * Keeps the runs at the ascending {@code runIndexes[0, count)} of this selection, which is a
+   * whole block.
+   */
+  void retainRuns(long[] runLengths, int[] runIndexes, int count) {
+    reserveRows(pieceEnds[0]);
+    int rowCount = 0;
+    for (int i = 0, run = 0, start = 0; i < count; start += (int) runLengths[run++]) {
+      if (run == runIndexes[i]) {
+        System.arraycopy(ALL_ROWS, start, rows, rowCount, (int) runLengths[run]);
+        rowCount += (int) runLengths[run];
+        i++;
+      }
+    }
+    pieceEnds[0] = rowCount;
     isDense = false;
   }
 

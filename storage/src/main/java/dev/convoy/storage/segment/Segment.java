@@ -7,12 +7,11 @@ import dev.convoy.types.io.ByteReader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.SyncFailedException;
-import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,13 +29,11 @@ public final class Segment implements AutoCloseable {
 
   public static final int HIDDEN_COLUMN_COUNT = 2;
 
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   // "CVSG" in little-endian order.
   static final int MAGIC = 0x47535643;
   // The header's length, the format version and the magic number.
   private static final int TRAILER_BYTES = 3 * Integer.BYTES;
-
-  private static final long PREFETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
 
@@ -60,11 +57,6 @@ public final class Segment implements AutoCloseable {
   private int scanCount;
   private volatile boolean isSynced;
   private volatile @Nullable IOException syncFailure;
-  // One bit per column, modulo 64. A race only repeats or omits a prefetch.
-  private volatile long prefetchedColumns;
-  // Those of them whose read may not have finished.
-  private volatile long pendingColumns;
-  private volatile long prefetchResetNanos = System.nanoTime();
 
   /**
    * Reads the header of the file {@link #getPath(Path, long)}. Every failed check raises XX001 and
@@ -283,62 +275,31 @@ public final class Segment implements AutoCloseable {
     return getHeader().getColumn(storedOrdinal);
   }
 
-  /** Starts reading a column from disk, unless that was done in the last seconds. Does not wait. */
-  public void prefetchColumn(int storedOrdinal) {
-    long now = System.nanoTime();
-    long prefetched = prefetchedColumns;
-    if (now - prefetchResetNanos > PREFETCH_INTERVAL_NANOS) {
-      prefetchResetNanos = now;
-      prefetched = 0;
-    }
-    if ((prefetched & (1L << storedOrdinal)) == 0) {
-      prefetchedColumns = prefetched | (1L << storedOrdinal);
-      pendingColumns = pendingColumns | (1L << storedOrdinal);
-      adviseColumn(storedOrdinal, PagePrefetcher::prefetch);
-    }
+  public List<Inversions> getInversions() {
+    return getHeader().inversions();
   }
 
-  /** Returns whether the read that {@link #prefetchColumn} started is unfinished. */
-  public boolean isColumnPending(int storedOrdinal) {
-    long pending = pendingColumns;
-    if ((pending & (1L << storedOrdinal)) == 0) {
-      return false;
-    }
-    if (testColumn(storedOrdinal, pages -> !pages.isLoaded())) {
-      return true;
-    }
-    pendingColumns = pending & ~(1L << storedOrdinal);
-    return false;
+  /** See {@link RowLayout#clusteringOrdinal}. */
+  public int getClusteringOrdinal() {
+    return getHeader().clusteringOrdinal();
   }
 
-  /** Waits until a column has been read from disk. */
-  public void loadColumn(int storedOrdinal) {
-    adviseColumn(storedOrdinal, PagePrefetcher::load);
+  public KeySummary getSummary() {
+    return getHeader().summary();
   }
 
-  private void adviseColumn(int storedOrdinal, Consumer<MemorySegment> advice) {
-    var _ =
-        testColumn(
-            storedOrdinal,
-            pages -> {
-              advice.accept(pages);
-              return true;
-            });
+  /**
+   * Starts reading {@code ranges} from disk, unless they were read in the last seconds. Does not
+   * wait.
+   */
+  public ResidentPages.Prefetch prefetch(List<Chunk> ranges) {
+    return getMapping().getResidentPages().prefetch(ranges);
   }
 
-  /** Returns false if the segment was unmapped meanwhile. */
-  private boolean testColumn(int storedOrdinal, Predicate<MemorySegment> test) {
-    ColumnHeader column = getColumn(storedOrdinal);
-    return getMapping()
-        .testMemory(
-            memory ->
-                test.test(
-                    PagePrefetcher.slicePages(
-                        memory,
-                        column.offset(),
-                        column.directory().offset()
-                            + column.directory().length()
-                            + Integer.BYTES)));
+  /** Reads the columns from disk, and waits for them. */
+  public void loadColumns(List<Integer> storedOrdinals) {
+    prefetch(storedOrdinals.stream().map(ordinal -> getColumn(ordinal).getExtent()).toList())
+        .await(Runnable::run);
   }
 
   public byte[] readDistinctSketch(int ordinal) {

@@ -3,6 +3,8 @@ package dev.convoy.storage.segment;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The header of a segment file.
@@ -16,7 +18,9 @@ record SegmentHeader(
     int clusteringOrdinal,
     int[] blockStarts,
     ValueSet rowIdRanges,
-    ColumnHeader[] columns) {
+    ColumnHeader[] columns,
+    List<Inversions> inversions,
+    KeySummary summary) {
   ColumnHeader getColumn(int storedOrdinal) {
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
@@ -34,6 +38,9 @@ record SegmentHeader(
     rowIdRanges.write(output);
     output.writeVarLong(columns.length);
     Arrays.stream(columns).forEach(column -> column.write(output));
+    output.writeVarLong(inversions.size());
+    inversions.forEach(pair -> pair.write(output));
+    summary.writeHeader(output);
   }
 
   static SegmentHeader decode(byte[] bytes) {
@@ -46,7 +53,20 @@ record SegmentHeader(
     ValueSet rowIdRanges = ValueSet.read(input);
     ColumnHeader[] columns = new ColumnHeader[input.readLength()];
     Arrays.setAll(columns, _ -> ColumnHeader.read(input));
+    // A header of format version 1 ends here.
+    boolean hasEnded = input.getRemaining() == 0;
+    List<Inversions> inversions =
+        IntStream.range(0, hasEnded ? 0 : input.readLength())
+            .mapToObj(_ -> Inversions.read(input))
+            .toList();
     return new SegmentHeader(
-        decodedByteCount, orderOrdinal, clusteringOrdinal, blockStarts, rowIdRanges, columns);
+        decodedByteCount,
+        orderOrdinal,
+        clusteringOrdinal,
+        blockStarts,
+        rowIdRanges,
+        columns,
+        inversions,
+        hasEnded ? KeySummary.NONE : KeySummary.readHeader(input));
   }
 }

@@ -6,7 +6,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 
 /**
  * The memory mapping of a segment file. It counts its users, because closing an arena during an
@@ -17,6 +16,7 @@ final class SegmentMapping {
 
   private final Arena arena;
   private final MemorySegment memory;
+  private final ResidentPages residentPages;
   private final AtomicInteger userCount = new AtomicInteger();
 
   @SuppressWarnings("MustBeClosedChecker") // The arena holds nothing unless the mapping succeeds.
@@ -24,6 +24,11 @@ final class SegmentMapping {
     arena = Arena.ofShared();
     memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
     PagePrefetcher.disableReadAhead(memory);
+    residentPages = new ResidentPages(memory, this::runIfOpen);
+  }
+
+  ResidentPages getResidentPages() {
+    return residentPages;
   }
 
   /** Returns false if the mapping is closed. */
@@ -39,10 +44,11 @@ final class SegmentMapping {
     }
   }
 
-  /** Returns the result of {@code test}, or false if the mapping is closed. */
-  boolean testMemory(Predicate<MemorySegment> test) {
+  private void runIfOpen(Runnable access) {
     try {
-      return userCount.getAndIncrement() >= 0 && test.test(memory);
+      if (userCount.getAndIncrement() >= 0) {
+        access.run();
+      }
     } finally {
       userCount.decrementAndGet();
     }

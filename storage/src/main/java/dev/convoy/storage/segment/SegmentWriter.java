@@ -49,6 +49,10 @@ public final class SegmentWriter {
               : i == valueCount ? ColumnWriter.Role.ROW_ID : ColumnWriter.Role.VERSION;
       columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
     }
+    List<FlatVector> values =
+        IntStream.range(0, valueCount).mapToObj(i -> rows.getVector(i).flatten()).toList();
+    List<Inversions> inversions = Inversions.writeAll(values, layout, output);
+    KeySummary summary = KeySummary.write(values, layout, output);
     int offset = output.getSize();
     new SegmentHeader(
             estimateDecodedBytes(rows),
@@ -56,7 +60,9 @@ public final class SegmentWriter {
             layout.clusteringOrdinal(),
             IntStream.concat(IntStream.of(0), Arrays.stream(layout.blockEnds())).toArray(),
             rowIdRanges,
-            columns.toArray(ColumnHeader[]::new))
+            columns.toArray(ColumnHeader[]::new),
+            inversions,
+            summary)
         .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
     output.writeInt(Segment.FORMAT_VERSION);

@@ -72,7 +72,7 @@ final class OpenSegmentsTest {
                   LongStream.range(0, 20_000)
                       .map(
                           _ -> {
-                            segment.loadColumn(0);
+                            segment.loadColumns(List.of(0));
                             return readMaximum(segment);
                           })
                       .sum());

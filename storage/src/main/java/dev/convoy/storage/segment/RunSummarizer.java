@@ -1,0 +1,152 @@
+package dev.convoy.storage.segment;
+
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowFlags;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reduces each run of rows with equal keys to one row of {@link Statistic statistics}. No branch
+ * depends on the length of a run. Not thread-safe.
+ */
+public final class RunSummarizer {
+  private final List<Statistic> statistics;
+  private final LongVector[] results;
+  private final LongVector valueCounts = new LongVector(SqlType.BIGINT);
+  // For each row, 1 if it starts a run.
+  private final byte[] startFlags = new byte[Batch.MAX_ROW_COUNT];
+  private final int[] starts = new int[Batch.MAX_ROW_COUNT + 1];
+  private final long[] prefixes = new long[Batch.MAX_ROW_COUNT + 1];
+  private int runCount;
+
+  /** The columns of {@code statistics} are LONG columns. */
+  public RunSummarizer(List<Statistic> statistics, List<SqlType> columnTypes) {
+    this.statistics = statistics;
+    results =
+        statistics.stream()
+            .map(statistic -> new LongVector(statistic.getType(columnTypes)))
+            .toArray(LongVector[]::new);
+  }
+
+  /** Returns the statistics of at most one batch of {@code rows}, valid until the next call. */
+  public Batch summarizeRuns(Batch rows) {
+    findRuns(rows);
+    for (int i = 0; i < results.length; i++) {
+      Statistic statistic = statistics.get(i);
+      results[i].reset(runCount);
+      if (statistic.kind() == Statistic.Kind.ROW_COUNT) {
+        countRows(results[i].getValues());
+      } else {
+        computeStatistic(
+            statistic, (LongVector) rows.getVector(statistic.column()).flatten(), results[i]);
+      }
+    }
+    return new Batch(runCount, Arrays.copyOf(results, results.length, Vector[].class));
+  }
+
+  private void findRuns(Batch rows) {
+    Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
+    startFlags[0] = 1;
+    for (Statistic statistic : statistics) {
+      if (statistic.kind() == Statistic.Kind.KEY
+          && !(rows.getVector(statistic.column()) instanceof ConstantVector)) {
+        flagChanges((LongVector) rows.getVector(statistic.column()).flatten());
+      }
+    }
+    runCount = RowFlags.collectRows(startFlags, rows.getRowCount(), starts);
+    starts[runCount] = rows.getRowCount();
+  }
+
+  private void flagChanges(LongVector keys) {
+    long[] values = keys.getValues();
+    for (int row = 1; row < keys.getRowCount(); row++) {
+      long difference = values[row] ^ values[row - 1];
+      startFlags[row] |= (byte) ((difference | -difference) >>> 63);
+    }
+    boolean[] nulls = keys.getNulls();
+    for (int row = 1; nulls != null && row < keys.getRowCount(); row++) {
+      startFlags[row] |= (byte) (nulls[row] == nulls[row - 1] ? 0 : 1);
+    }
+  }
+
+  private void computeStatistic(Statistic statistic, LongVector column, LongVector result) {
+    long[] output = result.getValues();
+    switch (statistic.kind()) {
+      case KEY -> {
+        result.clear();
+        result.appendSelected(column, starts, 0, runCount);
+      }
+      case ROW_COUNT -> countRows(output);
+      case VALUE_COUNT -> countValues(column, output);
+      case SUM -> sumValues(column, output);
+      case MINIMUM -> findExtremes(column, -1, output);
+      case MAXIMUM -> findExtremes(column, 1, output);
+    }
+    if (statistic.isNullWithoutValues() && column.mayHaveNulls()) {
+      valueCounts.reset(runCount);
+      countValues(column, valueCounts.getValues());
+      Statistic.setNulls(valueCounts, result);
+    }
+  }
+
+  private void countRows(long[] output) {
+    for (int run = 0; run < runCount; run++) {
+      output[run] = (long) starts[run + 1] - starts[run];
+    }
+  }
+
+  private void countValues(LongVector column, long[] output) {
+    boolean[] nulls = column.getNulls();
+    if (nulls == null) {
+      countRows(output);
+      return;
+    }
+    long count = 0;
+    for (int row = 0; row < column.getRowCount(); row++) {
+      count += nulls[row] ? 0 : 1;
+      prefixes[row + 1] = count;
+    }
+    subtractPrefixes(output);
+  }
+
+  private void sumValues(LongVector column, long[] output) {
+    long[] values = column.getValues();
+    boolean[] nulls = column.getNulls();
+    long sum = 0;
+    for (int row = 0; row < column.getRowCount(); row++) {
+      sum += nulls != null && nulls[row] ? 0 : values[row];
+      prefixes[row + 1] = sum;
+    }
+    subtractPrefixes(output);
+  }
+
+  private void subtractPrefixes(long[] output) {
+    for (int run = 0; run < runCount; run++) {
+      output[run] = prefixes[starts[run + 1]] - prefixes[starts[run]];
+    }
+  }
+
+  /** {@code sign} is 1 for maximums and -1 for minimums. A run without values gets 0. */
+  private void findExtremes(LongVector column, int sign, long[] output) {
+    long[] values = column.getValues();
+    boolean[] nulls = column.getNulls();
+    // The offset makes all values positive, so that a mask resets the running maximum.
+    long offset = 1L << 62;
+    long maximum = 0;
+    for (int row = 0; row < column.getRowCount(); row++) {
+      maximum =
+          Math.max(
+              maximum & (startFlags[row] - 1L),
+              nulls != null && nulls[row] ? 0 : offset + sign * values[row]);
+      prefixes[row + 1] = maximum;
+    }
+    for (int run = 0; run < runCount; run++) {
+      long runMaximum = prefixes[starts[run + 1]];
+      output[run] = runMaximum == 0 ? 0 : sign * (runMaximum - offset);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package dev.convoy.storage;
+
+import static dev.convoy.storage.TestShard.assertSameRows;
+import static dev.convoy.storage.TestShard.createRow;
+import static dev.convoy.storage.TestShard.createRows;
+import static dev.convoy.storage.TestShard.readRows;
+import static dev.convoy.storage.TestShard.requestMatches;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.storage.segment.Statistic;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.VectorHasher;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares scans that use key summaries and inversions with the inserted rows. */
+final class SummaryScanTest {
+  private static final int KEY = 1;
+  private static final int DAY = 2;
+  private static final int AMOUNT = 3;
+  private static final int DUE_DAY = 4;
+  private static final TableDescriptor TABLE =
+      TestShard.createTable(
+          List.of(0),
+          List.of(DAY),
+          SqlType.BIGINT,
+          SqlType.INTEGER,
+          SqlType.DATE,
+          SqlType.INTEGER,
+          SqlType.DATE);
+  private static final int ROWS_PER_DAY = 20_000;
+
+  private final List<List<List<Object>>> rowsByVersion = new ArrayList<>(List.of(List.of()));
+  private TestShard shard;
+
+  private record Condition(
+      Function<List<Column>, Expression> filter, Predicate<List<Object>> matches) {}
+
+  private static List<Object> createRandomRow(int id) {
+    Random random = new Random(VectorHasher.hashLong(id));
+    long day = id / ROWS_PER_DAY;
+    long key = random.nextBoolean() ? 1 : random.nextInt(1000);
+    return createRow(
+        (long) id,
+        key == 2 ? null : key,
+        day,
+        key == 3 || id % 50 == 0 ? null : (long) random.nextInt(),
+        id % 70 == 0 ? null : day + random.nextInt(-1, 30));
+  }
+
+  @BeforeEach
+  void writeRows(@TempDir Path directory) {
+    shard = new TestShard(directory);
+    for (int part = 0; part < 4; part++) {
+      write(
+          createRows(part * 15_000, (part + 1) * 15_000, SummaryScanTest::createRandomRow),
+          Set.of());
+    }
+    shard.compactFully();
+    write(
+        createRows(60_000, 60_100, SummaryScanTest::createRandomRow), Set.of(5L, 6L, 7L, 41_000L));
+  }
+
+  private void write(List<List<Object>> rows, Set<Object> deletedIds) {
+    Map<Object, Long> rowIds = shard.readRowIds(TABLE);
+    shard.write(TABLE, rows, deletedIds.stream().mapToLong(rowIds::get).toArray());
+    rowsByVersion.add(
+        Stream.concat(rowsByVersion.getLast().stream(), rows.stream())
+            .filter(row -> !deletedIds.contains(row.getFirst()))
+            .toList());
+  }
+
+  @AfterEach
+  void closeShard() {
+    shard.close();
+  }
+
+  @Test
+  void returnsRunsThatMergeToStatisticsOfRows() {
+    List<Condition> conditions =
+        List.of(
+            new Condition(_ -> Constant.TRUE, _ -> true),
+            new Condition(
+                columns ->
+                    new Comparison(
+                        ComparisonOperator.NOT_EQUAL,
+                        columns.get(DAY),
+                        new Constant(SqlType.DATE, 1L)),
+                row -> !row.get(DAY).equals(1L)),
+            new Condition(
+                columns ->
+                    new Not(
+                        new InList(
+                            columns.get(KEY),
+                            LongStream.range(0, 200)
+                                .mapToObj(i -> new Constant(SqlType.INTEGER, 4 * i))
+                                .toList())),
+                row -> row.get(KEY) instanceof Long key && (key % 4 != 0 || key >= 800)),
+            new Condition(columns -> new IsNull(columns.get(KEY)), row -> row.get(KEY) == null),
+            new Condition(
+                columns -> new IsNull(columns.get(DUE_DAY)), row -> row.get(DUE_DAY) == null));
+    for (List<Integer> keys : List.of(List.<Integer>of(), List.of(KEY), List.of(DAY, KEY))) {
+      List<Statistic> statistics =
+          new ArrayList<>(
+              keys.stream().map(key -> new Statistic(Statistic.Kind.KEY, key)).toList());
+      statistics.add(Statistic.ROW_COUNT);
+      EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM)
+          .forEach(kind -> statistics.add(new Statistic(kind, AMOUNT)));
+      for (Condition condition : conditions) {
+        for (int version : List.of(2, 4, 5)) {
+          List<List<Object>> runs =
+              readRows(
+                  SummaryScan.open(
+                      shard.startScan(requestMatches(TABLE, condition.filter()), version),
+                      statistics));
+          Stream<List<Object>> expected =
+              rowsByVersion.get(version).stream()
+                  .filter(condition.matches())
+                  .map(row -> convertToRun(row, keys));
+          assertThat(mergeRuns(runs.stream(), keys.size()))
+              .isEqualTo(mergeRuns(expected, keys.size()));
+        }
+      }
+      try (SplittableScan scan = (SplittableScan) shard.startScan(TestShard.requestAll(TABLE), 5)) {
+        assertThat(scan.estimateRowsPerRun(statistics)).isGreaterThan(16);
+      }
+    }
+  }
+
+  private static List<Object> convertToRun(List<Object> row, List<Integer> keys) {
+    Object amount = row.get(AMOUNT);
+    return Stream.concat(
+            keys.stream().map(row::get),
+            Stream.of(1L, amount == null ? 0L : 1L, amount, amount, amount))
+        .toList();
+  }
+
+  private static Map<List<Object>, Long> mergeRuns(Stream<List<Object>> runs, int keyCount) {
+    List<BinaryOperator<Long>> mergers =
+        List.of(Long::sum, Long::sum, Long::sum, Long::min, Long::max);
+    Map<List<Object>, Long> merged = new HashMap<>();
+    runs.forEach(
+        run -> {
+          for (int i = 0; i < mergers.size(); i++) {
+            if (run.get(keyCount + i) instanceof Long value) {
+              merged.merge(List.of(run.subList(0, keyCount), i), value, mergers.get(i));
+            }
+          }
+        });
+    return merged;
+  }
+
+  @Test
+  void comparesDatesByInversions() {
+    Map<ComparisonOperator, IntPredicate> operators =
+        Map.of(
+            ComparisonOperator.GREATER,
+            sign -> sign > 0,
+            ComparisonOperator.GREATER_OR_EQUAL,
+            sign -> sign >= 0,
+            ComparisonOperator.EQUAL,
+            sign -> sign == 0,
+            ComparisonOperator.LESS,
+            sign -> sign < 0);
+    operators.forEach(
+        (operator, matches) -> {
+          List<List<Object>> expected =
+              rowsByVersion.getLast().stream()
+                  .filter(
+                      row ->
+                          row.get(DUE_DAY) instanceof Long dueDay
+                              && matches.test(Long.compare((Long) row.get(DAY), dueDay)))
+                  .toList();
+          assertSameRows(
+              shard.scan(
+                  requestMatches(
+                      TABLE,
+                      columns -> new Comparison(operator, columns.get(DAY), columns.get(DUE_DAY)))),
+              expected);
+          assertThat(
+                  shard.scan(
+                      requestMatches(
+                          TABLE,
+                          columns ->
+                              new Comparison(
+                                  operator.commute(), columns.get(DUE_DAY), columns.get(DAY)))))
+              .hasSameSizeAs(expected);
+        });
+  }
+}

@@ -1,0 +1,55 @@
+package dev.convoy.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class LongBlockCodecTest {
+  private final LongBlockCodec codec = new LongBlockCodec();
+
+  @Test
+  void restoresAscendingRunsOfAnyLengthStepAndRange() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 5000; trial++) {
+      long[] codes = new long[1 + random.nextInt(Batch.MAX_ROW_COUNT)];
+      long step = List.of(1L, 1000L, 3L << 40).get(random.nextInt(3));
+      int meanRunLength = 1 << random.nextInt(13);
+      int startShift = random.nextInt(Long.SIZE);
+      int deltaLimit = 1 << random.nextInt(20);
+      for (int i = 0; i < codes.length; i++) {
+        codes[i] =
+            i == 0 || random.nextInt(meanRunLength) == 0
+                ? step * (random.nextLong() >> startShift)
+                : codes[i - 1] + step * random.nextInt(deltaLimit);
+      }
+      encodeAndCheck(codes);
+    }
+  }
+
+  @Test
+  void storesFewJumpsApartFromSmallDifferences() {
+    long[] codes =
+        LongStream.range(0, Batch.MAX_ROW_COUNT)
+            .map(i -> 1000 * (i / 200 * 7_777_777 % 30_000_000 + i % 200 * 9 + i % 5))
+            .toArray();
+    assertThat(encodeAndCheck(codes) * Byte.SIZE).isLessThan(5 * codes.length);
+  }
+
+  private int encodeAndCheck(long[] codes) {
+    ByteWriter output = new ByteWriter();
+    codec.write(codes, codes.length, output);
+    long[] decoded = new long[codes.length];
+    ByteReader input = new ByteReader(output.toByteArray());
+    codec.read(input, decoded, codes.length);
+    assertThat(Arrays.mismatch(decoded, codes)).isEqualTo(-1);
+    assertThat(input.getRemaining()).isZero();
+    return output.getSize();
+  }
+}
