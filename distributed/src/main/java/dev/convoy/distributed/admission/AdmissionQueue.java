@@ -1,27 +1,33 @@
 package dev.convoy.distributed.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.distributed.schedule.QueryShape;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
- * Limits the queries that run at once, first come first served, and refuses new ones during a
- * lasting overload.
+ * Limits the queries that run at once, first come first served within each {@link CostClass}, and
+ * refuses new ones during a lasting overload of their class. Not thread-safe.
  *
  * <p>The number of slots follows the throughput, so that admitted queries keep the workers busy but
- * do not queue on them for long. A query gives up its slot with its first rows or after a time, so
- * that long queries and slow clients do not block short queries. A query that has been queued is
- * never refused. Thread-safe.
+ * do not queue on them for long. A query gives up its slot with its first rows. One that holds it
+ * for too long loses it and is <em>overdue</em>: it then delays only long queries and those of its
+ * own shape. A query that has been queued is never refused.
  */
-final class AdmissionQueue {
+public final class AdmissionQueue {
   static final int MAX_WAITING_COUNT = 1000;
+
   // The slots hold the queries that end in this time.
   private static final double SLOT_SECONDS = 0.5;
   // During an overload, the queue holds the queries that start in this time.
@@ -31,106 +37,183 @@ final class AdmissionQueue {
   private static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
   // The first queries run code that is not compiled yet, so their speed says little.
   private static final int COLD_QUERY_COUNT = 1000;
-  private static final long COLD_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long SLOW_OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final double RATE_WINDOW_SECONDS = 2;
+  private static final Duration UNMEASURED_HOLD_TIME = Duration.ofSeconds(1);
+  private static final Duration LONG_HOLD_TIME = Duration.ofSeconds(20);
+  // No long query starts while this many per long slot are running or overdue.
+  private static final int MAX_LONG_QUERIES_PER_SLOT = 4;
+  // An unmeasured shape with this many overdue queries is long.
+  private static final int MAX_UNMEASURED_OVERDUE_COUNT = 2;
 
-  private final int minSlotCount;
-  private final long maxHoldNanos;
   private final LongSupplier clock;
-  private final LinkedHashMap<Long, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
-  private final LinkedHashMap<Long, Long> admissionNanos = new LinkedHashMap<>();
-  private long waitingSinceNanos;
+  private final Function<QueryShape, CostClass> classifier;
+  private final Map<CostClass, SlotPool> pools;
+  private final LinkedHashMap<Long, WaitingQuery> waiting = new LinkedHashMap<>();
+  private final Map<Long, QueryShape> overdue = new HashMap<>();
+  private final Map<QueryShape, Integer> overdueCounts = new HashMap<>();
   private long endedCount;
-  // The slots that were given up per second, as a moving average at rateNanos.
-  private double rate;
-  private long rateNanos;
 
-  /** {@code clock} returns nanoseconds. */
-  AdmissionQueue(int minSlotCount, Duration maxHoldTime, LongSupplier clock) {
-    this.minSlotCount = minSlotCount;
-    maxHoldNanos = maxHoldTime.toNanos();
+  private record WaitingQuery(QueryShape shape, CompletableFuture<Boolean> admission) {}
+
+  private record AdmittedQuery(QueryShape shape, long admissionNanos) {}
+
+  /**
+   * {@code minSlotCount} and {@code maxHoldTime} are those of standard queries. {@code clock}
+   * returns nanoseconds. {@code classifier} is asked again while a query waits.
+   */
+  public AdmissionQueue(
+      int minSlotCount,
+      Duration maxHoldTime,
+      Function<QueryShape, CostClass> classifier,
+      LongSupplier clock) {
+    this.classifier = classifier;
     this.clock = clock;
-    rateNanos = clock.getAsLong();
+    pools =
+        Map.of(
+            CostClass.LIGHT, new SlotPool(minSlotCount, maxHoldTime),
+            CostClass.STANDARD, new SlotPool(minSlotCount, maxHoldTime),
+            CostClass.UNMEASURED, new SlotPool(minSlotCount / 2, UNMEASURED_HOLD_TIME),
+            CostClass.LONG, new SlotPool(minSlotCount / 5, LONG_HOLD_TIME));
   }
 
-  /** Returns a future that completes when the query may start, or raises 53000. */
-  synchronized CompletableFuture<Boolean> requestSlot(long queryId) {
-    long now = clock.getAsLong();
-    if (waiting.isEmpty()) {
-      waitingSinceNanos = now;
-    }
-    boolean isOverloaded =
-        now - waitingSinceNanos
-            > (endedCount < COLD_QUERY_COUNT ? COLD_OVERLOAD_NANOS : OVERLOAD_NANOS);
-    if (waiting.size() >= MAX_WAITING_COUNT
-        || (isOverloaded
-            && waiting.size() >= Math.max(MIN_QUEUE_LENGTH, getRate() * MAX_WAIT_SECONDS))) {
+  /**
+   * Returns a future that completes with true when the query may start, and with false if it is
+   * released before. Raises 53000 during an overload.
+   */
+  public CompletableFuture<Boolean> requestSlot(long queryId, QueryShape shape) {
+    CostClass costClass = classifyShape(shape);
+    SlotPool pool = getPool(costClass);
+    long overloadNanos =
+        endedCount < COLD_QUERY_COUNT || costClass == CostClass.LONG
+            ? SLOW_OVERLOAD_NANOS
+            : OVERLOAD_NANOS;
+    if (pool.waitingCount >= MAX_WAITING_COUNT
+        || (pool.waitingCount >= Math.max(MIN_QUEUE_LENGTH, pool.getRate() * MAX_WAIT_SECONDS)
+            && clock.getAsLong() - pool.waitingSinceNanos > overloadNanos)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "the cluster is overloaded: "
-              + waiting.size()
-              + " queries are waiting, and "
-              + Math.round(getRate())
-              + " end each second; retry later");
+          "the cluster is overloaded: %d %squeries are waiting, and %d end each second; retry later"
+              .formatted(
+                  pool.waitingCount,
+                  costClass == CostClass.LONG ? "long " : "",
+                  Math.round(pool.getRate())));
     }
     CompletableFuture<Boolean> admission = new CompletableFuture<>();
-    waiting.put(queryId, admission);
+    waiting.put(queryId, new WaitingQuery(shape, admission));
     admitWaiting();
     return admission;
   }
 
-  /** Returns the future that {@link #requestSlot} returned, or an equivalent one. */
-  synchronized CompletableFuture<Boolean> getAdmission(long queryId) {
-    return waiting.getOrDefault(queryId, CompletableFuture.completedFuture(true));
-  }
-
   /** Frees the query's slot or its position in the queue, if it still has one. */
-  synchronized void releaseSlot(long queryId) {
-    CompletableFuture<Boolean> abandoned = waiting.remove(queryId);
-    if (abandoned != null) {
-      abandoned.complete(false);
-    }
-    if (admissionNanos.remove(queryId) != null) {
-      rate = getRate() + 1 / RATE_WINDOW_SECONDS;
-      rateNanos = clock.getAsLong();
-      endedCount++;
-      admitWaiting();
-    }
+  public void releaseSlot(long queryId) {
+    releaseSlots(List.of(queryId));
   }
 
-  /**
-   * Applies {@link #releaseSlot} to the queries that {@code isSelected} accepts, queued ones first.
-   */
-  synchronized void releaseSlots(LongPredicate isSelected) {
-    Stream.concat(waiting.keySet().stream(), admissionNanos.keySet().stream())
-        .filter(isSelected::test)
-        .toList()
-        .forEach(this::releaseSlot);
+  /** As {@link #releaseSlot}, but none of {@code queryIds} is admitted in place of another. */
+  public void releaseSlots(List<Long> queryIds) {
+    for (long queryId : queryIds) {
+      WaitingQuery abandoned = waiting.remove(queryId);
+      if (abandoned != null) {
+        abandoned.admission().complete(false);
+      }
+      QueryShape overdueShape = overdue.remove(queryId);
+      if (overdueShape != null) {
+        overdueCounts.computeIfPresent(overdueShape, (_, count) -> count == 1 ? null : count - 1);
+      }
+      pools.values().forEach(pool -> pool.freeSlot(queryId));
+    }
+    admitWaiting();
   }
 
   /** Frees the slots that have been held for the maximum time. Call it several times a second. */
-  synchronized void expireSlots() {
+  public void expireSlots() {
     long now = clock.getAsLong();
-    while (!admissionNanos.isEmpty()
-        && now - admissionNanos.firstEntry().getValue() >= maxHoldNanos) {
-      releaseSlot(admissionNanos.firstEntry().getKey());
+    for (SlotPool pool : pools.values()) {
+      while (!pool.admitted.isEmpty()
+          && now - pool.admitted.firstEntry().getValue().admissionNanos() >= pool.maxHoldNanos) {
+        Map.Entry<Long, AdmittedQuery> oldest = pool.admitted.firstEntry();
+        overdue.put(oldest.getKey(), oldest.getValue().shape());
+        overdueCounts.merge(oldest.getValue().shape(), 1, Integer::sum);
+        pool.freeSlot(oldest.getKey());
+      }
     }
+    admitWaiting();
   }
 
-  synchronized int getWaitingCount() {
+  public int getWaitingCount() {
     return waiting.size();
   }
 
-  private double getRate() {
-    return rate * Math.exp((double) (rateNanos - clock.getAsLong()) / 1e9 / RATE_WINDOW_SECONDS);
+  private CostClass classifyShape(QueryShape shape) {
+    CostClass expected = classifier.apply(shape);
+    int maxOverdueCount =
+        expected == CostClass.UNMEASURED
+            ? MAX_UNMEASURED_OVERDUE_COUNT
+            : getPool(expected).minSlotCount;
+    return overdueCounts.getOrDefault(shape, 0) >= maxOverdueCount ? CostClass.LONG : expected;
+  }
+
+  private SlotPool getPool(CostClass costClass) {
+    return requireNonNull(pools.get(costClass));
+  }
+
+  private boolean hasFreeSlot(CostClass costClass) {
+    SlotPool pool = getPool(costClass);
+    return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * SLOT_SECONDS)
+        && (costClass != CostClass.LONG
+            || pool.admitted.size() + overdue.size()
+                < MAX_LONG_QUERIES_PER_SLOT * pool.minSlotCount);
   }
 
   private void admitWaiting() {
-    while (!waiting.isEmpty()
-        && admissionNanos.size() < Math.max(minSlotCount, getRate() * SLOT_SECONDS)) {
-      Map.Entry<Long, CompletableFuture<Boolean>> first = waiting.pollFirstEntry();
-      admissionNanos.put(first.getKey(), clock.getAsLong());
-      first.getValue().complete(true);
+    long now = clock.getAsLong();
+    for (SlotPool pool : pools.values()) {
+      pool.waitingSinceNanos = pool.waitingCount == 0 ? now : pool.waitingSinceNanos;
+      pool.waitingCount = 0;
+    }
+    List<WaitingQuery> started = new ArrayList<>();
+    for (var entries = waiting.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Long, WaitingQuery> entry = entries.next();
+      CostClass costClass = classifyShape(entry.getValue().shape());
+      SlotPool pool = getPool(costClass);
+      if (pool.waitingCount == 0 && hasFreeSlot(costClass)) {
+        pool.admitted.put(entry.getKey(), new AdmittedQuery(entry.getValue().shape(), now));
+        started.add(entry.getValue());
+        entries.remove();
+      } else {
+        pool.waitingCount++;
+      }
+    }
+    started.forEach(query -> query.admission().complete(true));
+  }
+
+  /** The slots of one class. */
+  private final class SlotPool {
+    final int minSlotCount;
+    final long maxHoldNanos;
+    final LinkedHashMap<Long, AdmittedQuery> admitted = new LinkedHashMap<>();
+    int waitingCount;
+    long waitingSinceNanos;
+    // The slots that were given up per second, as a moving average at rateNanos.
+    private double rate;
+    private long rateNanos = clock.getAsLong();
+
+    SlotPool(int minSlotCount, Duration maxHoldTime) {
+      this.minSlotCount = minSlotCount;
+      maxHoldNanos = maxHoldTime.toNanos();
+    }
+
+    void freeSlot(long queryId) {
+      if (admitted.remove(queryId) != null) {
+        rate = getRate() + 1 / RATE_WINDOW_SECONDS;
+        rateNanos = clock.getAsLong();
+        endedCount++;
+      }
+    }
+
+    double getRate() {
+      return rate * Math.exp((double) (rateNanos - clock.getAsLong()) / 1e9 / RATE_WINDOW_SECONDS);
     }
   }
 }

@@ -10,7 +10,7 @@ import java.security.NoSuchAlgorithmException;
  * A 128-bit hash. The digest of a bag is the sum of its elements' digests, so it does not depend on
  * their order, and removing an element is a subtraction.
  */
-record Digest(long high, long low) {
+public record Digest(long high, long low) {
   static final Digest EMPTY = new Digest(0, 0);
 
   /** Returns the first half of the SHA-256 hash of {@code bytes}. */

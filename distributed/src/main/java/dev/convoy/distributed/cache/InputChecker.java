@@ -2,6 +2,7 @@ package dev.convoy.distributed.cache;
 
 import dev.convoy.distributed.schedule.PeerReplies;
 import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.execution.OperatorScanTask;
@@ -26,7 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ final class InputChecker {
   private final NodeResources resources;
   private final ShardOpener shardOpener;
   private final NodeCache cache;
+  private final IntConsumer failureListener;
 
   /** The part of a request that is equal for all nodes. */
   record Inputs(Digest seed, List<Scan> scans, EvaluationContext context) {}
@@ -54,7 +58,12 @@ final class InputChecker {
       List<PieceDirective.PieceKey> pieces) {}
 
   InputChecker(
-      Transport transport, NodeResources resources, ShardOpener shardOpener, NodeCache cache) {
+      Transport transport,
+      NodeResources resources,
+      ShardOpener shardOpener,
+      NodeCache cache,
+      IntConsumer failureListener) {
+    this.failureListener = failureListener;
     this.transport = transport;
     this.resources = resources;
     this.shardOpener = shardOpener;
@@ -75,11 +84,16 @@ final class InputChecker {
       TaskContext waiter) {
     byte[] encodedInputs = RecordCodec.encodeSharing(inputs);
     Map<Integer, CompletableFuture<Reply>> replies = new HashMap<>();
+    int[] ownerIds = layout.getOwnerNodeIds();
+    Map<Integer, List<Integer>> shardsByNode =
+        IntStream.range(0, ownerIds.length)
+            .boxed()
+            .collect(Collectors.groupingBy(shardId -> ownerIds[shardId]));
     for (int nodeId : layout.getNodeIds(new Placement.AllWorkers())) {
       Request request =
           new Request(
               encodedInputs,
-              query.getReadTokens(layout, nodeId),
+              query.getReadTokens(shardsByNode.getOrDefault(nodeId, List.of())),
               pieces.getOrDefault(nodeId, List.of()));
       replies.put(
           nodeId,
@@ -87,7 +101,14 @@ final class InputChecker {
               ? startCheck(request)
               : transport.call(nodeId, CHECK, request, null, counters));
     }
-    return PeerReplies.awaitAll(replies, transport, waiter)
+    Set<Integer> failedIds =
+        PeerReplies.awaitReplies(
+            replies,
+            replies.size() / SchedulingConfig.MIN_NODES_PER_STALLED_NODE,
+            transport,
+            waiter);
+    failedIds.forEach(failureListener::accept);
+    return failedIds.isEmpty()
         ? replies.values().stream()
             .map(CompletableFuture::join)
             .reduce(InputChecker::combineReplies)

@@ -65,7 +65,7 @@ public record PieceDirective(
     if (rows == null) {
       // The coordinator retries after this state, without cached results.
       throw new SqlException(
-          SqlState.SNAPSHOT_TOO_OLD,
+          SqlState.CACHED_RESULT_EVICTED,
           "piece " + workerIndex + " of the cached result " + resultId + " was evicted");
     }
     return rows.openReader(node.getOutputColumns());

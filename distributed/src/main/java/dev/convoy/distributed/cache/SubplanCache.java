@@ -6,7 +6,6 @@ import dev.convoy.distributed.schedule.PeerReplies;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.ShardOpener;
 import dev.convoy.distributed.schedule.WorkerLayout;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.TaskContext;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +34,19 @@ public final class SubplanCache {
   private final Transport transport;
   private final NodeCache cache;
   private final InputChecker checker;
+  private final SubplanDirectory directory;
 
-  /** Registers the cache's endpoints with {@code transport}. */
+  /** Registers the cache's endpoints. {@code failureListener} gets each node that fails a check. */
   public SubplanCache(
-      Transport transport, NodeResources resources, ShardOpener shardOpener, NodeCache cache) {
+      Transport transport,
+      NodeResources resources,
+      ShardOpener shardOpener,
+      NodeCache cache,
+      IntConsumer failureListener) {
     this.transport = transport;
     this.cache = cache;
-    checker = new InputChecker(transport, resources, shardOpener, cache);
-    SubplanDirectory directory = new SubplanDirectory(cache.getBookkeepingBytes());
+    checker = new InputChecker(transport, resources, shardOpener, cache, failureListener);
+    directory = new SubplanDirectory(transport.getLocalNodeId(), cache.getBookkeepingBytes());
     transport.registerHandler(
         SubplanDirectory.LOOKUP,
         (_, lookup) -> CompletableFuture.completedFuture(directory.lookUp(lookup)));
@@ -50,55 +54,53 @@ public final class SubplanCache {
         SubplanDirectory.REPORT, (_, report) -> directory.acceptReport(report));
   }
 
+  public SubplanDirectory getDirectory() {
+    return directory;
+  }
+
   /**
-   * Returns the plan to run for {@code request}. It runs on {@code proposedLayout}, or on similar
-   * workers that hold cached pieces and pass {@code isUsable}.
-   *
-   * @param counters counts one round trip for the lookup, and one for each other node that checks
-   *     inputs
+   * Asks a directory in one round trip, where there is no shared scheduler to do so. Returns null
+   * if there is nothing to ask or the request fails.
    */
-  public CachePlan preparePlan(
+  public SubplanDirectory.@Nullable Reply lookUpSubplans(
+      CacheCandidates candidates,
       QueryRequest request,
       WorkerLayout proposedLayout,
-      Predicate<WorkerLayout> isUsable,
       TrafficCounters counters,
       TaskContext waiter) {
-    if (!request.isCacheEnabled()
-        || request.isProfiled()
-        || request.plan().shardIds() != null
-        || request.isShort()) {
-      return CachePlan.createUncached(request.plan().root(), proposedLayout);
+    if (candidates.getSubplans().isEmpty()) {
+      return null;
     }
-    PlanNode root = AggregateBeforeSemiJoin.rewritePlan(request.plan().root());
-    CachePlan uncached = CachePlan.createUncached(root, proposedLayout);
-    Subplan plan = SubplanAnalyzer.analyzePlan(root, request.evaluationContext().timeZone());
-    List<Subplan> cacheable = plan.listCacheable();
-    if (cacheable.isEmpty()) {
-      return uncached;
-    }
-    int homeId = selectHome(plan, request);
+    int directoryNodeId = selectDirectoryNode(candidates.getPlan(), request);
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(
-            cacheable.stream().map(Subplan::fingerprint).distinct().toList(), proposedLayout);
+        new SubplanDirectory.Lookup(candidates.getFingerprints(), proposedLayout.getOwnerNodeIds());
     // A timeout would make a busy cluster lose its cache, and so become busier.
-    CompletableFuture<SubplanDirectory.Reply> answer =
-        transport.call(homeId, SubplanDirectory.LOOKUP, lookup, null, counters);
-    if (!PeerReplies.awaitAll(Map.of(homeId, answer), transport, waiter)) {
-      return uncached;
-    }
-    SubplanDirectory.Reply reply = answer.join();
+    CompletableFuture<SubplanDirectory.Reply> reply =
+        transport.call(directoryNodeId, SubplanDirectory.LOOKUP, lookup, null, counters);
+    return PeerReplies.awaitReplies(Map.of(directoryNodeId, reply), 0, transport, waiter).isEmpty()
+        ? reply.join()
+        : null;
+  }
+
+  /**
+   * Returns the plan to run on {@code layout}, or null if one of its nodes failed.
+   *
+   * @param counters counts one round trip for each other node that checks inputs
+   */
+  public @Nullable CachePlan preparePlan(
+      CacheCandidates candidates,
+      SubplanDirectory.Reply reply,
+      QueryRequest request,
+      WorkerLayout layout,
+      TrafficCounters counters,
+      TaskContext waiter) {
     List<Subplan> repeated =
-        cacheable.stream()
+        candidates.getSubplans().stream()
             .filter(subplan -> reply.advice().containsKey(subplan.fingerprint()))
             .toList();
     if (repeated.isEmpty()) {
-      return uncached;
+      return CachePlan.createUncached(candidates.getRoot(), layout);
     }
-    WorkerLayout holders = reply.holders();
-    WorkerLayout layout =
-        holders != null && isUsable.test(holders)
-            ? holders.withCoordinator(proposedLayout.coordinatorNodeId())
-            : proposedLayout;
     Map<Digest, Scan> scans = new LinkedHashMap<>();
     repeated.forEach(subplan -> scans.putAll(subplan.scans()));
     InputChecker.Reply checked =
@@ -111,16 +113,21 @@ public final class SubplanCache {
             counters,
             waiter);
     if (checked == null) {
-      return uncached;
+      return null;
     }
     Map<Digest, Digest> inputDigests =
         combineDigests(repeated, List.copyOf(scans.keySet()), checked.digests());
     return new SubplanSelection(reply, inputDigests, checked, layout, cache)
-        .rewritePlan(plan, report -> transport.send(homeId, SubplanDirectory.REPORT, report));
+        .rewritePlan(
+            candidates.getPlan(),
+            report -> transport.send(reply.directoryNodeId(), SubplanDirectory.REPORT, report));
   }
 
-  /** Queries that read the same tables and columns have the same home, whatever their constants. */
-  private int selectHome(Subplan plan, QueryRequest request) {
+  /**
+   * Queries that read the same tables and columns have the same directory, whatever their
+   * constants.
+   */
+  private int selectDirectoryNode(Subplan plan, QueryRequest request) {
     long shape =
         plan.scans().values().stream()
             .mapToLong(

@@ -14,14 +14,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows, for the subplans of the queries whose <em>home</em> is this node, how often they are
- * requested, how often their inputs change, and where their results are. All of it is a hint: a
- * coordinator uses a result only after it has compared the digest of its inputs.
+ * Knows, for the subplans of the queries that ask this node, how often they are requested, how
+ * often their inputs change, and where their results are. All of it is a hint: a coordinator uses a
+ * result only after it has compared the digest of its inputs.
  */
-final class SubplanDirectory {
+public final class SubplanDirectory {
   static final Endpoint<Lookup, Reply> LOOKUP =
       new Endpoint<>("cache.lookup", TrafficClass.INTERACTIVE, Lookup.class, Reply.class);
   static final Endpoint<Report, Void> REPORT =
@@ -46,19 +47,30 @@ final class SubplanDirectory {
   private static final int STATE_BYTES = 256;
   private static final int WORKER_BYTES = 64;
 
+  private final int nodeId;
   private final Digest seed;
   private final LruMap<Digest, State> states;
   private long lookupCount;
 
-  /** {@code layout} holds the workers that the coordinator would choose without the cache. */
-  record Lookup(List<Digest> fingerprints, WorkerLayout layout) {}
+  /** {@code nodeIds} holds, by shard, the replica that would run the query without the cache. */
+  public record Lookup(List<Digest> fingerprints, int[] nodeIds) {}
 
   /**
    * {@code advice} omits the subplans whose inputs are not worth checking. {@code holders} are the
    * workers that hold the pieces of its results.
    */
-  record Reply(
-      Digest seed, long lookupNumber, Map<Digest, Advice> advice, @Nullable WorkerLayout holders) {}
+  public record Reply(
+      int directoryNodeId,
+      Digest seed,
+      long lookupNumber,
+      Map<Digest, Advice> advice,
+      @Nullable WorkerLayout holders) {
+    /** Returns whether a result exists whose inputs have not been changing. */
+    public boolean expectsHit() {
+      return advice.values().stream()
+          .anyMatch(found -> found.result() != null && found.volatility() <= VOLATILITY_STEP);
+    }
+  }
 
   /**
    * What is known about one subplan.
@@ -102,13 +114,14 @@ final class SubplanDirectory {
     long acceptanceNanos = System.nanoTime();
   }
 
-  SubplanDirectory(long capacityBytes) {
+  public SubplanDirectory(int nodeId, long capacityBytes) {
+    this.nodeId = nodeId;
     SecureRandom random = new SecureRandom();
     seed = new Digest(random.nextLong(), random.nextLong());
     states = new LruMap<>(capacityBytes);
   }
 
-  synchronized Reply lookUp(Lookup lookup) {
+  public synchronized Reply lookUp(Lookup lookup) {
     Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
       State state = states.find(fingerprint);
@@ -128,7 +141,7 @@ final class SubplanDirectory {
         checked.values().stream()
             .filter(state -> !state.results.isEmpty() && state.results.getFirst().layout() != null)
             .findFirst()
-            .map(state -> selectHolders(state, lookup.layout()))
+            .map(state -> selectHolders(state, lookup.nodeIds()))
             .orElse(null);
     Map<Digest, Advice> advice = new HashMap<>();
     checked.forEach(
@@ -143,22 +156,23 @@ final class SubplanDirectory {
                     state.results.stream()
                         .filter(
                             result ->
-                                result.isReadableBy(holders == null ? lookup.layout() : holders))
+                                result.layout() == null
+                                    || (holders != null && result.isReadableBy(holders)))
                         .findFirst()
                         .orElse(null))));
-    return new Reply(seed, ++lookupCount, advice, holders);
+    return new Reply(nodeId, seed, ++lookupCount, advice, holders);
   }
 
   /**
    * Returns the holders that are most similar to {@code proposed}, or null if a new copy is due.
    */
-  private static @Nullable WorkerLayout selectHolders(State state, WorkerLayout proposed) {
+  private static @Nullable WorkerLayout selectHolders(State state, int[] proposed) {
     WorkerLayout holders =
         state.results.stream()
             .map(result -> requireNonNull(result.layout()))
             .max(Comparator.comparingInt(layout -> countCommonReplicas(layout, proposed)))
             .orElseThrow();
-    if (countCommonReplicas(holders, proposed) < proposed.shardCount()
+    if (countCommonReplicas(holders, proposed) < proposed.length
         && state.overlapCount
             >= (state.results.size() < MAX_COPY_COUNT
                 ? OVERLAPS_PER_NEW_COPY
@@ -233,20 +247,12 @@ final class SubplanDirectory {
         + (layout == null ? 0 : (long) WORKER_BYTES * layout.workers().size());
   }
 
-  /** Returns the number of shards that both layouts read on the same node. */
-  private static int countCommonReplicas(WorkerLayout first, WorkerLayout second) {
-    Map<Integer, Integer> nodeIds = new HashMap<>();
-    first
-        .workers()
-        .forEach(
-            worker -> worker.shardIds().forEach(shardId -> nodeIds.put(shardId, worker.nodeId())));
-    return second.workers().stream()
-        .mapToInt(
-            worker ->
-                (int)
-                    worker.shardIds().stream()
-                        .filter(shardId -> nodeIds.getOrDefault(shardId, 0) == worker.nodeId())
-                        .count())
-        .sum();
+  /** Returns the number of shards that {@code layout} reads on their node in {@code nodeIds}. */
+  private static int countCommonReplicas(WorkerLayout layout, int[] nodeIds) {
+    int[] ownerIds = layout.getOwnerNodeIds();
+    return (int)
+        IntStream.range(0, nodeIds.length)
+            .filter(shardId -> ownerIds[shardId] == nodeIds[shardId])
+            .count();
   }
 }

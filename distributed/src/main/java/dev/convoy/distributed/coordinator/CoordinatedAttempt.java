@@ -2,165 +2,134 @@ package dev.convoy.distributed.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.distributed.cache.CachePlan;
-import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
-import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.schedule.QueryRequest;
-import dev.convoy.distributed.schedule.SplitShards;
-import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.distributed.schedule.QuerySchedule;
+import dev.convoy.distributed.schedule.SchedulingConfig;
+import dev.convoy.distributed.scheduler.QueryUsage;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStart;
+import dev.convoy.distributed.worker.AttemptStatus;
 import dev.convoy.distributed.worker.NodeAttempt;
 import dev.convoy.distributed.worker.NodeReport;
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt as the coordinator sees it: the root fragment, and the requests to the other nodes.
  */
 final class CoordinatedAttempt implements BatchSource {
-  // The reports normally follow the last frames closely, so most attempts need no stop message.
-  private static final Executor STOP_DELAY =
-      CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
-  private static final long PROBE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   private final long attemptId = ThreadLocalRandom.current().nextLong();
+  private final AttemptPlanner.PreparedAttempt prepared;
   private final Transport transport;
   private final ReplicaSelector selector;
-  // Other workers run the attempt if they hold cached results.
-  private final ReplicaSelector.Assignment assignment;
-  private final CachePlan plan;
   private final PlanSupervisor supervisor;
+  private final StragglerDetector detector;
+  private final AttemptStart.Program program;
   private final NodeAttempt local;
   private final TaskContext task;
-  private final long roundTripBound;
-  private final Map<Integer, CompletableFuture<NodeReport>> remoteReports = new HashMap<>();
+  // By node, the coordinator included. The report of a lost node is empty.
+  private final Map<Integer, CompletableFuture<Optional<NodeReport>>> pendingReports =
+      new HashMap<>();
+  private final CompletableFuture<Map<Integer, NodeReport>> reports;
   private final Set<Integer> suspectNodeIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isStopSent = new AtomicBoolean();
+  private volatile @Nullable Predicate<StragglerDetector.Stragglers> stragglerListener;
   private @Nullable BatchSource root;
-  private boolean isComplete;
+  private volatile boolean isComplete;
+  private volatile long latencyNanos;
   private boolean isClosed;
+  private int endedTickCount;
 
+  /** Starts the coordinator's own tasks. */
   CoordinatedAttempt(
-      QueryRequest request,
-      Map<Integer, Integer> suspicions,
+      AttemptPlanner.PreparedAttempt prepared,
       Transport transport,
       ReplicaSelector selector,
-      AttemptRegistry registry,
-      @Nullable SubplanCache subplanCache,
-      TaskContext waiter) {
+      AttemptRegistry registry) {
+    this.prepared = prepared;
     this.transport = transport;
-    supervisor = new PlanSupervisor(request.plan(), request.replanner());
     this.selector = selector;
-    List<Fragment> plannedFragments = Fragment.collectFragments(request.plan().root());
-    List<Integer> shardIds = getShardIds(request, plannedFragments);
-    assignment = selector.assignWorkers(attemptId, request, shardIds, suspicions);
-    Map<Integer, List<Integer>> splitReplicas = new TreeMap<>();
-    for (int shardId : SplitShards.findShardIds(request.plan().root(), request.shardCount())) {
-      if (shardIds.contains(shardId)) {
-        splitReplicas.put(
-            shardId,
-            request.replicaNodeIds().apply(shardId).stream()
-                .filter(nodeId -> transport.isReachable(nodeId) && !suspicions.containsKey(nodeId))
-                .toList());
-      }
-    }
-    WorkerLayout assignedLayout =
-        SplitShards.addWorkers(
-            assignment.layout(), splitReplicas.values().stream().flatMap(List::stream));
-    SplitShards splitShards = SplitShards.assignReaders(assignedLayout, splitReplicas);
-    TrafficCounters cacheCounters = new TrafficCounters();
-    try {
-      plan =
-          subplanCache == null || !splitReplicas.isEmpty()
-              ? CachePlan.createUncached(request.plan().root(), assignedLayout)
-              : subplanCache.preparePlan(
-                  request,
-                  assignedLayout,
-                  holders -> selector.isUsable(request, holders),
-                  cacheCounters,
-                  waiter);
-    } catch (RuntimeException | Error e) {
-      selector.releaseWorkers(assignment, CompletableFuture.completedFuture(Map.of()));
-      throw e;
-    }
-    WorkerLayout layout = plan.layout();
-    List<Fragment> fragments = Fragment.collectFragments(plan.root());
-    if (!fragments.isEmpty() && (plan.getHitCount() > 0 || !layout.equals(assignedLayout))) {
-      selector.replacePlan(assignment, plan);
-    }
-    long preparationRoundTripCount =
-        assignment.arbiterId().stream().count() + cacheCounters.roundTrips().sum();
-    Set<Integer> remoteNodeIds = new TreeSet<>();
-    fragments.forEach(
-        fragment ->
-            Arrays.stream(layout.getNodeIds(fragment.exchange().source()))
-                .forEach(remoteNodeIds::add));
-    remoteNodeIds.remove(transport.getLocalNodeId());
-    roundTripBound =
-        preparationRoundTripCount
-            + remoteNodeIds.size()
-            + fragments.stream().mapToLong(fragment -> fragment.getStreamCount(layout)).sum();
-
-    AttemptStart.Program program =
+    QueryRequest request = prepared.request();
+    QuerySchedule schedule = prepared.schedule();
+    supervisor = new PlanSupervisor(request.plan(), request.replanner());
+    program =
         new AttemptStart.Program(
-            plan.root(),
-            plan.directives(),
+            schedule.root(),
+            prepared.cachePlan().directives(),
             request.plan().limits(),
-            layout,
-            splitShards,
+            schedule.layout(),
+            prepared.grant().priority(),
             request.evaluationContext(),
             request.memoryLimitBytes(),
             request.isCacheEnabled(),
             request.isProfiled(),
             request.isShort());
-    byte[] encodedProgram =
-        remoteNodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
+    detector =
+        new StragglerDetector(
+            schedule.shardIdsByNode().size(),
+            prepared.grant().typicalLatencyNanos(),
+            nodeId ->
+                transport.send(
+                    nodeId, AttemptStatus.Request.ENDPOINT, new AttemptStatus.Request(attemptId)),
+            transport::probe);
+    int localId = transport.getLocalNodeId();
     local =
         registry.start(
             attemptId,
             program,
-            fragments.isEmpty()
-                ? Map.of()
-                : getReadTokens(request, program, transport.getLocalNodeId()),
+            request.getReadTokens(schedule.getShardIds(localId)),
             request.virtualTables(),
             supervisor::acceptReport);
     var _ = supervisor.getStopSignal().thenRun(local::stop);
-    local.getCounters().roundTrips().add(preparationRoundTripCount);
     task = local.getResources().createTask();
     task.markUrgent();
-    for (int nodeId : remoteNodeIds) {
-      CompletableFuture<NodeReport> report =
-          transport.call(
-              nodeId,
-              AttemptStart.ENDPOINT,
-              new AttemptStart(attemptId, encodedProgram, getReadTokens(request, program, nodeId)),
-              null,
-              local.getCounters());
-      remoteReports.put(nodeId, report);
-      var _ = report.whenComplete((result, failure) -> handleReport(nodeId, result, failure));
+    pendingReports.put(localId, local.getReport().thenApply(Optional::of));
+    schedule.getRemoteNodeIds().forEach(id -> pendingReports.put(id, new CompletableFuture<>()));
+    reports =
+        CompletableFuture.allOf(pendingReports.values().toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> collectReports());
+    selector.addLoad(schedule.layout(), 1);
+  }
+
+  /** Starts the other nodes. A failure is raised by the first read. */
+  void sendRequests() {
+    List<Integer> nodeIds = prepared.schedule().getRemoteNodeIds();
+    try {
+      byte[] encoded = nodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
+      for (int nodeId : nodeIds) {
+        AttemptStart start =
+            new AttemptStart(
+                attemptId,
+                encoded,
+                prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
+        var _ =
+            transport
+                .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
+                .whenComplete((report, failure) -> handleReport(nodeId, report, failure));
+      }
+    } catch (RuntimeException | Error e) {
+      local.fail(e);
+      stopNodes();
+      nodeIds.forEach(id -> requireNonNull(pendingReports.get(id)).complete(Optional.empty()));
     }
   }
 
@@ -168,21 +137,21 @@ final class CoordinatedAttempt implements BatchSource {
   public @Nullable Batch readBatch() {
     try {
       task.acquirePermit();
-      if (root == null) {
-        root = local.createRoot(task);
-      }
-      BatchSource source = root;
-      Batch batch =
-          task.callWithCheckpoints(() -> Optional.ofNullable(source.readBatch())).orElse(null);
+      Batch batch = task.callWithCheckpoints(() -> Optional.ofNullable(readRoot())).orElse(null);
       isComplete = batch == null;
       return batch;
     } catch (RuntimeException | Error e) {
       local.fail(e);
-      NodeReport.Failure failure = requireNonNull(local.getFailure());
-      suspectNodeIds.add(failure.suspectNodeId());
-      throw new SqlException(failure.state(), failure.message());
+      throw createException();
     } finally {
       task.releasePermit();
+    }
+  }
+
+  /** Raises any failure so far, which can still be retried while no row has been returned. */
+  void checkFailure() {
+    if (local.getFailure() != null) {
+      throw createException();
     }
   }
 
@@ -191,40 +160,90 @@ final class CoordinatedAttempt implements BatchSource {
     local.fail(reason);
   }
 
+  /** Fails the attempt because of {@code nodeIds}, so that it is retried without them. */
+  void abandonNodes(Set<Integer> nodeIds) {
+    suspectNodeIds.addAll(nodeIds);
+    local.fail(
+        new SqlException(
+            SqlState.CONNECTION_FAILURE,
+            "the nodes " + nodeIds + " are silent, or behind the query's snapshot"),
+        nodeIds.iterator().next());
+  }
+
+  /**
+   * Sets the receiver of stragglers, which returns whether it needs no more. After a call with
+   * null, no earlier listener is running.
+   */
+  synchronized void setStragglerListener(
+      @Nullable Predicate<StragglerDetector.Stragglers> listener) {
+    stragglerListener = listener;
+  }
+
   /** Returns the nodes involved in the failure. */
   Set<Integer> getSuspectNodeIds() {
     return suspectNodeIds;
   }
 
-  void probeSlowNodes() {
-    if (local.getAgeNanos() > PROBE_AGE_NANOS) {
-      forEachUnreportedNode(transport::probe);
+  /** Looks for stragglers, and stops the nodes of an ended attempt. Call it once per tick. */
+  void checkProgress() {
+    // A statement that is cancelled while its client does not read is not closed yet.
+    if (local.getFailure() != null
+        && (!isComplete || ++endedTickCount >= SchedulingConfig.STOP_DELAY_TICKS)) {
+      stopNodes();
+    }
+    StragglerDetector.Stragglers stragglers = detector.findStragglers(this::listUnreportedNodes);
+    synchronized (this) {
+      if (stragglerListener != null && stragglerListener.test(stragglers)) {
+        stragglerListener = null;
+      }
     }
   }
 
-  /** Completes when every node has reported or is lost. */
-  CompletableFuture<List<NodeReport>> collectReports() {
-    List<CompletableFuture<NodeReport>> reports = new ArrayList<>(remoteReports.values());
-    reports.add(local.getReport());
-    return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
-        .handle(
-            (_, _) ->
-                reports.stream()
-                    .filter(report -> !report.isCompletedExceptionally())
-                    .map(CompletableFuture::join)
-                    .toList());
+  void acceptStatus(int nodeId, AttemptStatus.State state) {
+    detector.acceptStatus(nodeId, state);
+  }
+
+  /** Completes, with the reports by node, when every node has reported or is lost. */
+  CompletableFuture<Map<Integer, NodeReport>> getReports() {
+    return reports;
+  }
+
+  long getAttemptId() {
+    return attemptId;
   }
 
   PlanSupervisor getSupervisor() {
     return supervisor;
   }
 
-  CachePlan getPlan() {
-    return plan;
+  AttemptPlanner.PreparedAttempt getPrepared() {
+    return prepared;
   }
 
-  long getRoundTripBound() {
-    return roundTripBound;
+  /** Requires that {@link #getReports} is complete. */
+  QueryUsage measureUsage() {
+    Map<Integer, Long> shardNanosByNode = new HashMap<>();
+    List<Long> coreNanos = new ArrayList<>();
+    reports
+        .join()
+        .forEach(
+            (nodeId, report) -> {
+              coreNanos.add(report.cpuNanos() / report.coreCount());
+              int shardCount = prepared.schedule().getShardIds(nodeId).size();
+              // The coordinator's time includes the root fragment.
+              if (shardCount > 0 && nodeId != transport.getLocalNodeId()) {
+                shardNanosByNode.put(nodeId, coreNanos.getLast() / shardCount);
+              }
+            });
+    Collections.sort(coreNanos);
+    // The readers of a split shard have unequal shares.
+    boolean isComparable = isComplete && program.layout().splitShards().readers().isEmpty();
+    return new QueryUsage(
+        isComplete,
+        prepared.cachePlan().getHitCount() > 0,
+        latencyNanos,
+        coreNanos.get(coreNanos.size() / 2),
+        isComparable ? shardNanosByNode : Map.of());
   }
 
   @Override
@@ -233,101 +252,73 @@ final class CoordinatedAttempt implements BatchSource {
       return;
     }
     isClosed = true;
-    boolean hasFailed = local.getFailure() != null;
+    latencyNanos = local.getAgeNanos();
+    boolean hasSucceeded = isComplete && local.getFailure() == null;
+    selector.addLoad(program.layout(), -1);
     local.stop();
+    if (!hasSucceeded) {
+      stopNodes();
+    }
     try {
       if (root != null) {
         root.close();
       }
     } finally {
       local.release();
-      selector.releaseWorkers(
-          assignment,
-          hasFailed
-              ? CompletableFuture.completedFuture(Map.of())
-              : collectReports().thenApply(_ -> getShardCpuNanos()));
-      plan.listener().finishExecution(isComplete && !hasFailed);
-      Runnable stopNodes =
-          () ->
-              forEachUnreportedNode(
-                  nodeId ->
-                      transport.send(
-                          nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId)));
-      if (hasFailed) {
-        stopNodes.run();
-      } else if (!remoteReports.isEmpty()) {
-        STOP_DELAY.execute(stopNodes);
+      prepared.cachePlan().listener().finishExecution(hasSucceeded);
+    }
+  }
+
+  private SqlException createException() {
+    NodeReport.Failure failure = requireNonNull(local.getFailure());
+    suspectNodeIds.add(failure.suspectNodeId());
+    return new SqlException(failure.state(), failure.message());
+  }
+
+  private @Nullable Batch readRoot() {
+    if (root == null) {
+      root = local.createRoot(task);
+    }
+    return root.readBatch();
+  }
+
+  private void stopNodes() {
+    if (isStopSent.compareAndSet(false, true)) {
+      for (int nodeId : listUnreportedNodes()) {
+        if (nodeId != transport.getLocalNodeId()) {
+          transport.send(nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId));
+        }
       }
     }
   }
 
-  /** Omits the coordinator, whose time includes the root fragment. */
-  private Map<Integer, Long> getShardCpuNanos() {
-    Map<Integer, Integer> shardCounts = new HashMap<>();
-    plan.layout()
-        .workers()
-        .forEach(
-            worker -> shardCounts.merge(worker.nodeId(), worker.shardIds().size(), Integer::sum));
-    Map<Integer, Long> nanosByNode = new HashMap<>();
-    shardCounts.forEach(
-        (nodeId, shardCount) -> {
-          CompletableFuture<NodeReport> report = remoteReports.get(nodeId);
-          if (report != null && !report.isCompletedExceptionally()) {
-            nanosByNode.put(nodeId, report.join().cpuNanos() / shardCount);
-          }
-        });
-    return nanosByNode;
+  private List<Integer> listUnreportedNodes() {
+    return pendingReports.entrySet().stream()
+        .filter(entry -> !entry.getValue().isDone())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  private void forEachUnreportedNode(IntConsumer action) {
-    remoteReports.forEach(
-        (nodeId, report) -> {
-          if (!report.isDone()) {
-            action.accept(nodeId);
-          }
-        });
+  private Map<Integer, NodeReport> collectReports() {
+    Map<Integer, NodeReport> received = new HashMap<>();
+    pendingReports.forEach(
+        (nodeId, report) -> report.join().ifPresent(value -> received.put(nodeId, value)));
+    return received;
   }
 
   private void handleReport(
       int nodeId, @Nullable NodeReport report, @Nullable Throwable transportFailure) {
     if (report == null) {
       local.fail(requireNonNull(transportFailure), nodeId);
-      return;
+    } else {
+      selector.recordCoreCount(nodeId, report.coreCount());
+      NodeReport.Failure failure = report.failure();
+      if (failure != null && local.getFailure() == null) {
+        // Either end of a broken link may be the cause.
+        suspectNodeIds.add(nodeId);
+        local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
+      }
     }
-    selector.recordCoreCount(nodeId, report.coreCount());
-    NodeReport.Failure failure = report.failure();
-    if (failure != null && local.getFailure() == null) {
-      // Either end of a broken link may be the cause.
-      suspectNodeIds.add(nodeId);
-      local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
-    }
-  }
-
-  private static Map<Integer, byte[]> getReadTokens(
-      QueryRequest request, AttemptStart.Program program, int nodeId) {
-    Map<Integer, byte[]> tokens = request.getReadTokens(program.layout(), nodeId);
-    program
-        .splitShards()
-        .readers()
-        .forEach(
-            (shardId, workers) -> {
-              if (workers.stream().anyMatch(index -> program.layout().getNodeId(index) == nodeId)) {
-                tokens.computeIfAbsent(shardId, request.readTokens()::apply);
-              }
-            });
-    return tokens;
-  }
-
-  private static List<Integer> getShardIds(QueryRequest request, List<Fragment> fragments) {
-    if (fragments.isEmpty()) {
-      return List.of();
-    }
-    List<Integer> shardIds = request.plan().shardIds();
-    if (shardIds == null) {
-      return IntStream.range(0, request.shardCount()).boxed().toList();
-    }
-    return shardIds.isEmpty()
-        ? List.of(ThreadLocalRandom.current().nextInt(request.shardCount()))
-        : shardIds;
+    requireNonNull(pendingReports.get(nodeId)).complete(Optional.ofNullable(report));
   }
 }

@@ -26,7 +26,10 @@ final class PlanSupervisor {
   private final Map<Integer, Map<Integer, ExchangeObservation>> observations = new HashMap<>();
   private CompletableFuture<Void> lastSearch = CompletableFuture.allOf();
   private boolean isSealed;
-  private @Nullable PhysicalPlan betterPlan;
+  private @Nullable Replacement replacement;
+
+  /** A better plan, and the observation that led to it. */
+  record Replacement(PhysicalPlan plan, ExchangeObservation observation) {}
 
   PlanSupervisor(PhysicalPlan plan, Replanner replanner) {
     this.replanner = replanner;
@@ -46,11 +49,21 @@ final class PlanSupervisor {
     bySender.put(report.senderIndex(), report.observation());
     ExchangeObservation total =
         bySender.values().stream().reduce(ExchangeObservation::add).orElseThrow();
-    if (total.exceedsRowLimit(limit) || total.exceedsKeyLimit(limit)) {
+    if (exceedsLimit(total, limit)) {
       limits.remove(exchangeId);
       lastSearch =
           lastSearch.thenRunAsync(() -> searchPlan(total, limit), Thread::startVirtualThread);
     }
+  }
+
+  /** Returns the better plan, if any, given what an earlier query observed on the same plan. */
+  @Nullable PhysicalPlan replayObservation(ExchangeObservation observation) {
+    ExchangeLimit limit = limits.get(observation.exchangeId());
+    if (limit != null && exceedsLimit(observation, limit)) {
+      searchPlan(observation, limit);
+    }
+    Replacement found = endSupervision();
+    return found == null ? null : found.plan();
   }
 
   /** Completes when the attempt is to be stopped for a better plan. */
@@ -64,9 +77,13 @@ final class PlanSupervisor {
   }
 
   /** Ends the supervision. Returns the plan with which the query must start again, or null. */
-  synchronized @Nullable PhysicalPlan seal() {
+  synchronized @Nullable Replacement endSupervision() {
     isSealed = true;
-    return betterPlan;
+    return replacement;
+  }
+
+  private static boolean exceedsLimit(ExchangeObservation observation, ExchangeLimit limit) {
+    return observation.exceedsRowLimit(limit) || observation.exceedsKeyLimit(limit);
   }
 
   private void searchPlan(ExchangeObservation observation, ExchangeLimit limit) {
@@ -89,7 +106,7 @@ final class PlanSupervisor {
           return;
         }
         replanner.adoptPlan();
-        betterPlan = plan;
+        replacement = new Replacement(plan, observation);
         isSealed = true;
       }
     }

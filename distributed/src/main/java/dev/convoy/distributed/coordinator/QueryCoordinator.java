@@ -1,65 +1,78 @@
 package dev.convoy.distributed.coordinator;
 
-import dev.convoy.distributed.admission.AdmissionControl;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
+import dev.convoy.distributed.scheduler.NodeScheduler;
+import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.distributed.worker.AttemptRegistry;
+import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.runtime.TaskContext;
+import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
-import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's query service: coordinates its clients' queries, and runs fragments for other
  * coordinators. One per node.
  */
 public final class QueryCoordinator implements AutoCloseable {
-  private static final long PROBE_PERIOD_MILLIS = 100;
-  private static final long MAINTENANCE_PERIOD_MILLIS = 2000;
-  private static final Duration GATE_TIMEOUT = Duration.ofMillis(200);
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryCoordinator.class);
 
   private final Transport transport;
   private final NodeResources resources;
   private final AttemptRegistry registry;
   private final ReplicaSelector selector;
   private final SubplanCache subplanCache;
-  private final AdmissionControl admission;
-  private final Set<CoordinatedAttempt> attempts = ConcurrentHashMap.newKeySet();
+  private final NodeScheduler scheduler;
+  private final Map<Long, CoordinatedAttempt> attempts = new ConcurrentHashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("query-timer").factory());
+  private long tickCount;
 
   /** Registers the query endpoints with {@code transport}. */
   public QueryCoordinator(Transport transport, NodeResources resources, ShardOpener shardOpener) {
+    this(transport, resources, shardOpener, NodeClock::getNanos);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::runPeriodicChecks,
+            SchedulingConfig.TICK_NANOS,
+            SchedulingConfig.TICK_NANOS,
+            TimeUnit.NANOSECONDS);
+  }
+
+  /** Starts no timer: the caller advances {@code clock} and calls {@link #runPeriodicChecks}. */
+  QueryCoordinator(
+      Transport transport, NodeResources resources, ShardOpener shardOpener, LongSupplier clock) {
     this.transport = transport;
     this.resources = resources;
     registry = new AttemptRegistry(transport, resources, shardOpener);
-    selector = new ReplicaSelector(transport, resources);
-    subplanCache = new SubplanCache(transport, resources, shardOpener, registry.getCache());
-    admission = new AdmissionControl(transport, resources.getCoreCount(), GATE_TIMEOUT);
-    var _ =
-        timer.scheduleWithFixedDelay(
-            () -> {
-              attempts.forEach(CoordinatedAttempt::probeSlowNodes);
-              admission.expireSlots();
-            },
-            PROBE_PERIOD_MILLIS,
-            PROBE_PERIOD_MILLIS,
-            TimeUnit.MILLISECONDS);
-    var _ =
-        timer.scheduleWithFixedDelay(
-            registry::maintain,
-            MAINTENANCE_PERIOD_MILLIS,
-            MAINTENANCE_PERIOD_MILLIS,
-            TimeUnit.MILLISECONDS);
+    selector = new ReplicaSelector(transport, resources, clock);
+    subplanCache =
+        new SubplanCache(
+            transport, resources, shardOpener, registry.getCache(), selector::recordFailure);
+    scheduler =
+        new NodeScheduler(
+            transport, resources.getCoreCount(), selector, subplanCache.getDirectory(), clock);
+    transport.registerReceiver(
+        AttemptStatus.ENDPOINT,
+        (nodeId, status) -> {
+          CoordinatedAttempt attempt = attempts.get(status.attemptId());
+          if (attempt != null) {
+            attempt.acceptStatus(nodeId, status.state());
+          }
+        });
   }
 
   /**
@@ -67,7 +80,9 @@ public final class QueryCoordinator implements AutoCloseable {
    * is closed.
    */
   public QueryExecution execute(QueryRequest request) {
-    return new QueryExecution(request, this, resources.openQuery(0).createTask());
+    QueryLease lease = scheduler.createLease();
+    return new QueryExecution(
+        request, this, new AttemptPlanner(request, selector, subplanCache, lease), lease);
   }
 
   /** Returns the number of attempts with tasks on this node. */
@@ -86,21 +101,17 @@ public final class QueryCoordinator implements AutoCloseable {
   }
 
   public int getWaitingQueryCount() {
-    return admission.getWaitingCount();
+    return scheduler.getWaitingCount();
   }
 
   /** Returns the number of this coordinator's queries that were refused because of an overload. */
   public long getRefusedQueryCount() {
-    return admission.getRefusedCount();
+    return scheduler.getRefusedCount();
   }
 
   @Override
   public void close() {
     timer.shutdownNow();
-  }
-
-  AdmissionControl getAdmission() {
-    return admission;
   }
 
   /** Prefers other replicas to those on {@code nodeId} for a short time. */
@@ -115,27 +126,37 @@ public final class QueryCoordinator implements AutoCloseable {
     selector.recordLoads(loadPercents);
   }
 
-  ReplicaSelector getSelector() {
-    return selector;
+  int getLeaseCount() {
+    return scheduler.getLeaseCount();
   }
 
-  /**
-   * {@code waiter} makes the waits before the start cancellable. Only a first attempt uses cached
-   * subplans.
-   */
-  CoordinatedAttempt startAttempt(
-      QueryRequest request, Map<Integer, Integer> suspicions, boolean isFirst, TaskContext waiter) {
-    CoordinatedAttempt attempt =
-        new CoordinatedAttempt(
-            request,
-            suspicions,
-            transport,
-            selector,
-            registry,
-            isFirst ? subplanCache : null,
-            waiter);
-    attempts.add(attempt);
-    var _ = attempt.collectReports().thenRun(() -> attempts.remove(attempt));
+  QueryResources openResources() {
+    return resources.openQuery(Long.MAX_VALUE);
+  }
+
+  CoordinatedAttempt startAttempt(AttemptPlanner.PreparedAttempt prepared) {
+    CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry);
+    attempt.sendRequests();
+    attempts.put(attempt.getAttemptId(), attempt);
+    var _ = attempt.getReports().whenComplete((_, _) -> attempts.remove(attempt.getAttemptId()));
     return attempt;
+  }
+
+  /** Runs the checks of one tick. */
+  void runPeriodicChecks() {
+    attempts.values().forEach(attempt -> runCheck(attempt::checkProgress));
+    runCheck(scheduler::checkTimeouts);
+    if (++tickCount % SchedulingConfig.PEER_CHECK_PERIOD_TICKS == 0) {
+      runCheck(registry::maintain);
+    }
+  }
+
+  private static void runCheck(Runnable check) {
+    try {
+      check.run();
+    } catch (RuntimeException | Error e) {
+      // An exception that reached the timer would cancel it, and with it all timeouts.
+      LOGGER.error("A periodic check of the running queries failed", e);
+    }
   }
 }

@@ -3,38 +3,31 @@ package dev.convoy.distributed.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.SchedulingConfig;
+import dev.convoy.distributed.schedule.StragglerPolicy;
+import dev.convoy.distributed.scheduler.LeaseGrant;
+import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.distributed.worker.NodeReport;
-import dev.convoy.distributed.worker.PlanProfiler;
-import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.transport.TrafficCounters;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The rows of a running query. Read and close it on one thread at a time; cancel it from any. */
 public final class QueryExecution implements BatchSource {
-  // Results up to this size are complete before the first row is returned, so any failure can be
-  // retried.
-  private static final long WITHHELD_BYTE_COUNT = 4 << 20;
-  private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long BACKOFF_MILLIS = 40;
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
+  // Nodes are also silent when the whole cluster is overloaded, and each retry adds to that.
+  private static final int MAX_ABANDONED_ATTEMPT_COUNT = 2;
   private static final Set<SqlState> RETRYABLE_STATES =
       EnumSet.of(
           SqlState.CONNECTION_FAILURE,
@@ -42,40 +35,61 @@ public final class QueryExecution implements BatchSource {
           SqlState.ADMIN_SHUTDOWN,
           SqlState.IO_ERROR,
           SqlState.DATA_CORRUPTED,
-          SqlState.SNAPSHOT_TOO_OLD);
+          SqlState.SNAPSHOT_TOO_OLD,
+          SqlState.CACHED_RESULT_EVICTED);
 
+  private final QueryRequest request;
   private final QueryCoordinator coordinator;
+  private final AttemptPlanner planner;
+  private final QueryLease lease;
   // Makes the waits outside an attempt cancellable.
   private final TaskContext waiter;
-  private final TrafficCounters admissionCounters = new TrafficCounters();
-  private final Queue<Batch> withheld = new ArrayDeque<>();
+  private WithheldRows withheld;
   private final CompletableFuture<QueryStatistics> statistics = new CompletableFuture<>();
+  private final StatisticsCollector collector;
   private volatile @Nullable CoordinatedAttempt attempt;
-  private final List<CoordinatedAttempt> replacedAttempts = new ArrayList<>();
-  private QueryRequest request;
+  private volatile @Nullable HedgedAttempt hedge;
   private int attemptCount;
+  private int replanCount;
   private boolean isStarted;
   private boolean isEnded;
 
-  QueryExecution(QueryRequest request, QueryCoordinator coordinator, TaskContext waiter) {
+  QueryExecution(
+      QueryRequest request,
+      QueryCoordinator coordinator,
+      AttemptPlanner planner,
+      QueryLease lease) {
     this.request = request;
     this.coordinator = coordinator;
-    this.waiter = waiter;
+    this.planner = planner;
+    this.lease = lease;
+    collector = new StatisticsCollector(planner);
+    waiter = coordinator.openResources().createTask();
+    withheld = new WithheldRows(waiter.getQuery().createReservation());
   }
 
   @Override
   public @Nullable Batch readBatch() {
-    waiter.checkpoint();
-    if (!isStarted) {
-      isStarted = true;
-      try (var _ = coordinator.getAdmission().acquireSlot(request, waiter, admissionCounters)) {
+    try {
+      waiter.checkpoint();
+      if (!isStarted) {
+        isStarted = true;
         runAttempts();
       }
+      Batch batch = withheld.readBatch();
+      if (batch == null && !isEnded) {
+        batch = requireNonNull(attempt).readBatch();
+      }
+      if (batch == null) {
+        finishQuery();
+      }
+      return batch;
+    } catch (RuntimeException | Error e) {
+      // A later read must raise the error too, and not report the end of the rows.
+      waiter.getQuery().cancel(SqlException.from(e));
+      close();
+      throw e;
     }
-    if (!withheld.isEmpty()) {
-      return withheld.remove();
-    }
-    return isEnded ? null : readAttempt(requireNonNull(attempt));
   }
 
   /** Makes the current or next read raise {@code reason}. */
@@ -97,42 +111,37 @@ public final class QueryExecution implements BatchSource {
 
   @Override
   public void close() {
-    withheld.clear();
-    finish();
+    withheld.close();
+    finishQuery();
   }
 
   private void runAttempts() {
-    Map<Integer, Integer> suspicions = new HashMap<>();
     long firstFailureNanos = 0;
     while (true) {
       try {
-        runAttempt(suspicions);
+        attemptCount++;
+        runAttempt();
         return;
       } catch (SqlException e) {
-        withheld.clear();
-        firstFailureNanos = attemptCount == 1 ? System.nanoTime() : firstFailureNanos;
+        firstFailureNanos = firstFailureNanos == 0 ? System.nanoTime() : firstFailureNanos;
         if (!RETRYABLE_STATES.contains(e.getState())
-            || attemptCount == MAX_ATTEMPT_COUNT
-            || System.nanoTime() - firstFailureNanos > RETRY_TIMEOUT_NANOS) {
-          finish();
+            || attemptCount >= SchedulingConfig.MAX_ATTEMPT_COUNT
+            || System.nanoTime() - firstFailureNanos > SchedulingConfig.RETRY_TIMEOUT_NANOS) {
           throw e;
         }
+        // A shutdown of this node cancels the query with a retryable state.
+        waiter.checkpoint();
         CoordinatedAttempt failed = attempt;
-        attempt = null;
         if (failed != null) {
-          failed.close();
-          failed
-              .getSuspectNodeIds()
-              .forEach(
-                  nodeId -> {
-                    suspicions.merge(nodeId, 1, Integer::sum);
-                    coordinator.getSelector().recordFailure(nodeId);
-                  });
+          abandonAttempt(failed);
+          if (e.getState() != SqlState.CACHED_RESULT_EVICTED) {
+            planner.recordFailure(failed.getSuspectNodeIds());
+          }
         }
+        long backoffMillis = SchedulingConfig.RETRY_BACKOFF_MILLIS * Math.max(0, attemptCount - 2);
         waiter.await(
             new CompletableFuture<Boolean>()
-                .completeOnTimeout(
-                    true, BACKOFF_MILLIS * Math.max(0, attemptCount - 2), TimeUnit.MILLISECONDS));
+                .completeOnTimeout(true, backoffMillis, TimeUnit.MILLISECONDS));
       }
     }
   }
@@ -140,11 +149,11 @@ public final class QueryExecution implements BatchSource {
   /**
    * Runs an attempt, and another one for each better plan, until the withheld rows are complete.
    */
-  private void runAttempt(Map<Integer, Integer> suspicions) {
-    attemptCount++;
-    do {
+  private void runAttempt() {
+    while (true) {
+      collector.recordAttemptStart();
       CoordinatedAttempt current =
-          coordinator.startAttempt(request, suspicions, attemptCount == 1, waiter);
+          coordinator.startAttempt(planner.prepareAttempt(attemptCount == 1, waiter));
       attempt = current;
       waiter.checkpoint();
       boolean isComplete;
@@ -159,10 +168,92 @@ public final class QueryExecution implements BatchSource {
       if (isComplete && request.replanner().isForced()) {
         waiter.await(current.getSupervisor().getSearches());
       }
-      if (!switchPlan(current) && isComplete) {
-        finish();
+      if (!switchPlan(requireNonNull(attempt))) {
+        if (isComplete) {
+          finishQuery();
+        } else {
+          current.checkFailure();
+          lease.releaseSlot();
+        }
+        return;
       }
-    } while (attempt == null && !isEnded);
+    }
+  }
+
+  /** Returns whether the withheld rows are all rows. Only meanwhile can stragglers be avoided. */
+  private boolean withholdRows(CoordinatedAttempt current) {
+    LeaseGrant grant = current.getPrepared().grant();
+    // The first query of a shape may run uncompiled code, and a long one has much work to lose.
+    if (attemptCount <= MAX_ABANDONED_ATTEMPT_COUNT
+        && grant.typicalLatencyNanos() > 0
+        && !grant.priority().startsInBackground()) {
+      current.setStragglerListener(stragglers -> avoidStragglers(current, stragglers));
+    }
+    try {
+      return withheld.addRows(current);
+    } catch (SqlException e) {
+      current.setStragglerListener(null);
+      HedgedAttempt second = hedge;
+      if (second == null
+          || !RETRYABLE_STATES.contains(e.getState())
+          || !waiter.await(second.getOutcome())) {
+        throw e;
+      }
+      current.getSupervisor().endSupervision();
+      abandonAttempt(current);
+      attemptCount++;
+      attempt = second.getAttempt();
+      withheld = second.getRows();
+      hedge = null;
+      return true;
+    } finally {
+      current.setStragglerListener(null);
+      discardHedge();
+    }
+  }
+
+  /** Returns whether there was a node to avoid. */
+  private boolean avoidStragglers(
+      CoordinatedAttempt current, StragglerDetector.Stragglers stragglers) {
+    StragglerPolicy policy = request.stragglerPolicy();
+    Set<Integer> nodeIds =
+        policy == StragglerPolicy.HEDGE && stragglers.stalledNodeIds().isEmpty()
+            ? stragglers.slowNodeIds()
+            : stragglers.stalledNodeIds();
+    if (policy == StragglerPolicy.WAIT
+        || nodeIds.isEmpty()
+        || !current.getPrepared().canAvoidNodes().test(nodeIds)) {
+      return false;
+    }
+    if (policy == StragglerPolicy.RETRY) {
+      current.abandonNodes(nodeIds);
+    } else {
+      hedge =
+          new HedgedAttempt(
+              current,
+              hedgeWaiter -> {
+                planner.recordFailure(nodeIds);
+                return coordinator.startAttempt(planner.prepareAttempt(false, hedgeWaiter));
+              },
+              coordinator.openResources());
+    }
+    return true;
+  }
+
+  private void discardHedge() {
+    HedgedAttempt second = hedge;
+    hedge = null;
+    if (second != null) {
+      second.cancel();
+      second.getOutcome().join();
+      second.getRows().close();
+      attemptCount++;
+      CoordinatedAttempt started = second.getAttempt();
+      if (started != null) {
+        started.close();
+        collector.addAbandonedAttempt(started);
+      }
+    }
   }
 
   /**
@@ -170,44 +261,26 @@ public final class QueryExecution implements BatchSource {
    * is final.
    */
   private boolean switchPlan(CoordinatedAttempt current) {
-    PhysicalPlan betterPlan = current.getSupervisor().seal();
-    if (betterPlan == null) {
+    PlanSupervisor.Replacement replacement = current.getSupervisor().endSupervision();
+    if (replacement == null) {
       return false;
     }
-    request = request.withPlan(betterPlan);
-    withheld.clear();
-    attempt = null;
+    replanCount++;
+    planner.replacePlan(replacement);
     current.cancel(
         new SqlException(SqlState.QUERY_CANCELED, "the query continues with a better plan"));
-    current.close();
-    replacedAttempts.add(current);
+    abandonAttempt(current);
     return true;
   }
 
-  /** Returns whether the withheld rows are all rows. */
-  private boolean withholdRows(CoordinatedAttempt current) {
-    for (long byteCount = 0; byteCount < WITHHELD_BYTE_COUNT; ) {
-      Batch batch = current.readBatch();
-      if (batch == null) {
-        return true;
-      }
-      Batch copy = batch.copy();
-      withheld.add(copy);
-      // A result may have no column.
-      byteCount += Math.max(copy.getRetainedBytes(), copy.getRowCount());
-    }
-    return false;
+  private void abandonAttempt(CoordinatedAttempt abandoned) {
+    withheld.close();
+    attempt = null;
+    collector.addAbandonedAttempt(abandoned);
+    abandoned.close();
   }
 
-  private @Nullable Batch readAttempt(CoordinatedAttempt current) {
-    Batch batch = current.readBatch();
-    if (batch == null) {
-      finish();
-    }
-    return batch;
-  }
-
-  private void finish() {
+  private void finishQuery() {
     if (isEnded) {
       return;
     }
@@ -215,59 +288,22 @@ public final class QueryExecution implements BatchSource {
     isStarted = true;
     CoordinatedAttempt last = attempt;
     attempt = null;
-    if (last == null) {
-      statistics.complete(summarize(List.of(), List.of(), null));
-      return;
-    }
-    last.close();
-    CompletableFuture<List<NodeReport>> replacedReports =
-        CompletableFuture.completedFuture(List.of());
-    for (CoordinatedAttempt replaced : replacedAttempts) {
-      replacedReports =
-          replacedReports.thenCombine(
-              replaced.collectReports(),
-              (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
-    }
+    CompletableFuture<Map<Integer, NodeReport>> reports =
+        last == null ? CompletableFuture.completedFuture(Map.of()) : last.getReports();
     var _ =
-        last.collectReports()
-            .thenAcceptBoth(
-                replacedReports,
-                (reports, earlier) -> statistics.complete(summarize(reports, earlier, last)));
-  }
-
-  private QueryStatistics summarize(
-      List<NodeReport> reports,
-      List<NodeReport> replacedReports,
-      @Nullable CoordinatedAttempt last) {
-    List<NodeReport> allReports =
-        Stream.concat(replacedReports.stream(), reports.stream()).toList();
-    List<OperatorProfile> profiles =
-        reports.stream()
-            .map(NodeReport::profiles)
-            .reduce(
-                (first, second) ->
-                    IntStream.range(0, first.size())
-                        .mapToObj(i -> PlanProfiler.combine(first.get(i), second.get(i)))
-                        .toList())
-            .orElse(List.of());
-    long admissionRoundTripCount = admissionCounters.roundTrips().sum();
-    return new QueryStatistics(
-        admissionRoundTripCount + allReports.stream().mapToLong(NodeReport::roundTripCount).sum(),
-        admissionRoundTripCount
-            + (last == null ? 0 : last.getRoundTripBound())
-            + replacedAttempts.stream().mapToLong(CoordinatedAttempt::getRoundTripBound).sum(),
-        attemptCount,
-        replacedAttempts.size(),
-        last == null ? 0 : last.getPlan().getHitCount(),
-        allReports.stream().mapToLong(NodeReport::frameCount).sum(),
-        allReports.stream().mapToLong(NodeReport::networkBytes).sum(),
-        allReports.stream().mapToLong(NodeReport::cpuNanos).sum()
-            + (last == null ? 0 : last.getPlan().checkCpuNanos()),
-        Stream.of(replacedReports, reports)
-            .mapToLong(part -> part.stream().mapToLong(NodeReport::cpuNanos).max().orElse(0))
-            .sum(),
-        reports.stream().mapToLong(NodeReport::peakMemoryBytes).max().orElse(0),
-        reports.stream().mapToLong(NodeReport::spilledBytes).sum(),
-        profiles);
+        reports
+            .thenApply(_ -> Optional.ofNullable(last).map(CoordinatedAttempt::measureUsage))
+            .whenComplete(
+                (usage, _) -> lease.releaseLease(usage == null ? null : usage.orElse(null)))
+            .thenCompose(_ -> collector.collectStatistics(last, attemptCount, replanCount))
+            .exceptionally(
+                failure -> {
+                  LOGGER.error("Cannot compute the statistics of a query", failure);
+                  return QueryStatistics.EMPTY;
+                })
+            .thenAccept(statistics::complete);
+    if (last != null) {
+      last.close();
+    }
   }
 }

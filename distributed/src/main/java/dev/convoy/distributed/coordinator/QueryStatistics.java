@@ -4,11 +4,13 @@ import dev.convoy.plan.node.OperatorProfile;
 import java.util.List;
 
 /**
- * What a query used. Except for {@code attemptCount}, the figures describe the last attempt. The
- * traffic, the bound and the CPU time also include the attempts that were stopped for a better
- * plan.
+ * What a query used. The traffic and the CPU time cover all attempts; memory, stages and profiles
+ * describe the last one.
  *
- * @param roundTripBound computed from the plan and the workers before the attempt starts
+ * @param roundTripBound the limit for one attempt, from the plan and the topology alone; after
+ *     replanning, the sum over the plans
+ * @param queueNanos the wait for the scheduler's first grant
+ * @param retryNanos the time from that grant to the start of the last attempt
  * @param peakMemoryBytes on the busiest node
  * @param profiles by pre-order index of the plan; empty unless the query was profiled
  */
@@ -24,7 +26,13 @@ public record QueryStatistics(
     long maxNodeCpuNanos,
     long peakMemoryBytes,
     long spilledBytes,
+    long queueNanos,
+    long retryNanos,
+    List<Stage> stages,
     List<OperatorProfile> profiles) {
+  /** One fragment, by the tables that it scans, and its times over all nodes. */
+  public record Stage(String description, long cpuNanos, long elapsedNanos) {}
+
   public static final QueryStatistics EMPTY =
-      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+      new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
 }

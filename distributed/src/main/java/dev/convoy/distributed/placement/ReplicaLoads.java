@@ -1,145 +1,119 @@
 package dev.convoy.distributed.placement;
 
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The outstanding work and the relative speed of each node, from which it chooses the replica of
- * each shard that would finish a query first. A wide query takes as long as its slowest node, so a
- * fast node should take a second query before a node of half its speed takes its first.
+ * Chooses the replica of each shard that would finish a query first. A wide query takes as long as
+ * its slowest node, so a fast node should take a second query before a node of half its speed takes
+ * its first (journal/replica_choice.md). Not thread-safe.
  */
-final class ReplicaLoads {
-  // A query this old has fallen behind the others, or its coordinator is gone.
-  static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(4);
-  // A node that gets no queries drifts back to the median speed, so its recovery is noticed.
-  static final long SLOWNESS_DECAY_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  // A node that was no candidate for this many queries may have restarted, and run uncompiled code.
-  static final int ABSENCE_QUERY_COUNT = 100;
-
-  private static final double DEFAULT_WORK_NANOS = 20e6;
+public final class ReplicaLoads {
+  // A foreground query this old has fallen into the background, or its coordinator is gone.
+  static final long ASSIGNMENT_NANOS = TimeUnit.SECONDS.toNanos(4);
   // Below this, fixed costs dominate, and a query says nothing about the speed of a node.
-  private static final double MIN_WORK_NANOS = 4e6;
-  // The CPU scheduler lets later queries overtake one that needs more.
-  private static final double MAX_WORK_NANOS = 500e6;
-  private static final double SLOWNESS_GAIN = 0.08;
-  private static final double MAX_LOG_SAMPLE = 1.5;
-  private static final double WORK_GAIN = 0.2;
-  private static final int MAX_SHAPE_COUNT = 4096;
+  static final int MIN_WORK_NANOS = 4_000_000;
+  static final int MAX_WORK_NANOS = 500_000_000;
 
+  // The requests of all coordinators should not wait for the tasks of a query.
+  private static final double SCHEDULER_NODE_HANDICAP = 1.5;
+
+  private final int schedulerNodeId;
   private final Map<Integer, NodeLoad> nodes = new HashMap<>();
-  private final Map<Long, Lease> leases = new LinkedHashMap<>();
-  private final Map<Integer, Double> workByShape = new HashMap<>();
+  private final LinkedHashMap<Long, Assignment> assignments = new LinkedHashMap<>();
   private long queryCount;
 
-  private record Lease(int shapeHash, int[] nodeIds, long workNanos, long startNanos) {}
-
-  /**
-   * Returns one of the {@code candidates} of each shard. The query counts as load until {@link
-   * #completeQuery}, with the work that recent plans of the same {@code shapeHash} took. A second
-   * call replaces the first.
-   */
-  int[] assignReplicas(long attemptId, int shapeHash, List<int[]> candidates, long now) {
-    expireLeases(now);
-    queryCount++;
-
-    completeQuery(attemptId, Map.of(), now);
-    long workNanos = workByShape.getOrDefault(shapeHash, DEFAULT_WORK_NANOS).longValue();
-    int[] nodeIds = new int[candidates.size()];
-    for (int index = 0; index < nodeIds.length; index++) {
-      int[] replicas = candidates.get(index);
-      double bestFinish = Double.POSITIVE_INFINITY;
-      for (int offset = 0; offset < replicas.length; offset++) {
-        int nodeId = replicas[Math.floorMod(attemptId + offset, replicas.length)];
-        NodeLoad node = getNode(nodeId);
-        node.recordCandidacy(queryCount, now);
-
-        double finish = (node.workNanos + workNanos) * Math.exp(node.getLogSlowness(now));
-        if (finish < bestFinish) {
-          bestFinish = finish;
-          nodeIds[index] = nodeId;
-        }
-      }
-      getNode(nodeIds[index]).workNanos += workNanos;
+  /** The expected CPU time per core that one shard of a query takes. */
+  public record Work(long coreNanos, boolean isBackground) {
+    public Work {
+      coreNanos = Math.clamp(coreNanos, MIN_WORK_NANOS, MAX_WORK_NANOS);
     }
-    leases.put(attemptId, new Lease(shapeHash, nodeIds, workNanos, now));
+  }
+
+  private record Assignment(int[] nodeIds, Work work, long startNanos) {}
+
+  public ReplicaLoads(int schedulerNodeId) {
+    this.schedulerNodeId = schedulerNodeId;
+  }
+
+  /** Returns one of the {@code candidates} of each shard. An earlier assignment is removed. */
+  public int[] selectReplicas(long queryId, ReplicaCandidates candidates, Work work, long now) {
+    while (!assignments.isEmpty()
+        && now - assignments.firstEntry().getValue().startNanos() >= ASSIGNMENT_NANOS) {
+      removeQuery(assignments.firstEntry().getKey());
+    }
+    removeQuery(queryId);
+    queryCount++;
+    int[] nodeIds = new int[candidates.nodeIds().size()];
+    for (int index = 0; index < nodeIds.length; index++) {
+      nodeIds[index] =
+          selectReplica(candidates.nodeIds().get(index), candidates.prefersFirst(), work, now);
+      // A node may be a candidate for a later shard too.
+      getNode(nodeIds[index]).addWork(work, 1);
+    }
+    addWork(nodeIds, work, -1);
     return nodeIds;
   }
 
-  /** {@code shardCpuNanos} is the CPU time per shard by node, and empty if the query failed. */
-  void completeQuery(long attemptId, Map<Integer, Long> shardCpuNanos, long now) {
-    Lease lease = leases.remove(attemptId);
-    if (lease == null) {
-      return;
+  /** Counts {@code work} on each of {@code nodeIds} until {@link #removeQuery}. */
+  public void addQuery(long queryId, int[] nodeIds, Work work, long now) {
+    assignments.put(queryId, new Assignment(nodeIds, work, now));
+    addWork(nodeIds, work, 1);
+  }
+
+  public void removeQuery(long queryId) {
+    Assignment assignment = assignments.remove(queryId);
+    if (assignment != null) {
+      addWork(assignment.nodeIds(), assignment.work(), -1);
     }
-    removeWork(lease);
-    if (shardCpuNanos.isEmpty()) {
-      return;
-    }
-    long[] sorted = shardCpuNanos.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    double median = sorted[sorted.length / 2];
-    if (workByShape.size() >= MAX_SHAPE_COUNT) {
-      workByShape.clear();
-    }
-    workByShape.merge(
-        lease.shapeHash(),
-        Math.clamp(median, MIN_WORK_NANOS, MAX_WORK_NANOS),
-        (old, sample) -> old + WORK_GAIN * (sample - old));
+  }
+
+  /** Takes the CPU time that each node needed for one shard of the same query. */
+  public void recordSpeeds(Map<Integer, Long> shardNanosByNode, long now) {
+    long[] sorted =
+        shardNanosByNode.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    double median = sorted.length == 0 ? 0 : (double) sorted[sorted.length / 2];
     if (median >= MIN_WORK_NANOS) {
-      shardCpuNanos.forEach((nodeId, nanos) -> getNode(nodeId).recordSlowness(nanos / median, now));
+      shardNanosByNode.forEach(
+          (nodeId, nanos) -> getNode(nodeId).recordSlowness(nanos / median, now));
     }
   }
 
-  private void expireLeases(long now) {
-    for (Iterator<Lease> oldestFirst = leases.values().iterator(); oldestFirst.hasNext(); ) {
-      Lease lease = oldestFirst.next();
-      if (now - lease.startNanos() < LEASE_NANOS) {
-        return;
+  /** Prefers other replicas to those on {@code nodeId} for a short time. */
+  public void avoidNode(int nodeId, long now) {
+    getNode(nodeId).recordFailure(now);
+  }
+
+  private int selectReplica(int[] replicas, boolean prefersFirst, Work work, long now) {
+    int bestNodeId = replicas[0];
+    double bestFinish = Double.POSITIVE_INFINITY;
+    for (int offset = 0; offset < replicas.length; offset++) {
+      int nodeId =
+          replicas[Math.floorMod((prefersFirst ? 0 : queryCount) + offset, replicas.length)];
+      NodeLoad node = getNode(nodeId);
+      node.recordCandidacy(queryCount, now);
+      double finish =
+          prefersFirst
+              ? offset
+              : node.estimateFinishNanos(work, now)
+                  * (nodeId == schedulerNodeId ? SCHEDULER_NODE_HANDICAP : 1);
+      if (finish < bestFinish && node.acceptsWork(work, now)) {
+        bestFinish = finish;
+        bestNodeId = nodeId;
       }
-      removeWork(lease);
-      oldestFirst.remove();
     }
+    return bestNodeId;
   }
 
-  private void removeWork(Lease lease) {
-    for (int nodeId : lease.nodeIds()) {
-      getNode(nodeId).workNanos -= lease.workNanos();
+  private void addWork(int[] nodeIds, Work work, int sign) {
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).addWork(work, sign);
     }
   }
 
   private NodeLoad getNode(int nodeId) {
     return nodes.computeIfAbsent(nodeId, _ -> new NodeLoad());
-  }
-
-  private static final class NodeLoad {
-    long workNanos;
-    private double logSlowness;
-    private long sampleNanos;
-    private long candidacyQueryCount;
-
-    void recordCandidacy(long queryCount, long now) {
-      if (queryCount - candidacyQueryCount > ABSENCE_QUERY_COUNT) {
-        logSlowness = MAX_LOG_SAMPLE;
-        sampleNanos = now;
-      }
-      candidacyQueryCount = queryCount;
-    }
-
-    double getLogSlowness(long now) {
-      return logSlowness == 0
-          ? 0
-          : logSlowness * Math.exp((double) (sampleNanos - now) / SLOWNESS_DECAY_NANOS);
-    }
-
-    void recordSlowness(double ratioToMedian, long now) {
-      double sample = Math.clamp(Math.log(ratioToMedian), -MAX_LOG_SAMPLE, MAX_LOG_SAMPLE);
-      double previous = getLogSlowness(now);
-      logSlowness = previous + SLOWNESS_GAIN * (sample - previous);
-      sampleNanos = now;
-    }
   }
 }

@@ -1,199 +1,147 @@
 package dev.convoy.distributed.placement;
 
-import dev.convoy.distributed.cache.CachePlan;
 import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.QueryTopology;
+import dev.convoy.distributed.schedule.ScheduleBuilder;
+import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a replica for each shard and groups the shards into workers.
  *
- * <p>In a large cluster the {@link ReplicaArbiter} chooses. Otherwise, among equally loaded
- * replicas, all shards of a query take the same position in their replica lists. Queries then
- * overlap on all of their nodes or on none, whereas with independent choices nearly every wide
- * query waits for some node.
+ * <p>In a large cluster the shared scheduler chooses, by {@link ReplicaLoads}. Otherwise, among
+ * equally loaded replicas, all shards of a query take the same position in their replica lists.
+ * Queries then overlap on all of their nodes or on none, whereas with independent choices nearly
+ * every wide query waits for some node.
  */
 public final class ReplicaSelector {
-  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  private static final int MIN_ARBITRATED_SHARD_COUNT = 16;
-
-  private final ReplicaArbiter arbiter;
   private final ReplicaWeights weights = new ReplicaWeights();
   private final Transport transport;
   private final NodeResources resources;
+  private final LongSupplier clock;
   private final Map<Integer, Integer> coreCounts = new ConcurrentHashMap<>();
   private final Map<Integer, Long> failureNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> activeShardCounts = new ConcurrentHashMap<>();
 
-  public ReplicaSelector(Transport transport, NodeResources resources) {
+  /** {@code transport} only tells which nodes are reachable. {@code clock} returns nanoseconds. */
+  public ReplicaSelector(Transport transport, NodeResources resources, LongSupplier clock) {
     this.transport = transport;
-    this.arbiter = new ReplicaArbiter(transport);
     this.resources = resources;
+    this.clock = clock;
   }
 
-  /** Workers that count as load until {@link #releaseWorkers}, and the arbiter that was asked. */
-  public record Assignment(long attemptId, WorkerLayout layout, OptionalInt arbiterId) {}
-
-  /** {@code suspicions} counts this query's failures by node. */
-  public Assignment assignWorkers(
-      long attemptId,
-      QueryRequest request,
-      List<Integer> shardIds,
-      Map<Integer, Integer> suspicions) {
-    OptionalInt arbiterId = findArbiterId(request, shardIds);
-    List<int[]> candidates =
-        shardIds.stream()
-            .map(shardId -> listCandidates(request.replicaNodeIds().apply(shardId), suspicions))
-            .map(nodeIds -> request.prefersFixedReplicas() ? new int[] {nodeIds[0]} : nodeIds)
-            .toList();
-    int[] grantedNodeIds =
-        arbiterId.isEmpty()
-            ? null
-            : arbiter.claimReplicas(
-                arbiterId.getAsInt(), attemptId, request.plan().root(), candidates);
-    if (request.prefersFixedReplicas()) {
-      grantedNodeIds = candidates.stream().mapToInt(nodeIds -> nodeIds[0]).toArray();
+  /** Returns the replicas that the shared scheduler may choose. */
+  public ReplicaCandidates listCandidates(
+      QueryRequest request, QueryTopology topology, Map<Integer, Integer> failureCountsByNode) {
+    Map<Integer, Integer> preferredIds = new HashMap<>();
+    if (!request.prefersFixedReplicas() && !topology.usesCentralChoice()) {
+      spreadShards(topology, failureCountsByNode, null)
+          .forEach((nodeId, shardIds) -> shardIds.forEach(id -> preferredIds.put(id, nodeId)));
     }
-    return new Assignment(
-        attemptId, createLayout(request, shardIds, suspicions, grantedNodeIds), arbiterId);
-  }
-
-  /**
-   * Tells the arbiter, if any, that {@code plan} runs instead of the plan that the workers were
-   * assigned for.
-   */
-  public void replacePlan(Assignment assignment, CachePlan plan) {
-    assignment
-        .arbiterId()
-        .ifPresent(
-            arbiterId ->
-                arbiter.moveReplicas(
-                    arbiterId,
-                    assignment.attemptId(),
-                    plan.root(),
-                    plan.layout().workers().stream()
-                        .flatMap(
-                            worker ->
-                                worker.shardIds().stream().map(_ -> new int[] {worker.nodeId()}))
-                        .toList()));
-  }
-
-  /**
-   * {@code shardCpuNanos} completes with the CPU time per shard by node, or with nothing after a
-   * failure.
-   */
-  public void releaseWorkers(
-      Assignment assignment, CompletableFuture<Map<Integer, Long>> shardCpuNanos) {
-    assignment
-        .layout()
-        .workers()
+    List<int[]> candidates = new ArrayList<>();
+    topology
+        .replicaNodeIds()
         .forEach(
-            worker ->
-                activeShardCounts.merge(worker.nodeId(), -worker.shardIds().size(), Integer::sum));
-    assignment
-        .arbiterId()
-        .ifPresent(
-            arbiterId -> {
-              var _ =
-                  shardCpuNanos.thenAccept(
-                      nanos -> arbiter.releaseReplicas(arbiterId, assignment.attemptId(), nanos));
+            (shardId, replicas) -> {
+              List<Integer> nodeIds = selectHealthyNodes(replicas, failureCountsByNode);
+              Collections.swap(nodeIds, 0, Math.max(0, nodeIds.indexOf(preferredIds.get(shardId))));
+              candidates.add(nodeIds.stream().mapToInt(Integer::intValue).toArray());
             });
+    return new ReplicaCandidates(
+        candidates, request.prefersFixedReplicas() || !topology.usesCentralChoice());
   }
 
-  private synchronized WorkerLayout createLayout(
+  /**
+   * Returns the workers of an attempt. {@code grantedNodeIds} is the scheduler's choice by shard,
+   * or empty. Raises 57P03 if a shard has no reachable replica.
+   */
+  public WorkerLayout createLayout(
       QueryRequest request,
-      List<Integer> shardIds,
-      Map<Integer, Integer> suspicions,
-      int @Nullable [] grantedNodeIds) {
+      QueryTopology topology,
+      Map<Integer, Integer> failureCountsByNode,
+      int[] grantedNodeIds) {
     int localId = transport.getLocalNodeId();
+    Collection<List<Integer>> replicaLists = topology.replicaNodeIds().values();
     // A node with a free core for each shard runs the query alone, and nothing is serialized.
     boolean isLocal =
         !request.prefersFixedReplicas()
-            && shardIds.size() <= resources.getCoreCount()
+            && replicaLists.size() <= resources.getCoreCount()
             && resources.getRunnableTaskCount() < 2 * resources.getCoreCount()
-            && getPenalty(localId, suspicions) == 0
-            && shardIds.stream()
-                .allMatch(shardId -> request.replicaNodeIds().apply(shardId).contains(localId));
-    Map<Integer, List<Integer>> shardsByNode =
+            && getPenalty(localId, failureCountsByNode) == 0
+            && replicaLists.stream().allMatch(replicas -> replicas.contains(localId));
+    int[] chosenIds = grantedNodeIds.length == 0 ? null : grantedNodeIds;
+    if (chosenIds == null && request.prefersFixedReplicas()) {
+      chosenIds =
+          replicaLists.stream()
+              .mapToInt(replicas -> selectHealthyNodes(replicas, failureCountsByNode).getFirst())
+              .toArray();
+    }
+    return ScheduleBuilder.buildLayout(
+        request.plan().root(),
+        topology,
         isLocal
-            ? Map.of(localId, shardIds)
-            : spreadShards(request, shardIds, suspicions, grantedNodeIds);
-    List<WorkerLayout.Worker> workers = new ArrayList<>();
-    shardsByNode.forEach(
-        (nodeId, shards) -> {
-          activeShardCounts.merge(nodeId, shards.size(), Integer::sum);
-          int workerCount =
-              Math.min(shards.size(), coreCounts.getOrDefault(nodeId, resources.getCoreCount()));
-          for (int i = 0; i < workerCount; i++) {
-            workers.add(
-                new WorkerLayout.Worker(
-                    nodeId,
-                    List.copyOf(
-                        shards.subList(
-                            i * shards.size() / workerCount,
-                            (i + 1) * shards.size() / workerCount))));
-          }
-        });
-    return new WorkerLayout(
-        workers,
-        localId,
-        request.shardCount(),
-        ThreadLocalRandom.current().nextInt(Math.max(1, workers.size())));
+            ? Map.of(localId, topology.getShardIds())
+            : spreadShards(topology, failureCountsByNode, chosenIds),
+        nodeId -> coreCounts.getOrDefault(nodeId, resources.getCoreCount()),
+        nodeId -> isHealthy(nodeId, failureCountsByNode),
+        localId);
+  }
+
+  /** {@code sign} is 1 when an attempt starts on {@code layout}, and -1 when it ends. */
+  public void addLoad(WorkerLayout layout, int sign) {
+    for (WorkerLayout.Worker worker : layout.workers()) {
+      activeShardCounts.merge(worker.nodeId(), sign * worker.shardIds().size(), Integer::sum);
+    }
   }
 
   /**
    * Returns whether the nodes of {@code layout} still hold their shards and are not suspect. Their
    * load does not count, because computing a cached result again would add to it.
    */
-  public boolean isUsable(QueryRequest request, WorkerLayout layout) {
-    return layout.workers().stream()
+  public boolean isUsable(QueryTopology topology, WorkerLayout layout) {
+    return IntStream.range(0, layout.workers().size())
         .allMatch(
-            worker ->
-                isHealthy(worker.nodeId(), Map.of())
-                    && worker.shardIds().stream()
-                        .allMatch(
-                            shardId ->
-                                request.replicaNodeIds().apply(shardId).contains(worker.nodeId())));
+            index ->
+                isHealthy(layout.getNodeId(index))
+                    && layout
+                        .getReadShardIds(index)
+                        .map(topology::getReplicaNodeIds)
+                        .allMatch(replicas -> replicas.contains(layout.getNodeId(index))));
+  }
+
+  /** Returns whether each shard has a reachable replica that is not on {@code nodeIds}. */
+  public boolean canAvoidNodes(QueryTopology topology, Set<Integer> nodeIds) {
+    return topology.replicaNodeIds().values().stream()
+        .allMatch(
+            replicas ->
+                replicas.stream()
+                    .anyMatch(id -> !nodeIds.contains(id) && transport.isReachable(id)));
   }
 
   /** Returns the {@code replicas} that are not suspect, or all of them if each one is. */
-  private int[] listCandidates(List<Integer> replicas, Map<Integer, Integer> suspicions) {
-    List<Integer> healthy =
-        replicas.stream().filter(nodeId -> isHealthy(nodeId, suspicions)).toList();
-    return (healthy.isEmpty() ? replicas : healthy).stream().mapToInt(Integer::intValue).toArray();
-  }
-
-  /** Returns the arbiter's node, if the query is wide and its shards share few nodes. */
-  private OptionalInt findArbiterId(QueryRequest request, List<Integer> shardIds) {
-    if (shardIds.size() < MIN_ARBITRATED_SHARD_COUNT
-        || shardIds.stream()
-                .map(request.replicaNodeIds()::apply)
-                .flatMap(List::stream)
-                .distinct()
-                .count()
-            < 2L * shardIds.size()) {
-      return OptionalInt.empty();
-    }
-    return request.replicaNodeIds().apply(0).reversed().stream()
-        .mapToInt(Integer::intValue)
-        .filter(nodeId -> isHealthy(nodeId, Map.of()))
-        .findFirst();
+  private List<Integer> selectHealthyNodes(
+      List<Integer> replicas, Map<Integer, Integer> failureCountsByNode) {
+    List<Integer> healthy = new ArrayList<>(replicas);
+    healthy.removeIf(nodeId -> !isHealthy(nodeId, failureCountsByNode));
+    return healthy.isEmpty() ? new ArrayList<>(replicas) : healthy;
   }
 
   public void recordCoreCount(int nodeId, int coreCount) {
@@ -209,17 +157,13 @@ public final class ReplicaSelector {
   }
 
   private Map<Integer, List<Integer>> spreadShards(
-      QueryRequest request,
-      List<Integer> shardIds,
-      Map<Integer, Integer> suspicions,
+      QueryTopology topology,
+      Map<Integer, Integer> failureCountsByNode,
       int @Nullable [] grantedNodeIds) {
-    List<List<Integer>> replicaLists =
-        shardIds.stream().map(request.replicaNodeIds()::apply).toList();
-    double draw = selectDraw(replicaLists);
-    int fairShare =
-        Math.ceilDiv(
-            shardIds.size(),
-            Math.max(1, (int) replicaLists.stream().flatMap(List::stream).distinct().count()));
+    List<Integer> shardIds = topology.getShardIds();
+    List<List<Integer>> replicaLists = List.copyOf(topology.replicaNodeIds().values());
+    double draw = grantedNodeIds == null ? selectDraw(replicaLists) : 0;
+    int fairShare = Math.ceilDiv(shardIds.size(), Math.max(1, topology.nodeCount()));
     // The share of an unavailable replica goes to both of its neighbours.
     int step = ThreadLocalRandom.current().nextBoolean() ? 1 : -1;
     Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
@@ -237,7 +181,7 @@ public final class ReplicaSelector {
                 (position + step * offset + replicas.size() * replicas.size()) % replicas.size());
         int excess =
             Math.max(0, shardsByNode.getOrDefault(nodeId, List.of()).size() + 1 - fairShare);
-        long cost = ((long) getPenalty(nodeId, suspicions) << Integer.SIZE) + excess;
+        long cost = ((long) getPenalty(nodeId, failureCountsByNode) << Integer.SIZE) + excess;
         if (transport.isReachable(nodeId) && cost < bestCost) {
           bestNodeId = nodeId;
           bestCost = cost;
@@ -258,8 +202,10 @@ public final class ReplicaSelector {
       ShardBalancer.balanceShards(
           shardsByNode,
           shardId ->
-              request.replicaNodeIds().apply(shardId).stream()
-                  .filter(nodeId -> isHealthy(nodeId, suspicions) && !weights.isOverloaded(nodeId))
+              topology.getReplicaNodeIds(shardId).stream()
+                  .filter(
+                      nodeId ->
+                          isHealthy(nodeId, failureCountsByNode) && !weights.isOverloaded(nodeId))
                   .toList(),
           fairShare);
     }
@@ -289,13 +235,20 @@ public final class ReplicaSelector {
     return (best % positionCount + ThreadLocalRandom.current().nextDouble()) / positionCount;
   }
 
-  private boolean isHealthy(int nodeId, Map<Integer, Integer> suspicions) {
-    return transport.isReachable(nodeId) && getPenalty(nodeId, suspicions) == 0;
+  /** Returns whether {@code nodeId} is reachable, and has not failed recently. */
+  public boolean isHealthy(int nodeId) {
+    return isHealthy(nodeId, Map.of());
   }
 
-  private int getPenalty(int nodeId, Map<Integer, Integer> suspicions) {
+  private boolean isHealthy(int nodeId, Map<Integer, Integer> failureCountsByNode) {
+    return transport.isReachable(nodeId) && getPenalty(nodeId, failureCountsByNode) == 0;
+  }
+
+  private int getPenalty(int nodeId, Map<Integer, Integer> failureCountsByNode) {
     Long failedAt = failureNanos.get(nodeId);
-    return 2 * suspicions.getOrDefault(nodeId, 0)
-        + (failedAt != null && System.nanoTime() - failedAt < AVOIDANCE_NANOS ? 1 : 0);
+    return 2 * failureCountsByNode.getOrDefault(nodeId, 0)
+        + (failedAt != null && clock.getAsLong() - failedAt < SchedulingConfig.AVOIDANCE_NANOS
+            ? 1
+            : 0);
   }
 }

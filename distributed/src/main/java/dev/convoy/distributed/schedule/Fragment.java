@@ -27,6 +27,26 @@ public record Fragment(Exchange exchange, Placement target) {
     }
   }
 
+  /**
+   * Returns the most streams under any layout of {@code workerCount} workers on {@code nodeCount}
+   * nodes.
+   */
+  long getMaxStreamCount(int workerCount, int nodeCount) {
+    if (exchange.routing() instanceof Routing.Relayed) {
+      // Each worker has a stream to itself, and each other one a stream to or from the relay.
+      return 2L * workerCount - 1;
+    }
+    return (long) getWidth(exchange.source(), workerCount) * getWidth(target, nodeCount);
+  }
+
+  private static int getWidth(Placement placement, int availableCount) {
+    return switch (placement) {
+      case Placement.Coordinator _ -> 1;
+      case Placement.AllWorkers _ -> availableCount;
+      case Placement.SomeWorkers(int width) -> Math.min(width, availableCount);
+    };
+  }
+
   public int getStreamCount(WorkerLayout layout) {
     if (!(exchange.routing() instanceof Routing.Relayed)) {
       return layout.getWorkerIndexes(exchange.source()).length * layout.getNodeIds(target).length;

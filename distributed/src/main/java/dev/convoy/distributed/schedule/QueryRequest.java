@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,25 +36,26 @@ public record QueryRequest(
     EvaluationContext evaluationContext,
     long memoryLimitBytes,
     boolean isCacheEnabled,
-    boolean isProfiled) {
-  private static final double MAX_SHORT_COST_MILLIS = 2;
+    boolean isProfiled,
+    StragglerPolicy stragglerPolicy) {
 
   /**
    * Returns whether the query is as cheap as a lookup by key. It then needs no admission and no
    * cached subplan, and overtakes other queries.
    */
   public boolean isShort() {
-    return costMillis < MAX_SHORT_COST_MILLIS;
+    return costMillis < SchedulingConfig.MAX_SHORT_COST_MILLIS;
   }
 
-  /** Returns the read tokens of the shards that {@code layout} assigns to one node, by shard. */
-  public Map<Integer, byte[]> getReadTokens(WorkerLayout layout, int nodeId) {
+  /** Returns whether the query may read and record the results of subplans. */
+  public boolean usesSubplanCache() {
+    return isCacheEnabled && !isProfiled && plan.shardIds() == null && !isShort();
+  }
+
+  /** Returns the read tokens of {@code shardIds}, by shard. */
+  public Map<Integer, byte[]> getReadTokens(Collection<Integer> shardIds) {
     Map<Integer, byte[]> tokens = new HashMap<>();
-    for (WorkerLayout.Worker worker : layout.workers()) {
-      if (worker.nodeId() == nodeId) {
-        worker.shardIds().forEach(shardId -> tokens.put(shardId, readTokens.apply(shardId)));
-      }
-    }
+    shardIds.forEach(shardId -> tokens.put(shardId, readTokens.apply(shardId)));
     return tokens;
   }
 
@@ -70,6 +72,7 @@ public record QueryRequest(
         evaluationContext,
         memoryLimitBytes,
         isCacheEnabled,
-        isProfiled);
+        isProfiled,
+        stragglerPolicy);
   }
 }

@@ -14,7 +14,6 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.Vector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +31,7 @@ public record SplitShards(Map<Integer, List<Integer>> readers) {
   public static final SplitShards NONE = new SplitShards(Map.of());
 
   /** Returns the shards that a scan of {@code plan} splits. */
-  public static Set<Integer> findShardIds(PlanNode plan, int shardCount) {
+  static Set<Integer> findShardIds(PlanNode plan, int shardCount) {
     ScanSplit split = plan instanceof Scan scan ? ScanSplit.find(scan) : null;
     Set<Integer> shardIds =
         new TreeSet<>(split == null ? List.of() : split.getShardIds(shardCount));
@@ -40,42 +39,26 @@ public record SplitShards(Map<Integer, List<Integer>> readers) {
     return shardIds;
   }
 
-  /**
-   * Returns {@code layout} with a worker that owns no shard on each of {@code nodeIds} that has no
-   * worker.
-   */
-  public static WorkerLayout addWorkers(WorkerLayout layout, Stream<Integer> nodeIds) {
-    List<WorkerLayout.Worker> workers = new ArrayList<>(layout.workers());
-    nodeIds.forEach(
-        nodeId -> {
-          if (workers.stream().noneMatch(worker -> worker.nodeId() == nodeId)) {
-            workers.add(new WorkerLayout.Worker(nodeId, List.of()));
-          }
-        });
-    return new WorkerLayout(
-        workers, layout.coordinatorNodeId(), layout.shardCount(), layout.rotation());
-  }
-
   /** Assigns each shard to its own worker, and to all workers on its {@code replicaNodeIds}. */
-  public static SplitShards assignReaders(
-      WorkerLayout layout, Map<Integer, List<Integer>> replicaNodeIds) {
+  static SplitShards assignReaders(
+      List<WorkerLayout.Worker> workers, Map<Integer, List<Integer>> replicaNodeIds) {
     Map<Integer, List<Integer>> readers = new TreeMap<>();
     replicaNodeIds.forEach(
         (shardId, nodeIds) ->
             readers.put(
                 shardId,
-                IntStream.range(0, layout.workers().size())
+                IntStream.range(0, workers.size())
                     .filter(
                         index ->
-                            nodeIds.contains(layout.getNodeId(index))
-                                || layout.workers().get(index).shardIds().contains(shardId))
+                            nodeIds.contains(workers.get(index).nodeId())
+                                || workers.get(index).shardIds().contains(shardId))
                     .boxed()
                     .toList()));
     return new SplitShards(readers);
   }
 
   /** Returns the split shards of which {@code workerIndex} reads a part. */
-  public Stream<Integer> getShardIds(int workerIndex) {
+  Stream<Integer> getShardIds(int workerIndex) {
     return readers.entrySet().stream()
         .filter(entry -> entry.getValue().contains(workerIndex))
         .map(Map.Entry::getKey);

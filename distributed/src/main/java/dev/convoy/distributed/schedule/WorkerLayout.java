@@ -4,6 +4,7 @@ import dev.convoy.plan.node.Placement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The workers of one attempt. The coordinator's worker has the index {@code workers.size()}.
@@ -11,13 +12,38 @@ import java.util.stream.IntStream;
  * @param rotation the first worker of every SomeWorkers placement
  */
 public record WorkerLayout(
-    List<Worker> workers, int coordinatorNodeId, int shardCount, int rotation) {
+    List<Worker> workers,
+    int coordinatorNodeId,
+    int shardCount,
+    int rotation,
+    SplitShards splitShards) {
   /** A worker and the shards that it reads. */
   public record Worker(int nodeId, List<Integer> shardIds) {}
 
+  public WorkerLayout(List<Worker> workers, int coordinatorNodeId, int shardCount, int rotation) {
+    this(workers, coordinatorNodeId, shardCount, rotation, SplitShards.NONE);
+  }
+
+  /** Returns the shards that a worker owns, followed by the split shards that it helps to read. */
+  public Stream<Integer> getReadShardIds(int workerIndex) {
+    return workerIndex == getCoordinatorIndex()
+        ? Stream.empty()
+        : Stream.concat(
+                workers.get(workerIndex).shardIds().stream(), splitShards.getShardIds(workerIndex))
+            .distinct();
+  }
+
+  /** Returns, by shard, the node whose worker owns it. */
+  public int[] getOwnerNodeIds() {
+    int[] nodeIds = new int[shardCount];
+    workers.forEach(
+        worker -> worker.shardIds().forEach(shardId -> nodeIds[shardId] = worker.nodeId()));
+    return nodeIds;
+  }
+
   /** Returns the same workers under another coordinator. */
   public WorkerLayout withCoordinator(int nodeId) {
-    return new WorkerLayout(workers, nodeId, shardCount, rotation);
+    return new WorkerLayout(workers, nodeId, shardCount, rotation, splitShards);
   }
 
   public int getCoordinatorIndex() {

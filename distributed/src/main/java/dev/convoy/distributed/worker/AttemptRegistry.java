@@ -3,6 +3,7 @@ package dev.convoy.distributed.worker;
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.exchange.EarlyFrames;
 import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptRegistry {
   // How long frames wait for their attempt's request, and how long late frames are recognized.
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
-  // Probes between workers grow with the square of their count, so only slow attempts send them.
-  private static final long PROBE_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Transport transport;
   private final NodeResources resources;
@@ -64,6 +63,7 @@ public final class AttemptRegistry {
             getSlot(report.attemptId()).deliver(attempt -> attempt.acceptReport(report)));
     transport.registerReceiver(AttemptInquiry.ENDPOINT, this::answerInquiry);
     transport.registerReceiver(AttemptInquiry.Reply.ENDPOINT, this::handleReply);
+    transport.registerReceiver(AttemptStatus.Request.ENDPOINT, this::sendStatus);
     transport.addDisconnectListener(this::handleDisconnect);
   }
 
@@ -110,7 +110,7 @@ public final class AttemptRegistry {
   public void maintain() {
     Map<Integer, List<AttemptInquiry.Entry>> inquiries = new HashMap<>();
     for (NodeAttempt attempt : running) {
-      if (attempt.getAgeNanos() > PROBE_AGE_NANOS) {
+      if (attempt.getAgeNanos() > SchedulingConfig.PEER_CHECK_AGE_NANOS) {
         attempt.getRequiredPeers().forEach(this::checkPeer);
         for (int peerId : attempt.getAwaitedPeers()) {
           inquiries
@@ -148,6 +148,17 @@ public final class AttemptRegistry {
       slot.limitEarlyFrame(peerId, frame);
     }
     slot.deliver(attempt -> attempt.acceptMessage(peerId, message));
+  }
+
+  private void sendStatus(int coordinatorId, AttemptStatus.Request request) {
+    AttemptStatus.State state =
+        running.stream()
+            .filter(attempt -> attempt.getAttemptId() == request.attemptId())
+            .findAny()
+            .map(NodeAttempt::getState)
+            .orElse(AttemptStatus.State.IDLE);
+    transport.send(
+        coordinatorId, AttemptStatus.ENDPOINT, new AttemptStatus(request.attemptId(), state));
   }
 
   private void answerInquiry(int peerId, AttemptInquiry inquiry) {

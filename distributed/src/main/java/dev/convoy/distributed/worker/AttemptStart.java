@@ -1,10 +1,10 @@
 package dev.convoy.distributed.worker;
 
 import dev.convoy.distributed.cache.PieceDirective;
-import dev.convoy.distributed.schedule.SplitShards;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.runtime.QueryPriority;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.types.function.EvaluationContext;
@@ -25,7 +25,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       List<PieceDirective> directives,
       List<ExchangeLimit> limits,
       WorkerLayout layout,
-      SplitShards splitShards,
+      QueryPriority priority,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,
       boolean isCacheEnabled,

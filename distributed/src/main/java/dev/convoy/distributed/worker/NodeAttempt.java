@@ -51,6 +51,7 @@ public final class NodeAttempt {
   private final Map<Integer, WorkerState> workers = new ConcurrentHashMap<>();
   private final AtomicReference<NodeReport.@Nullable Failure> failure = new AtomicReference<>();
   private final CompletableFuture<NodeReport> report = new CompletableFuture<>();
+  private final Map<Integer, NodeReport.StageTime> stageTimes = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
   // coordinator, ended the root.
@@ -70,7 +71,7 @@ public final class NodeAttempt {
     nodeId = transport.getLocalNodeId();
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
-    resources = node.openQuery(program.memoryLimitBytes());
+    resources = node.openQuery(program.memoryLimitBytes(), program.priority());
     NodeExchanges exchanges =
         new NodeExchanges(attemptId, fragments, program.layout(), resources, transport, counters);
     Map<Integer, With> spoolDefinitions = new HashMap<>();
@@ -80,7 +81,7 @@ public final class NodeAttempt {
             program,
             exchanges,
             spoolDefinitions,
-            new HashMap<>(),
+            new ConcurrentHashMap<>(),
             virtualTables,
             new ConcurrentHashMap<>(),
             program.isCacheEnabled() && !program.isProfiled() ? cache : null,
@@ -127,6 +128,13 @@ public final class NodeAttempt {
   public BatchSource createRoot(TaskContext task) {
     return getWorker(state.program().layout().getCoordinatorIndex())
         .createFragment(state.program().root(), task);
+  }
+
+  AttemptStatus.State getState() {
+    if (!state.shards().values().stream().allMatch(CompletableFuture::isDone)) {
+      return AttemptStatus.State.BEHIND;
+    }
+    return resources.hasRunnableTask() ? AttemptStatus.State.RUNNING : AttemptStatus.State.IDLE;
   }
 
   void acceptReport(SenderReport senderReport) {
@@ -214,6 +222,12 @@ public final class NodeAttempt {
             resources.getCpuNanos(),
             resources.getPeakMemoryBytes(),
             resources.getSpilledBytes(),
+            fragments.stream()
+                .map(
+                    fragment ->
+                        stageTimes.getOrDefault(
+                            fragment.exchange().exchangeId(), NodeReport.StageTime.ZERO))
+                .toList(),
             profiler == null ? List.of() : profiler.getProfiles()));
   }
 
@@ -273,6 +287,11 @@ public final class NodeAttempt {
       if (profiler != null) {
         profiler.addProfile(fragment.exchange(), new OperatorProfile(0, 0, 0, 0, sentBytes));
       }
+    } finally {
+      stageTimes.merge(
+          fragment.exchange().exchangeId(),
+          new NodeReport.StageTime(task.getCpuNanos(), getAgeNanos()),
+          NodeReport.StageTime::add);
     }
   }
 

@@ -5,7 +5,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The outcome of one node's tasks. */
+/** The outcome of one node's tasks. {@code stages} has an element for each fragment. */
 public record NodeReport(
     @Nullable Failure failure,
     int coreCount,
@@ -15,7 +15,17 @@ public record NodeReport(
     long cpuNanos,
     long peakMemoryBytes,
     long spilledBytes,
+    List<StageTime> stages,
     List<OperatorProfile> profiles) {
+  /** The CPU time of the tasks of one fragment, and the attempt's age when the last one ended. */
+  public record StageTime(long cpuNanos, long elapsedNanos) {
+    public static final StageTime ZERO = new StageTime(0, 0);
+
+    public StageTime add(StageTime other) {
+      return new StageTime(cpuNanos + other.cpuNanos, Math.max(elapsedNanos, other.elapsedNanos));
+    }
+  }
+
   /** An error, and the node that a retry should avoid. */
   public record Failure(SqlState state, String message, int suspectNodeId) {}
 }

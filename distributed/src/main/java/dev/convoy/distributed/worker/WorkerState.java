@@ -7,6 +7,7 @@ import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.PieceDirective;
 import dev.convoy.distributed.exchange.ExchangeMonitor;
 import dev.convoy.distributed.exchange.NodeExchanges;
+import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.OperatorScanTask;
@@ -459,16 +460,14 @@ final class WorkerState {
   }
 
   private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
-    Stream<Integer> ownShardIds =
-        node.program().layout().workers().get(workerIndex).shardIds().stream();
-    Stream<Integer> sharedShardIds = node.program().splitShards().getShardIds(workerIndex);
+    WorkerLayout layout = node.program().layout();
     // Every shard has a whole copy of a replicated table.
     Stream<Integer> shardIds =
         scan.table().distribution() == TableDistribution.REPLICATED
-            ? Stream.concat(ownShardIds, sharedShardIds).limit(1)
+            ? layout.getReadShardIds(workerIndex).limit(1)
             : ScanSplit.find(scan) == null
-                ? ownShardIds
-                : Stream.concat(ownShardIds, sharedShardIds).distinct();
+                ? layout.workers().get(workerIndex).shardIds().stream()
+                : layout.getReadShardIds(workerIndex);
     return shardIds
         .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
         .toList();
@@ -502,6 +501,7 @@ final class WorkerState {
             split == null
                 ? request
                 : node.program()
+                    .layout()
                     .splitShards()
                     .restrictRequest(request, scan, split, shardId, workerIndex),
             new OperatorScanTask(context.getTask()));

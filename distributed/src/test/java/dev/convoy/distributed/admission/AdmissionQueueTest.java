@@ -2,6 +2,7 @@ package dev.convoy.distributed.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.distributed.schedule.QueryShape;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -10,6 +11,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the queue against a simulated server that ends its queries in order, at a fixed rate. */
 class AdmissionQueueTest {
@@ -18,7 +21,11 @@ class AdmissionQueueTest {
 
   private long nowNanos;
   private final AdmissionQueue queue =
-      new AdmissionQueue(16, Duration.ofSeconds(1), () -> nowNanos);
+      new AdmissionQueue(
+          16,
+          Duration.ofSeconds(1),
+          shape -> CostClass.values()[shape.costExponent()],
+          () -> nowNanos);
   private final Queue<Query> running = new ArrayDeque<>();
   private long nextQueryId;
   private int refusedCount;
@@ -27,11 +34,19 @@ class AdmissionQueueTest {
 
   private record Query(long queryId, long arrivalNanos) {}
 
+  private static QueryShape createShape(int hash, CostClass costClass) {
+    return new QueryShape(hash, costClass.ordinal());
+  }
+
   private void submitQueries(int count) {
+    submitQueries(count, createShape(0, CostClass.STANDARD));
+  }
+
+  private void submitQueries(int count, QueryShape shape) {
     for (int i = 0; i < count; i++) {
       Query query = new Query(nextQueryId++, nowNanos);
       try {
-        var _ = queue.requestSlot(query.queryId()).thenRun(() -> running.add(query));
+        var _ = queue.requestSlot(query.queryId(), shape).thenRun(() -> running.add(query));
       } catch (SqlException refusal) {
         assertThat(refusal.getState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
         refusedCount++;
@@ -98,16 +113,31 @@ class AdmissionQueueTest {
 
   @Test
   void takesSlotsFromLongQueries() {
-    submitQueries(17);
+    submitQueries(16);
+    submitQueries(1, createShape(1, CostClass.STANDARD));
     assertThat(running).hasSize(16);
     simulateLoad(0, 1, false);
     assertThat(running).hasSize(17);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void limitsQueriesThatDoNotEndWithoutDelayingOthers(CostClass expectedClass) {
+    submitQueries(200, createShape(1, expectedClass));
+    simulateLoad(0, 120, false);
+    assertThat(running).hasSizeBetween(3, 16);
+
+    running.clear();
+    simulateLoad(0.5, 10, true);
+    assertThat(endedCount).isEqualTo(5 * QUERIES_PER_SECOND);
+    assertThat(maxLatencyNanos).isEqualTo(TICK_NANOS);
+  }
+
   @Test
   void forgetsCancelledQuery() {
     submitQueries(16);
-    CompletableFuture<Boolean> admission = queue.requestSlot(-1);
+    CompletableFuture<Boolean> admission =
+        queue.requestSlot(-1, createShape(0, CostClass.STANDARD));
     queue.releaseSlot(-1);
     assertThat(admission).isCompletedWithValue(false);
     assertThat(queue.getWaitingCount()).isZero();

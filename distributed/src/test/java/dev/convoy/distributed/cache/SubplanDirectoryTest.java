@@ -14,7 +14,7 @@ class SubplanDirectoryTest {
   private static final Digest FINGERPRINT = new Digest(1, 1);
   private static final Digest INPUTS = new Digest(2, 2);
 
-  private final SubplanDirectory directory = new SubplanDirectory(1 << 20);
+  private final SubplanDirectory directory = new SubplanDirectory(1, 1 << 20);
   private final Digest seed = lookUp(1).seed();
 
   private static WorkerLayout createLayout(int nodeId) {
@@ -23,7 +23,8 @@ class SubplanDirectoryTest {
 
   private SubplanDirectory.Reply lookUp(int proposedNodeId) {
     return directory.lookUp(
-        new SubplanDirectory.Lookup(List.of(FINGERPRINT), createLayout(proposedNodeId)));
+        new SubplanDirectory.Lookup(
+            List.of(FINGERPRINT), createLayout(proposedNodeId).getOwnerNodeIds()));
   }
 
   private void reportInputs(Digest inputs) {
@@ -41,7 +42,7 @@ class SubplanDirectoryTest {
   @Test
   void advisesFromSecondRequestOn() {
     SubplanDirectory.Lookup lookup =
-        new SubplanDirectory.Lookup(List.of(new Digest(3, 3)), createLayout(1));
+        new SubplanDirectory.Lookup(List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
     assertThat(directory.lookUp(lookup).advice()).isEmpty();
     assertThat(directory.lookUp(lookup).advice()).hasSize(1);
   }

@@ -10,10 +10,12 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaLoadsTest {
   private static final List<int[]> CANDIDATES = List.of(new int[] {1, 2, 3}, new int[] {4, 5, 6});
+  private static final int SCHEDULER_ID = 9;
   private static final long MILLISECOND = 1_000_000;
 
-  private final ReplicaLoads loads = new ReplicaLoads();
-  private long nextAttemptId;
+  private final ReplicaLoads loads = new ReplicaLoads(SCHEDULER_ID);
+  private final Map<Integer, Long> millisByShape = new HashMap<>();
+  private long nextQueryId;
 
   @Test
   void spreadsConcurrentQueriesOverEqualReplicas() {
@@ -32,18 +34,32 @@ class ReplicaLoadsTest {
   void returnsToSlowReplicaThatHasNoRecentSample() {
     recordCpuMillis(0, Map.of(1, 50L, 2, 20L, 3, 20L));
 
-    assertThat(assignFirstShard(3, 0, 2 * ReplicaLoads.SLOWNESS_DECAY_NANOS))
+    assertThat(assignFirstShard(3, 0, 2 * NodeLoad.SLOWNESS_DECAY_NANOS))
         .containsExactlyInAnyOrder(1, 2, 3);
   }
 
   @Test
-  void assumesThatReturningReplicaIsSlow() {
-    for (int i = 0; i <= ReplicaLoads.ABSENCE_QUERY_COUNT; i++) {
-      loads.assignReplicas(nextAttemptId, 0, List.of(new int[] {2, 3}), 0);
-      loads.completeQuery(nextAttemptId++, Map.of(), 0);
+  void returningReplicaTakesOneLightQueryAtATimeUntilItIsFast() {
+    recordCpuMillis(7, Map.of(1, 100L, 2, 100L, 3, 100L));
+    recordCpuMillis(8, Map.of(1, 5L, 2, 5L, 3, 5L));
+    for (int i = 0; i <= NodeLoad.ABSENCE_QUERY_COUNT; i++) {
+      loads.selectReplicas(
+          -1, new ReplicaCandidates(List.of(new int[] {2, 3}), false), getWork(0), 0);
     }
+    assertThat(assignFirstShard(6, 7, 0)).containsOnly(2, 3);
+    assertThat(assignFirstShard(6, 8, 0)).containsOnlyOnce(1);
 
-    assertThat(assignFirstShard(6, 0, 0)).containsOnly(2, 3);
+    recordCpuMillis(8, Map.of(1, 5L, 2, 5L, 3, 5L));
+    assertThat(assignFirstShard(2, 7, 0)).containsOnly(1);
+  }
+
+  @Test
+  void prefersOtherReplicasToSchedulerNode() {
+    for (int i = 0; i < 3; i++) {
+      ReplicaCandidates candidates =
+          new ReplicaCandidates(List.of(new int[] {SCHEDULER_ID, 2}), false);
+      assertThat(loads.selectReplicas(i, candidates, getWork(0), 0)).containsExactly(2);
+    }
   }
 
   @Test
@@ -60,13 +76,18 @@ class ReplicaLoadsTest {
     recordCpuMillis(7, Map.of(1, 200L, 2, 200L, 3, 200L));
     assignFirstShard(1, 7, 0);
 
-    assertThat(assignFirstShard(3, 0, ReplicaLoads.LEASE_NANOS)).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(assignFirstShard(3, 0, ReplicaLoads.ASSIGNMENT_NANOS))
+        .containsExactlyInAnyOrder(1, 2, 3);
   }
 
   private List<Integer> assignFirstShard(int queryCount, int shapeHash, long now) {
     List<Integer> nodeIds = new ArrayList<>();
     for (int i = 0; i < queryCount; i++) {
-      nodeIds.add(loads.assignReplicas(nextAttemptId++, shapeHash, CANDIDATES, now)[0]);
+      ReplicaLoads.Work work = getWork(shapeHash);
+      int[] chosen =
+          loads.selectReplicas(nextQueryId, new ReplicaCandidates(CANDIDATES, false), work, now);
+      loads.addQuery(nextQueryId++, chosen, work, now);
+      nodeIds.add(chosen[0]);
     }
     return nodeIds;
   }
@@ -75,9 +96,12 @@ class ReplicaLoadsTest {
     Map<Integer, Long> nanosByNode = new HashMap<>();
     millisByNode.forEach((nodeId, millis) -> nanosByNode.put(nodeId, millis * MILLISECOND));
     for (int i = 0; i < 100; i++) {
-      long attemptId = nextAttemptId++;
-      loads.assignReplicas(attemptId, shapeHash, CANDIDATES, 0);
-      loads.completeQuery(attemptId, nanosByNode, 0);
+      loads.recordSpeeds(nanosByNode, 0);
     }
+    millisByShape.put(shapeHash, millisByNode.get(2));
+  }
+
+  private ReplicaLoads.Work getWork(int shapeHash) {
+    return new ReplicaLoads.Work(millisByShape.getOrDefault(shapeHash, 20L) * MILLISECOND, false);
   }
 }

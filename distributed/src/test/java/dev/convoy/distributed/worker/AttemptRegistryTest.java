@@ -3,7 +3,6 @@ package dev.convoy.distributed.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.distributed.exchange.StreamMessage;
-import dev.convoy.distributed.schedule.SplitShards;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -14,6 +13,7 @@ import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryPriority;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlState;
@@ -173,7 +173,7 @@ class AttemptRegistryTest {
         List.of(),
         List.of(),
         new WorkerLayout(workers, 0, 1, 0),
-        SplitShards.NONE,
+        QueryPriority.createDefault(),
         EvaluationContext.DEFAULT,
         16 << 20,
         false,

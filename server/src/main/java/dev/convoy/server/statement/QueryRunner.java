@@ -4,6 +4,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.distributed.schedule.QueryRequest;
+import dev.convoy.distributed.schedule.StragglerPolicy;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
@@ -205,7 +206,12 @@ public record QueryRunner(StatementContext context) {
                     context.evaluation(),
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
                     isCacheEnabled,
-                    isProfiled));
+                    isProfiled,
+                    StragglerPolicy.valueOf(
+                        context
+                            .settings()
+                            .getValue(Setting.STRAGGLER_POLICY)
+                            .toUpperCase(Locale.ROOT))));
     context.trace().setStatistics(execution.getStatistics());
     return new BatchSource() {
       @Override

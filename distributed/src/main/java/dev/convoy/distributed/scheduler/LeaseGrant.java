@@ -1,0 +1,21 @@
+package dev.convoy.distributed.scheduler;
+
+import dev.convoy.distributed.cache.SubplanDirectory;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.runtime.QueryPriority;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scheduler's decisions for one attempt.
+ *
+ * @param typicalLatencyNanos that of recent attempts of the same shape, or 0 if there was none
+ * @param nodeIds the replica of each shard, or none if the coordinator is to choose
+ * @param cachedSubplans the reply of the cache's directory, if it was asked
+ * @param misestimate what recently caused a plan of the same shape to be replaced
+ */
+public record LeaseGrant(
+    QueryPriority priority,
+    long typicalLatencyNanos,
+    int[] nodeIds,
+    SubplanDirectory.@Nullable Reply cachedSubplans,
+    @Nullable ExchangeObservation misestimate) {}

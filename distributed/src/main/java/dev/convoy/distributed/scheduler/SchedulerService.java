@@ -1,0 +1,170 @@
+package dev.convoy.distributed.scheduler;
+
+import dev.convoy.distributed.admission.AdmissionQueue;
+import dev.convoy.distributed.admission.CostClass;
+import dev.convoy.distributed.cache.SubplanDirectory;
+import dev.convoy.distributed.placement.ReplicaLoads;
+import dev.convoy.distributed.schedule.QueryShape;
+import dev.convoy.distributed.schedule.WorkerLayout;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/** The state and the decisions of one scheduler. It does no I/O. Thread-safe. */
+final class SchedulerService {
+  // A release that was lost must not block long queries forever.
+  private static final long MAX_LEASE_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  private final LongSupplier clock;
+  private final SubplanDirectory directory;
+  private final ShapeHistory history;
+  private final AdmissionQueue queue;
+  private final ReplicaLoads loads;
+  private final Map<Long, Lease> leases = new HashMap<>();
+
+  private static final class Lease {
+    final int coordinatorId;
+    // The shapes of all plans of the query, each of which is charged with the usage of the last.
+    final Set<QueryShape> shapes = new HashSet<>();
+    long arrivalNanos;
+
+    Lease(int coordinatorId) {
+      this.coordinatorId = coordinatorId;
+    }
+  }
+
+  /** {@code minSlotCount} and {@code maxHoldTime} are those of the {@link AdmissionQueue}. */
+  SchedulerService(
+      int nodeId,
+      int coreCount,
+      int minSlotCount,
+      Duration maxHoldTime,
+      SubplanDirectory directory,
+      LongSupplier clock) {
+    this.clock = clock;
+    this.directory = directory;
+    history = new ShapeHistory(coreCount);
+    loads = new ReplicaLoads(nodeId);
+    queue = new AdmissionQueue(minSlotCount, maxHoldTime, history::classifyShape, clock);
+  }
+
+  /** The future fails if the lease is released before it is granted. Raises 53000 if overloaded. */
+  synchronized CompletableFuture<LeaseGrant> acquireLease(
+      int coordinatorId, LeaseMessages.Request request) {
+    CompletableFuture<Boolean> admission =
+        request.isAdmitted()
+            ? CompletableFuture.completedFuture(true)
+            : queue.requestSlot(request.queryId(), request.shape());
+    Lease lease = leases.computeIfAbsent(request.queryId(), _ -> new Lease(coordinatorId));
+    request.failedNodeIds().forEach(nodeId -> loads.avoidNode(nodeId, clock.getAsLong()));
+    // Whoever completes the admission holds the lock.
+    return admission.thenApply(
+        isAdmitted -> {
+          if (!isAdmitted) {
+            throw new SqlException(
+                SqlState.QUERY_CANCELED, "query " + request.queryId() + " has left the queue");
+          }
+          return createGrant(lease, request);
+        });
+  }
+
+  synchronized void acceptNotice(LeaseMessages.Notice notice) {
+    long now = clock.getAsLong();
+    switch (notice) {
+      case LeaseMessages.ReleaseSlot(long queryId) -> queue.releaseSlot(queryId);
+      case LeaseMessages.Misestimate(QueryShape shape, ExchangeObservation observation) ->
+          history.recordMisestimate(shape, observation, now);
+      case LeaseMessages.ReleaseLease release -> {
+        Lease lease = leases.get(release.queryId());
+        QueryUsage usage = release.usage();
+        if (lease != null && usage != null) {
+          lease.shapes.forEach(
+              shape -> history.recordUsage(shape.withCacheHit(usage.hasCacheHit()), usage));
+          loads.recordSpeeds(usage.shardNanosByNode(), now);
+        }
+        removeLeases(List.of(release.queryId()));
+      }
+    }
+  }
+
+  /** Each queued query of a lost coordinator would otherwise hold a slot until that expires. */
+  synchronized void releaseLeasesOf(int coordinatorId) {
+    removeLeasesIf(lease -> lease.coordinatorId == coordinatorId);
+  }
+
+  /** Call it several times a second. */
+  synchronized void expireLeases() {
+    long now = clock.getAsLong();
+    if (!leases.isEmpty()) {
+      removeLeasesIf(
+          lease -> !lease.shapes.isEmpty() && now - lease.arrivalNanos > MAX_LEASE_NANOS);
+      queue.expireSlots();
+    }
+  }
+
+  synchronized int getWaitingCount() {
+    return queue.getWaitingCount();
+  }
+
+  synchronized int getLeaseCount() {
+    return leases.size();
+  }
+
+  private void removeLeasesIf(Predicate<Lease> isSelected) {
+    removeLeases(
+        leases.entrySet().stream()
+            .filter(entry -> isSelected.test(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private void removeLeases(List<Long> queryIds) {
+    queryIds.forEach(leases::remove);
+    queryIds.forEach(loads::removeQuery);
+    queue.releaseSlots(queryIds);
+  }
+
+  private LeaseGrant createGrant(Lease lease, LeaseMessages.Request request) {
+    long now = clock.getAsLong();
+    // A retry keeps its position in the order of queries.
+    lease.arrivalNanos = lease.shapes.isEmpty() ? now : lease.arrivalNanos;
+    lease.shapes.add(request.shape());
+
+    int[] nodeIds =
+        loads.selectReplicas(
+            request.queryId(), request.candidates(), getWork(request.shape()), now);
+    SubplanDirectory.Reply cached = null;
+    if (!request.fingerprints().isEmpty()) {
+      cached = directory.lookUp(new SubplanDirectory.Lookup(request.fingerprints(), nodeIds));
+      WorkerLayout holders = cached.holders();
+      nodeIds = holders == null ? nodeIds : holders.getOwnerNodeIds();
+    }
+    QueryShape shape = request.shape().withCacheHit(cached != null && cached.expectsHit());
+    loads.addQuery(request.queryId(), nodeIds, getWork(shape), now);
+    return new LeaseGrant(
+        history.computePriority(shape, lease.arrivalNanos, () -> countLeases(request.shape())),
+        history.getTypicalLatencyNanos(shape),
+        nodeIds,
+        cached,
+        history.findMisestimate(request.shape(), now));
+  }
+
+  private ReplicaLoads.Work getWork(QueryShape shape) {
+    return new ReplicaLoads.Work(
+        history.estimateCoreNanos(shape), history.classifyShape(shape) == CostClass.LONG);
+  }
+
+  private long countLeases(QueryShape shape) {
+    return leases.values().stream().filter(lease -> lease.shapes.contains(shape)).count();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.convoy.distributed.scheduler;
+
+import dev.convoy.distributed.admission.CostClass;
+import dev.convoy.distributed.schedule.QueryShape;
+import dev.convoy.distributed.schedule.SchedulingConfig;
+import dev.convoy.plan.node.ExchangeObservation;
+import dev.convoy.runtime.QueryPriority;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What recent queries of each shape took, and the class and priority that follow from it. The
+ * planner's cost is too poor a guide for these (journal/replica_choice.md). Not thread-safe.
+ */
+final class ShapeHistory {
+  // The data and its statistics change, so a plan is tried again after this time.
+  static final long MISESTIMATE_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  private static final int MAX_SHAPE_COUNT = 4096;
+  private static final double SHAPE_GAIN = 0.25;
+  private static final double MEAN_GAIN = 0.02;
+  // Queries with at most this fraction of the mean CPU time are at most that fraction of the load,
+  // so they delay the others little by overtaking them.
+  private static final double MAX_LIGHT_RATIO = 0.35;
+  // The boost falls to nothing at this fraction.
+  private static final double MAX_BOOSTED_RATIO = 0.6;
+  private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // The planner's cost can be this many times too high.
+  private static final int MAX_COST_ERROR = 20;
+  // Further concurrent queries of an unmeasured shape start in the background.
+  private static final int MAX_UNMEASURED_FOREGROUND_COUNT = 2;
+
+  private final long longQueryNanos;
+  private final LinkedHashMap<QueryShape, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  // Of the queries that are not long.
+  private double meanCoreNanos;
+  private long sampleCount;
+
+  private static final class Entry {
+    double coreNanos;
+    double latencyNanos;
+    @Nullable ExchangeObservation misestimate;
+    long misestimateNanos;
+  }
+
+  ShapeHistory(int coreCount) {
+    longQueryNanos = SchedulingConfig.getLongQueryNanos(coreCount);
+  }
+
+  CostClass classifyShape(QueryShape shape) {
+    double coreNanos = getEntry(shape).coreNanos;
+    if (coreNanos == 0) {
+      return shape.getMinCostMillis() * 1e6 / MAX_COST_ERROR > (double) longQueryNanos
+          ? CostClass.LONG
+          : CostClass.UNMEASURED;
+    }
+    if (coreNanos > (double) longQueryNanos) {
+      return CostClass.LONG;
+    }
+    return coreNanos <= MAX_LIGHT_RATIO * meanCoreNanos ? CostClass.LIGHT : CostClass.STANDARD;
+  }
+
+  /** {@code runningCount} counts the running queries of {@code shape}, this one included. */
+  QueryPriority computePriority(QueryShape shape, long arrivalNanos, LongSupplier runningCount) {
+    return switch (classifyShape(shape)) {
+      case LONG -> new QueryPriority(arrivalNanos, 0, 0);
+      case UNMEASURED ->
+          new QueryPriority(
+              arrivalNanos,
+              0,
+              runningCount.getAsLong() > MAX_UNMEASURED_FOREGROUND_COUNT ? 0 : longQueryNanos / 5);
+      case LIGHT, STANDARD -> {
+        double ratio = getEntry(shape).coreNanos / Math.max(1, meanCoreNanos);
+        double fraction = (MAX_BOOSTED_RATIO - ratio) / (MAX_BOOSTED_RATIO - MAX_LIGHT_RATIO);
+        // A query that fell behind on one slow node would stall all of its other nodes.
+        yield new QueryPriority(
+            arrivalNanos,
+            (long) (Math.clamp(fraction, 0, 1) * (double) MAX_BOOST_NANOS),
+            2 * longQueryNanos);
+      }
+    };
+  }
+
+  /** Returns the expected CPU time per core on one node. */
+  long estimateCoreNanos(QueryShape shape) {
+    double coreNanos = getEntry(shape).coreNanos;
+    return (long) (coreNanos == 0 ? meanCoreNanos : coreNanos);
+  }
+
+  /** Returns 0 if no query of {@code shape} has completed. */
+  long getTypicalLatencyNanos(QueryShape shape) {
+    return (long) getEntry(shape).latencyNanos;
+  }
+
+  void recordUsage(QueryShape shape, QueryUsage usage) {
+    Entry entry = getEntry(shape);
+    double sample = (double) Math.max(1, usage.coreNanos());
+    boolean isLong = usage.coreNanos() > longQueryNanos;
+    if (usage.isComplete() || (isLong && sample > entry.coreNanos)) {
+      entry.coreNanos = updateAverage(entry.coreNanos, sample);
+    }
+    if (usage.isComplete()) {
+      entry.latencyNanos =
+          updateAverage(entry.latencyNanos, (double) Math.max(1, usage.latencyNanos()));
+      if (!isLong) {
+        sampleCount++;
+        meanCoreNanos += Math.max(MEAN_GAIN, 1.0 / (double) sampleCount) * (sample - meanCoreNanos);
+      }
+    }
+  }
+
+  void recordMisestimate(QueryShape shape, ExchangeObservation observation, long now) {
+    Entry entry = getEntry(shape);
+    entry.misestimate = observation;
+    entry.misestimateNanos = now;
+  }
+
+  @Nullable ExchangeObservation findMisestimate(QueryShape shape, long now) {
+    Entry entry = getEntry(shape);
+    return now - entry.misestimateNanos < MISESTIMATE_NANOS ? entry.misestimate : null;
+  }
+
+  /** The average is geometric, so that one cold execution moves it little. */
+  private static double updateAverage(double average, double sample) {
+    return average == 0 ? sample : average * Math.pow(sample / average, SHAPE_GAIN);
+  }
+
+  private Entry getEntry(QueryShape shape) {
+    if (entries.size() > MAX_SHAPE_COUNT) {
+      entries.pollFirstEntry();
+    }
+    return entries.computeIfAbsent(shape, _ -> new Entry());
+  }
+}
