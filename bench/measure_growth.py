@@ -2,7 +2,8 @@
 """Prints the CPU time of each template and of each query in range_variations.sql at two data sizes, as a Markdown table.
 
 It needs psycopg 3, and two clusters on which `bin/convoy bench freight load --days 45` has run, with
-`--shipments-per-day 100000` and `--shipments-per-day 1000000`.
+`--shipments-per-day 100000` and `--shipments-per-day 1000000`. With --lookups it creates the tables of
+lookup_tables.sql and times lookup_variations.sql instead.
 """
 
 import argparse
@@ -23,6 +24,11 @@ def read_queries():
     return queries | dict(re.findall(r"\\echo ([^\n]*)\n(.*?);", variations, re.DOTALL))
 
 
+def read_lookups():
+    lookups = (BENCH_DIRECTORY / "lookup_variations.sql").read_text().format(**PARAMETERS)
+    return dict(re.findall(r"-- name: (\w+)\n(.*?);", lookups, re.DOTALL))
+
+
 def measure_cpu_ms(connection, sql):
     connection.execute(sql).fetchall()
     return connection.execute("SELECT cpu_ms FROM convoy.last_query").fetchone()[0]
@@ -39,9 +45,13 @@ def main():
     parser.add_argument("small", help="the connection string of the smaller data")
     parser.add_argument("large", help="the connection string of the larger data")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--lookups", action="store_true", help="time the lookups and their rewrites")
     options = parser.parse_args()
-    queries = read_queries()
+    queries = read_lookups() if options.lookups else read_queries()
     with connect(options.small) as small, connect(options.large) as large:
+        if options.lookups:
+            for connection in (small, large):
+                connection.execute((BENCH_DIRECTORY / "lookup_tables.sql").read_text())
         for sql in queries.values():  # Warms up the JIT compilers with about as many rows each.
             for connection in [small] * 6 + [large]:
                 measure_cpu_ms(connection, sql)

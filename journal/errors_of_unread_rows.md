@@ -7,6 +7,8 @@ that PostgreSQL never evaluates: a division in a view below a semi join, an over
 selects, a stored `WITH` query in a `CASE` branch that is not taken. The random generator found none of the 24, because only its outermost
 select list could fail, and because it never used one operand in two branches.
 
+With the new generators, 889 of 8,000 random statements differ on `319dbab`, in all of the kinds that the binder and the rewriter cause.
+
 ## Options
 
 | Source of the error | Option | Outcome |

@@ -49,6 +49,9 @@ final class QueryGenerator {
     if (random.nextInt(10) == 0) {
       return new GuardedErrorGenerator(random, expressions).createStatement();
     }
+    if (random.nextInt(8) == 0) {
+      return new LookupGenerator(random, expressions).createStatement();
+    }
     if (random.nextInt(15) == 0) {
       return new BindingGenerator(random, expressions).createStatement();
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tables without rows, with the statistics that 45 days of freight data have. */
 public final class StatisticsCatalog implements Catalog {
-  private static final int DAY_COUNT = 45;
+  private static final int DEFAULT_DAY_COUNT = 45;
   private static final long END_DAY = LocalDate.of(2027, 1, 1).toEpochDay();
 
   private final Map<String, TableDescriptor> tables = new LinkedHashMap<>();
@@ -36,14 +36,18 @@ public final class StatisticsCatalog implements Catalog {
   private final List<IndexDescriptor> indexes = new ArrayList<>();
 
   public StatisticsCatalog(long shipmentsPerDay) {
+    this(shipmentsPerDay, DEFAULT_DAY_COUNT);
+  }
+
+  StatisticsCatalog(long shipmentsPerDay, int dayCount) {
     long laneCount = shipmentsPerDay / 100;
     long customerCount = shipmentsPerDay / 5;
-    long rowCount = shipmentsPerDay * DAY_COUNT;
-    ColumnStatistics day = createRange(DAY_COUNT, END_DAY - DAY_COUNT, END_DAY - 1, true);
+    long rowCount = shipmentsPerDay * dayCount;
+    ColumnStatistics day = createRange(dayCount, END_DAY - dayCount, END_DAY - 1, true);
     ColumnStatistics time =
         createRange(
             rowCount,
-            (END_DAY - DAY_COUNT) * Interval.MICROSECONDS_PER_DAY,
+            (END_DAY - dayCount) * Interval.MICROSECONDS_PER_DAY,
             END_DAY * Interval.MICROSECONDS_PER_DAY,
             true);
     ColumnStatistics shipment = createRange(rowCount, 1, rowCount, true);

@@ -224,9 +224,19 @@ public final class CardinalityEstimator {
               .withMaxFrequency(maxFrequency)
               .withNullFraction(Math.min(estimate.nullFraction(), maxFrequency)));
     }
-    return appendColumns(
-        new RelationEstimate(rowCount, columns),
-        aggregate.aggregates().stream().map(AggregateCall::output).toList());
+    for (AggregateCall call : aggregate.aggregates()) {
+      boolean isGroupSize =
+          call.name().equals("count") && partitionCount == 1 && !aggregate.keys().isEmpty();
+      columns.put(
+          call.output(),
+          isGroupSize
+              ? ColumnEstimate.createGroupSizes(
+                  input.rowCount() / rowCount,
+                  rowCount,
+                  aggregate.keys().stream().anyMatch(key -> input.getColumn(key).isSkewed()))
+              : ColumnEstimate.createUniform(call.output().type(), rowCount));
+    }
+    return new RelationEstimate(rowCount, columns);
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param statistics those of the table column that supplies the values
  * @param tableRowCount the size of that table, or 0. Columns of one table have no more combinations
  *     than it has rows
+ * @param blockFraction for a clustered column, the fraction of the table's blocks that filters on
+ *     clustered columns have left
  */
 public record ColumnEstimate(
     double distinctCount,
@@ -26,11 +29,16 @@ public record ColumnEstimate(
     double minimum,
     double maximum,
     @Nullable ColumnStatistics statistics,
-    double tableRowCount) {
+    double tableRowCount,
+    double blockFraction) {
   /** How many times the mean frequency the most frequent value of a skewed column has. */
   private static final double MIN_SKEW = 50;
 
   private static final double MAX_DICTIONARY_SIZE = 64;
+  private static final int GROUP_SIZE_BUCKET_COUNT = 20;
+
+  /** Two standard errors of the sketch that counts distinct values. */
+  private static final double DISTINCT_COUNT_TOLERANCE = 0.065;
 
   static ColumnEstimate createUniform(SqlType type, double distinctCount) {
     double count =
@@ -43,7 +51,8 @@ public record ColumnEstimate(
         Double.NEGATIVE_INFINITY,
         Double.POSITIVE_INFINITY,
         null,
-        0);
+        0,
+        1);
   }
 
   static ColumnEstimate createBoolean(double trueFraction) {
@@ -57,6 +66,38 @@ public record ColumnEstimate(
             List.of(new ColumnStatistics.FrequentValue(true, trueFraction)),
             false),
         0);
+  }
+
+  /**
+   * Returns the row counts of groups. They follow Zipf's law if the keys are skewed, and else a
+   * geometric distribution.
+   */
+  static ColumnEstimate createGroupSizes(double meanSize, double groupCount, boolean isSkewed) {
+    List<Object> bounds =
+        IntStream.rangeClosed(0, GROUP_SIZE_BUCKET_COUNT)
+            .mapToDouble(
+                bucket ->
+                    Math.max(1 - (double) bucket / GROUP_SIZE_BUCKET_COUNT, 1 / (1 + groupCount)))
+            .map(
+                largerFraction ->
+                    isSkewed
+                        ? meanSize / Math.log(Math.E + groupCount) / largerFraction
+                        : 1 - (meanSize - 1) * Math.log(largerFraction))
+            .<Object>mapToObj(size -> Math.max(1, Math.round(size)))
+            .toList();
+    // A size that a query asks for is usually among the frequent ones, up to the ninth decile.
+    double frequentSizeCount = (double) (Long) bounds.get(GROUP_SIZE_BUCKET_COUNT * 9 / 10);
+    return createFromStatistics(
+            SqlType.BIGINT,
+            new ColumnStatistics(
+                Math.min(groupCount, 1 + frequentSizeCount),
+                0,
+                Long.BYTES,
+                bounds,
+                List.of(),
+                false),
+            0)
+        .withByteCount(getDefaultByteCount(SqlType.BIGINT));
   }
 
   static ColumnEstimate createFromStatistics(
@@ -75,7 +116,8 @@ public record ColumnEstimate(
         Double.NEGATIVE_INFINITY,
         Double.POSITIVE_INFINITY,
         statistics,
-        tableRowCount);
+        tableRowCount,
+        1);
   }
 
   /**
@@ -125,8 +167,13 @@ public record ColumnEstimate(
     List<Object> bounds = statistics == null ? List.of() : statistics.histogramBounds();
     return bounds.isEmpty()
         ? maximum - minimum
-        : Math.min(maximum, Histogram.getPosition(bounds.getLast()))
-            - Math.max(minimum, Histogram.getPosition(bounds.getFirst()));
+        : Math.min(maximum, Histogram.getPosition(bounds.getLast())) - getLeastPosition();
+  }
+
+  double getLeastPosition() {
+    return statistics == null || statistics.histogramBounds().isEmpty()
+        ? minimum
+        : Math.max(minimum, Histogram.getPosition(statistics.histogramBounds().getFirst()));
   }
 
   /** Returns whether one value is far more frequent than the mean. */
@@ -150,6 +197,21 @@ public record ColumnEstimate(
     return statistics != null && distinctCount < statistics.distinctCount() / 2;
   }
 
+  /**
+   * Returns the fraction of the table's rows that repeat a value of another row, as far as the
+   * statistics prove it.
+   */
+  public double getRepeatedFraction() {
+    return statistics == null || tableRowCount == 0
+        ? 0
+        : Math.max(
+            0,
+            1
+                - statistics.nullFraction()
+                - statistics.distinctCount() / tableRowCount
+                - DISTINCT_COUNT_TOLERANCE);
+  }
+
   public boolean isClustered() {
     return statistics != null && statistics.isClustered();
   }
@@ -166,7 +228,8 @@ public record ColumnEstimate(
             minimum,
             maximum,
             statistics,
-            tableRowCount);
+            tableRowCount,
+            blockFraction);
   }
 
   ColumnEstimate withByteCount(double newCount) {
@@ -178,7 +241,8 @@ public record ColumnEstimate(
         minimum,
         maximum,
         statistics,
-        tableRowCount);
+        tableRowCount,
+        blockFraction);
   }
 
   ColumnEstimate withNullFraction(double newFraction) {
@@ -190,7 +254,8 @@ public record ColumnEstimate(
         minimum,
         maximum,
         statistics,
-        tableRowCount);
+        tableRowCount,
+        blockFraction);
   }
 
   ColumnEstimate withMaxFrequency(double newFrequency) {
@@ -202,7 +267,8 @@ public record ColumnEstimate(
         minimum,
         maximum,
         statistics,
-        tableRowCount);
+        tableRowCount,
+        blockFraction);
   }
 
   ColumnEstimate withBounds(double newMinimum, double newMaximum) {
@@ -214,6 +280,20 @@ public record ColumnEstimate(
         newMinimum,
         newMaximum,
         statistics,
-        tableRowCount);
+        tableRowCount,
+        blockFraction);
+  }
+
+  ColumnEstimate withBlockFraction(double newFraction) {
+    return new ColumnEstimate(
+        distinctCount,
+        nullFraction,
+        byteCount,
+        maxFrequency,
+        minimum,
+        maximum,
+        statistics,
+        tableRowCount,
+        newFraction);
   }
 }

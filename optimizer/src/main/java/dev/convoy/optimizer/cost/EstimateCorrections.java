@@ -149,6 +149,7 @@ public final class EstimateCorrections {
             values,
             known.isClustered(),
             known.sample()),
-        rowCount);
+        rowCount,
+        estimate.blockFraction());
   }
 }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,17 @@ public final class FilterEstimator {
 
   private static final double UNKNOWN_SELECTIVITY = 0.5;
 
+  private static final Set<String> PREFIX_FUNCTIONS = Set.of("~~", "starts_with", "^@");
+
+  /** How many of a table's prefixes or patterns match one text. */
+  private static final double MATCHING_PREFIX_COUNT = 2;
+
   private final RelationEstimate input;
   private final Map<Column, ColumnEstimate> restricted = new LinkedHashMap<>();
   private double selectivity = 1;
+
+  /** The selectivity of the restrictions of clustered columns. */
+  private double blockFraction = 1;
 
   private FilterEstimator(RelationEstimate input, List<Expression> conjuncts) {
     this.input = input;
@@ -71,6 +80,11 @@ public final class FilterEstimator {
         columns.computeIfPresent(column, (_, estimate) -> estimate.withNullFraction(0));
       }
     }
+    columns.replaceAll(
+        (_, column) ->
+            column.isClustered()
+                ? column.withBlockFraction(column.blockFraction() * estimator.blockFraction)
+                : column);
     return new RelationEstimate(sample.rowCount(), columns);
   }
 
@@ -117,6 +131,11 @@ public final class FilterEstimator {
               && call.arguments().getLast() instanceof Constant(_, Double fraction)
               && !fraction.isNaN() ->
           fraction;
+      case Call call when PREFIX_FUNCTIONS.contains(call.function().name()) ->
+          Math.min(
+              FUNCTION_SELECTIVITY,
+              MATCHING_PREFIX_COUNT
+                  / input.estimateExpression(call.arguments().getLast()).distinctCount());
       case Call call -> ExpressionFailures.isSpeculativeCheck(call) ? 1 : FUNCTION_SELECTIVITY;
       case Column column when input.getColumn(column).statistics() != null ->
           estimateValue(input.getColumn(column), true);
@@ -169,6 +188,7 @@ public final class FilterEstimator {
         estimate
             .withNullFraction(0)
             .withDistinctCount(Math.min(values.size(), estimate.distinctCount())));
+    blockFraction *= estimate.isClustered() ? Math.min(1, fraction) : 1;
     return fraction;
   }
 
@@ -236,6 +256,7 @@ public final class FilterEstimator {
             ? 1
             : Math.clamp(fraction, Math.min(1 / original.distinctCount(), 0.1), 1);
     restricted.put(column, narrowed.withDistinctCount(narrowed.distinctCount() * kept));
+    blockFraction *= original.isClustered() ? kept : 1;
     return kept;
   }
 }

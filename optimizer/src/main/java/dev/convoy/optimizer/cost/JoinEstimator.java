@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +59,7 @@ public final class JoinEstimator {
             pairCount,
             Math.max(left.rowCount() * keyFraction, right.rowCount() * rightKeyFraction));
     double residualFraction =
-        residual.isEmpty()
-            ? 1
-            : FilterEstimator.estimateSelectivity(combine(pairCount, left, right), residual);
+        residual.isEmpty() ? 1 : estimateResidual(residual, left, right, pairCount);
     double matchCount = pairCount * residualFraction;
     double pairsPerRow = pairCount / (left.rowCount() * keyFraction);
     double leftFraction = keyFraction * (1 - Math.pow(1 - residualFraction, pairsPerRow));
@@ -93,6 +92,45 @@ public final class JoinEstimator {
               : left.withRowCount(Math.max(unmatchedCount, left.rowCount() * MIN_ANTI_FRACTION));
       case MARK -> appendMark(left, requireNonNull(join.mark()), leftFraction);
     };
+  }
+
+  /**
+   * Returns the fraction of the {@code pairCount} pairs with equal keys that satisfy {@code
+   * residual}.
+   */
+  private static double estimateResidual(
+      List<Expression> residual, RelationEstimate left, RelationEstimate right, double pairCount) {
+    RelationEstimate pairs = combine(pairCount, left, right);
+    JoinInterval interval = JoinInterval.find(residual, left, right);
+    double intervalFraction =
+        interval == null
+            ? Double.NaN
+            : interval.estimateSelectivity(
+                left, right, left.rowCount() * right.rowCount() / pairCount);
+    return interval == null || Double.isNaN(intervalFraction)
+        ? FilterEstimator.estimateSelectivity(pairs, residual)
+        : intervalFraction
+            * FilterEstimator.estimateSelectivity(
+                pairs,
+                residual.stream()
+                    .filter(conjunct -> !interval.conjuncts().contains(conjunct))
+                    .toList());
+  }
+
+  /**
+   * Returns the number of pairs that a hash join on the equalities among {@code conjuncts} visits.
+   */
+  public static double estimateVisitedPairs(
+      List<Expression> conjuncts, RelationEstimate left, RelationEstimate right) {
+    List<Comparison> keys =
+        conjuncts.stream()
+            .flatMap(conjunct -> Stream.ofNullable(findEquality(conjunct, left, right)))
+            .toList();
+    return estimatePairCount(
+        left,
+        keys.stream().map(key -> findMainColumn(key.left(), left)).toList(),
+        right,
+        keys.stream().map(key -> findMainColumn(key.right(), right)).toList());
   }
 
   /**
@@ -176,6 +214,22 @@ public final class JoinEstimator {
         hasFrequentKeys(probe, probeKeys, build, buildKeys)
             ? Math.log1p(buildCount) / Math.log1p(probeCount)
             : buildCount / probeCount);
+  }
+
+  /**
+   * Returns the fraction of the rows of {@code probe} that a runtime filter passes. If both tables
+   * are stored in the order of their keys, a short period of one excludes the other periods of the
+   * other, however few of their rows {@code probe} has.
+   */
+  public static double estimatePassFraction(
+      RelationEstimate probe, Column probeKey, RelationEstimate build, Column buildKey) {
+    ColumnEstimate probed = probe.getColumn(probeKey);
+    double overlap =
+        probed.isClustered() && probed.blockFraction() > 0
+            ? build.getColumn(buildKey).blockFraction() / probed.blockFraction()
+            : 1;
+    return Math.min(
+        overlap, estimateMatchFraction(probe, List.of(probeKey), build, List.of(buildKey)));
   }
 
   /** Returns whether {@code build} is expected to hold the most frequent keys of {@code probe}. */

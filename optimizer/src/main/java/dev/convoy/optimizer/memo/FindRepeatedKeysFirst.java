@@ -77,7 +77,14 @@ final class FindRepeatedKeysFirst implements ExplorationRule {
           estimate.rowCount() >= MIN_ROW_COUNT
               && estimate.getColumn(key).distinctCount()
                   >= MIN_DISTINCT_FRACTION * estimate.rowCount())) {
-        return List.of(createJoin(join, left, right, right.getOrdinal(key), memo));
+        return List.of(
+            createJoin(
+                join,
+                left,
+                right,
+                right.getOrdinal(key),
+                estimate.getColumn(key).getRepeatedFraction(),
+                memo));
       }
     }
     return List.of();
@@ -107,7 +114,12 @@ final class FindRepeatedKeysFirst implements ExplorationRule {
   }
 
   private static PlanNode createJoin(
-      Join join, FilteredScan left, FilteredScan right, int keyOrdinal, Memo memo) {
+      Join join,
+      FilteredScan left,
+      FilteredScan right,
+      int keyOrdinal,
+      double repeatedFraction,
+      Memo memo) {
     IdAllocator ids = memo.context.ids();
     FilteredScan keys = left.createUnion(right, ids);
     FilteredScan rows = left.createUnion(right, ids);
@@ -133,7 +145,7 @@ final class FindRepeatedKeysFirst implements ExplorationRule {
         estimate ->
             estimate
                 .selectColumns(keyHash.column()::equals)
-                .withRowCount(rowCount / (1 << EXTRA_HASH_BITS)));
+                .withRowCount(rowCount * (repeatedFraction + 1.0 / (1 << EXTRA_HASH_BITS))));
 
     Assignment rowHash = createHash(rows.getColumn(keyOrdinal), bitCount, memo);
     List<Assignment> columns =

@@ -9,7 +9,9 @@ import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.PlanNode;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one search, and its task budget. */
@@ -93,8 +96,7 @@ final class Memo {
 
           case RangeSelfJoin join -> List.of(join.input(), join.input().getInputs().getLast());
           case With with -> {
-            spools.putIfAbsent(with.spoolId(), with);
-            context.properties().registerSpool(with.spoolId(), with.producer());
+            registerSpool(with);
             yield List.of(with.body());
           }
           default -> node.getInputs();
@@ -177,6 +179,11 @@ final class Memo {
         : null;
   }
 
+  void registerSpool(With with) {
+    spools.putIfAbsent(with.spoolId(), with);
+    context.properties().registerSpool(with.spoolId(), with.producer());
+  }
+
   With getSpool(int spoolId) {
     return requireNonNull(
         spools.get(spoolId), () -> "spool " + spoolId + " is read outside its With node");
@@ -210,5 +217,25 @@ final class Memo {
   OptimizedPlan.SearchCounters getCounters() {
     return new OptimizedPlan.SearchCounters(
         groupCount, expressionCount, taskCount, getRemainingTaskCount() <= 0);
+  }
+
+  /** Returns the columns of the group of {@code input}, and {@code added}. */
+  Project appendColumns(PlanNode input, Assignment... added) {
+    return new Project(
+        input,
+        Stream.concat(
+                getEstimate(input).columns().keySet().stream()
+                    .map(column -> new Assignment(column, column)),
+                Stream.of(added))
+            .toList());
+  }
+
+  Assignment createAssignment(String name, Expression value) {
+    return new Assignment(context.ids().createColumn(name, value.type()), value);
+  }
+
+  /** Creates a call that the caller knows not to fail. */
+  Expression createTotalCall(String name, Expression... arguments) {
+    return context.expressions().createTotalCall(name, List.of(arguments));
   }
 }

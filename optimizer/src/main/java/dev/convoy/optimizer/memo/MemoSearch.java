@@ -57,6 +57,11 @@ import java.util.Map;
 public final class MemoSearch {
   private static final List<ExplorationRule> RULES =
       List.of(
+          new RemoveRedundantDistinct(),
+          new SplitDisjunctiveJoin(),
+          new JoinByBuckets(),
+          new JoinByPrefix(),
+          new AggregateByRangeJoin(),
           new PropagateDomain(),
           new SplitOuterJoin(),
           new ExcludeKeysWithNulls(),

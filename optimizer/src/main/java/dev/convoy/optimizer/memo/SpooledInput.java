@@ -45,7 +45,7 @@ final class SpooledInput {
     return NodeExpressions.mapColumns(consumer, this::getCopy).withInputs(List.of(readCopy()));
   }
 
-  PlanNode defineFor(PlanNode body) {
+  With defineFor(PlanNode body) {
     return new With(spoolId, producer, body);
   }
 }

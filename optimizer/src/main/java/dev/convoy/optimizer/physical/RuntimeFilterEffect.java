@@ -52,8 +52,8 @@ record RuntimeFilterEffect(List<Column> buildKeys, double passFraction, double s
     double savedCost = 0;
     for (JoinKey key : keys) {
       double fraction =
-          JoinEstimator.estimateMatchFraction(
-              probe.estimate, List.of(key.left()), build.estimate, List.of(key.right()));
+          JoinEstimator.estimatePassFraction(
+              probe.estimate, key.left(), build.estimate, key.right());
       // Containment may be wrong about a filtered small table, whose filter costs little.
       boolean mayGain =
           fraction <= MAX_PASS_FRACTION

@@ -9,20 +9,25 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -214,12 +219,51 @@ final class CommonRange {
 
   private PlanNode joinLimits(PlanNode right, Expression condition, List<AggregateCall> limits) {
     PlanCopier.Copy aggregate =
-        PlanCopier.copy(Plans.createAggregate(left, List.of(), List.copyOf(limits)), context.ids);
+        PlanCopier.copy(
+            Plans.createAggregate(
+                findBoundSource(
+                    left,
+                    Predicates.getColumns(
+                        limits.stream().map(limit -> limit.arguments().getFirst()).toList())),
+                List.of(),
+                List.copyOf(limits)),
+            context.ids);
     return new Join(
         JoinKind.SEMI,
         right,
         aggregate.plan(),
         Expressions.substitute(condition, aggregate.columns()),
         null);
+  }
+
+  /**
+   * Returns a cheaper plan with at least the values of {@code columns} in {@code node}: it skips
+   * the steps that build and join domains.
+   */
+  private PlanNode findBoundSource(PlanNode node, Set<Column> columns) {
+    return switch (node) {
+      case Project project when !PlanProperties.canNodeFail(project) -> {
+        Project needed =
+            new Project(
+                project.input(),
+                project.assignments().stream()
+                    .filter(item -> columns.contains(item.column()))
+                    .toList());
+        PlanNode input = findBoundSource(project.input(), NodeExpressions.getReadColumns(needed));
+        yield Plans.isSameNode(input, project.input())
+            ? node
+            : Plans.replaceFirstInput(needed, input);
+      }
+      case Aggregate aggregate
+          when aggregate.aggregates().isEmpty()
+              && columns.stream().allMatch(column -> column.type().isEqualityIdentity()) ->
+          aggregate.input();
+      case Join join
+          when join.kind() == JoinKind.INNER
+              && join.right() instanceof Aggregate
+              && context.properties.getOutputColumns(join.left()).containsAll(columns) ->
+          findBoundSource(join.left(), columns);
+      default -> node;
+    };
   }
 }

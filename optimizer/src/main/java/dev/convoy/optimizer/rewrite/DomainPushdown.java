@@ -53,7 +53,13 @@ final class DomainPushdown {
   private final Domain domain;
   private final RangeJoins rangeJoins;
 
-  DomainPushdown(RewriteContext context, Domain domain) {
+  /**
+   * Whether range joins read the inner rows of all keys, and also replace a range under GROUP BY.
+   */
+  private final boolean joinsAllKeys;
+
+  DomainPushdown(RewriteContext context, Domain domain, boolean joinsAllKeys) {
+    this.joinsAllKeys = joinsAllKeys;
     this.context = context;
     this.properties = context.properties;
     this.domain = domain;
@@ -187,6 +193,11 @@ final class DomainPushdown {
   }
 
   private Domain.Bound pushIntoAggregate(Aggregate aggregate) {
+    GroupedRanges grouped =
+        joinsAllKeys ? GroupedRanges.find(aggregate, context).orElse(null) : null;
+    if (grouped != null) {
+      return joinByRange(grouped.range(), grouped::createJoin);
+    }
     if (!aggregate.keys().isEmpty()) {
       return pushIntoFirstInput(
           aggregate,
@@ -238,7 +249,10 @@ final class DomainPushdown {
     return new Domain.Bound(
         joiner.apply(
             instance.plan(),
-            domain.reduceInner(range).substitute(domain.getReplacements(instance.bindings()))),
+            (joinsAllKeys
+                    ? range.withInner(domain.suppressUnreachedErrors(range.inner()))
+                    : domain.reduceInner(range))
+                .substitute(domain.getReplacements(instance.bindings()))),
         instance.bindings());
   }
 

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class ExpressionSimplifier {
   private Expression equateNullWithFalse(Expression predicate) {
     return switch (predicate) {
       case Constant constant -> constant.value() == null ? Constant.FALSE : constant;
+      case Or or when findNullSafeEquality(or) instanceof Comparison equality -> equality;
       case And _, Or _ ->
           simplifyNode(
               predicate.withOperands(
@@ -72,6 +74,34 @@ final class ExpressionSimplifier {
           equateNullWithFalse(operands.getFirst());
       default -> predicate;
     };
+  }
+
+  /**
+   * Returns {@code a IS NOT DISTINCT FROM b} if {@code or} is {@code a = b OR (a IS NULL AND b IS
+   * NULL)}, else null.
+   */
+  private static @Nullable Expression findNullSafeEquality(Or or) {
+    for (List<Expression> operands : List.of(or.operands(), or.operands().reversed())) {
+      if (operands.size() == 2
+          && operands.getFirst() instanceof Comparison equality
+          && equality.operator() == ComparisonOperator.EQUAL
+          && operands.getLast() instanceof And(List<Expression> tests)
+          && tests.size() == 2
+          && !Expressions.isVolatile(equality)
+          && Stream.of(tests, tests.reversed())
+              .anyMatch(
+                  pair ->
+                      testsNull(pair.getFirst(), equality.left())
+                          && testsNull(pair.getLast(), equality.right()))) {
+        return new Comparison(ComparisonOperator.NOT_DISTINCT, equality.left(), equality.right());
+      }
+    }
+    return null;
+  }
+
+  private static boolean testsNull(Expression test, Expression value) {
+    return test.equals(new IsNull(value))
+        || (value instanceof Cast cast && testsNull(test, cast.operand()));
   }
 
   private Expression simplifyNode(Expression node) {

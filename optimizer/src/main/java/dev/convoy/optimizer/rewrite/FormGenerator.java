@@ -45,17 +45,38 @@ final class FormGenerator {
         .map(this::createLiftedForms)
         .or(this::createRangeGroupJoinForms)
         .or(this::createAsOfJoinForms)
-        .orElseGet(() -> List.of(createDomainForm()));
+        .orElseGet(
+            () ->
+                Plans.containsMatch(
+                        apply.right(),
+                        node ->
+                            node instanceof Aggregate aggregate
+                                && GroupedRanges.find(aggregate, context).isPresent())
+                    ? List.of(createDomainForm(), createDomainForm(true))
+                    : List.of(createDomainForm()));
+  }
+
+  /**
+   * Returns the forms of an aggregate over a range of dates, whose Apply has a condition on the
+   * result.
+   */
+  List<Form> generateThresholdForms() {
+    return List.of(generateFilteredForms().getFirst(), createDomainForm(), createDomainForm(true));
+  }
+
+  /** Returns the forms that test the condition on each outer row with its result. */
+  private List<Form> generateFilteredForms() {
+    Apply scalar =
+        new Apply(apply.kind(), outerRows, apply.right(), Constant.TRUE, null, apply.guard());
+    return new FormGenerator(context, scalar, outerRows)
+        .generateForms().stream()
+            .map(form -> new Form(form.strategies(), new Filter(form.plan(), apply.condition())))
+            .toList();
   }
 
   /** Returns the forms of a range aggregate whose condition is that of {@code average}. */
   List<Form> generateForms(BoundedAverage average) {
-    Apply scalar =
-        new Apply(apply.kind(), outerRows, apply.right(), Constant.TRUE, null, apply.guard());
-    List<Form> forms = new ArrayList<>();
-    for (Form form : new FormGenerator(context, scalar, outerRows).generateForms()) {
-      forms.add(new Form(form.strategies(), new Filter(form.plan(), apply.condition())));
-    }
+    List<Form> forms = new ArrayList<>(generateFilteredForms());
     new RangeJoins(context)
         .findForAggregate((Aggregate) apply.right(), apply.guard())
         .filter(range -> !properties.canFail(range.inner()))
@@ -224,6 +245,11 @@ final class FormGenerator {
   }
 
   private Form createDomainForm() {
+    return createDomainForm(false);
+  }
+
+  /** If {@code joinsAllKeys}, the bindings meet the inner rows of a range only in a range join. */
+  private Form createDomainForm(boolean joinsAllKeys) {
     boolean hasNestedSubquery = Plans.containsMatch(apply.right(), Apply.class::isInstance);
     CorrelationLifter.Lifted lifted =
         CorrelationLifter.liftInequalities(
@@ -257,11 +283,11 @@ final class FormGenerator {
             Correlation.classify(conjuncts, properties.getOutputColumns(right)).outerConjuncts());
     Domain domain =
         Domain.createForBindings(outerRows, guard, properties.getFreeColumns(right), context);
-    Domain.Bound inner = new DomainPushdown(context, domain).push(right);
+    Domain.Bound inner = new DomainPushdown(context, domain, joinsAllKeys).push(right);
     conjuncts.addAll(0, domain.createMatch(domain.getExpressions(), inner.bindings()));
 
     return new Form(
-        Form.DOMAIN,
+        joinsAllKeys ? List.of("domain_range_join") : Form.DOMAIN,
         createJoin(
             inner.plan(),
             Correlation.classify(conjuncts, properties.getOutputColumns(inner.plan()))

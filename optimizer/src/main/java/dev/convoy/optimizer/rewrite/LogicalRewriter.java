@@ -8,6 +8,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns a bound plan into a normalized plan without Apply, in which each subquery is a Choice of
@@ -33,6 +34,7 @@ public final class LogicalRewriter {
     if (!Plans.isSameNode(late, plan)) {
       plan = ColumnPruning.pruneColumns(late, required, context);
     }
+    plan = rewriteLookups(plan, required, context);
     if (Plans.containsMatch(plan, Apply.class::isInstance)) {
       plan = normalize(new SubqueryNormalizer(context).rewrite(plan), required, context);
       plan = new PerKeyEvaluation(context).moveExpressions(plan);
@@ -41,6 +43,31 @@ public final class LogicalRewriter {
     return plan.getOutputColumns().equals(boundPlan.getOutputColumns())
         ? plan
         : new Project(plan, results);
+  }
+
+  /**
+   * Rewrites the lookups that would compare all pairs of rows into forms that have keys or ranges.
+   */
+  private static PlanNode rewriteLookups(
+      PlanNode original, List<Column> required, RewriteContext context) {
+    SubqueryPlacement placement = new SubqueryPlacement(context);
+    ExtremeRows extremes = new ExtremeRows(context);
+    UnaryOperator<PlanNode> placeSubquery =
+        node -> {
+          PlanNode equivalent = extremes.findEquivalent(node).orElse(node);
+          PlanNode placed = placement.rewrite(equivalent);
+          return Plans.isSameNode(placed, equivalent) ? node : placed;
+        };
+    PlanNode plan = original;
+    for (UnaryOperator<PlanNode> rule :
+        List.<UnaryOperator<PlanNode>>of(
+            new DistanceBounds(context)::rewrite,
+            placeSubquery,
+            node -> new FirstOfBranches(context).rewrite(new NearestRows(context).rewrite(node)))) {
+      PlanNode rewritten = Plans.rewriteBottomUp(plan, rule);
+      plan = Plans.isSameNode(rewritten, plan) ? plan : normalize(rewritten, required, context);
+    }
+    return plan;
   }
 
   private static PlanNode normalize(PlanNode plan, List<Column> required, RewriteContext context) {

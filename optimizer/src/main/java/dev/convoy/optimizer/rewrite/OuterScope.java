@@ -87,7 +87,7 @@ record OuterScope(Map<Column, Expression> replacements, Map<Column, ValueRange> 
    * Returns whether any value equal to one of {@code type} can stand for it. A wide numeric
    * compares with all scales.
    */
-  private static boolean isInterchangeable(SqlType type) {
+  static boolean isInterchangeable(SqlType type) {
     return type.isEqualityIdentity()
         && type.getPhysicalType() != PhysicalType.NUMERIC
         && type.elementType() == null;

@@ -16,6 +16,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.TypeCoercion;
@@ -92,19 +93,26 @@ final class PerKeyEvaluation {
   }
 
   private static boolean isGrouped(PlanNode node) {
-    return node instanceof Project project
-        ? isGrouped(project.input())
-        : node instanceof Aggregate aggregate && !aggregate.keys().isEmpty();
+    return switch (node) {
+      case Project _, RangeGroupJoin _ -> isGrouped(node.getInputs().getFirst());
+      case Aggregate aggregate -> !aggregate.keys().isEmpty();
+      default -> false;
+    };
   }
 
   /**
    * Rewrites {@code CAST(x AS numeric) > v} in a join with grouped rows as {@code x > floor(v)},
    * rounded to the scale of x once per key, so that each outer row compares two longs.
    */
-  PlanNode narrowComparisons(Join join) {
-    if (!isGrouped(join.right())) {
-      return join;
+  PlanNode narrowComparisons(Join original) {
+    if (!isGrouped(original.right())) {
+      return original;
     }
+    Projection perKey = context.createProjection(original.right());
+    Join join =
+        (Join)
+            extractExpressions(original, original.right(), perKey)
+                .withInputs(List.of(original.left(), perKey.build()));
     Projection right = context.createProjection(join.right());
     List<Expression> conjuncts =
         Expressions.getConjuncts(join.condition()).stream()

@@ -15,6 +15,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -199,5 +200,14 @@ final class Plans {
 
   static boolean isScan(PlanNode node, int spoolId) {
     return node instanceof SpoolScan scan && scan.spoolId() == spoolId;
+  }
+
+  /** Maps each column of {@code union} to its source in one branch. */
+  static Map<Column, Column> getBranchColumns(UnionAll union, int branchIndex) {
+    Map<Column, Column> sources = new HashMap<>();
+    for (int index = 0; index < union.columns().size(); index++) {
+      sources.put(union.columns().get(index), union.inputColumns().get(branchIndex).get(index));
+    }
+    return sources;
   }
 }

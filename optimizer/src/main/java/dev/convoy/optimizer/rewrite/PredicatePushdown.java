@@ -266,10 +266,7 @@ final class PredicatePushdown {
             conjuncts.stream().filter(conjunct -> canMoveBelow(conjunct, union)).toList());
     List<PlanNode> inputs = new ArrayList<>();
     for (int branch = 0; branch < union.inputs().size(); branch++) {
-      Map<Column, Column> sources = new HashMap<>();
-      for (int index = 0; index < union.columns().size(); index++) {
-        sources.put(union.columns().get(index), union.inputColumns().get(branch).get(index));
-      }
+      Map<Column, Column> sources = Plans.getBranchColumns(union, branch);
       inputs.add(
           push(
               union.inputs().get(branch),

@@ -456,7 +456,7 @@ final class RangeAnalysis {
     return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
   }
 
-  private static boolean isExactNumber(SqlType type) {
+  static boolean isExactNumber(SqlType type) {
     return type.isInteger() || type.kind() == TypeKind.NUMERIC;
   }
 }

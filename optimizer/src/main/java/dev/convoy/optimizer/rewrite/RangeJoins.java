@@ -368,7 +368,7 @@ final class RangeJoins {
             .toList());
   }
 
-  private PlanNode selectReachableRows(Inputs inputs) {
+  PlanNode selectReachableRows(Inputs inputs) {
     return findCommonRange(inputs)
         .map(common -> common.selectReachableRows(inputs.right()))
         .orElse(inputs.right());

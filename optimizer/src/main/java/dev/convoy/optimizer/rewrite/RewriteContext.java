@@ -1,7 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.evaluation.ExpressionFactory;
-import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -12,7 +11,6 @@ import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.types.function.FunctionSignature;
 import java.util.Arrays;
 import java.util.List;
 
@@ -45,11 +43,7 @@ final class RewriteContext {
 
   /** Creates a call that the caller knows not to fail on the values that reach it. */
   Expression createTotalCall(String name, Expression... arguments) {
-    Expression expression = createCall(name, arguments);
-    if (!(expression instanceof Call(FunctionSignature function, List<Expression> operands))) {
-      return expression;
-    }
-    return new Call(function.withoutFailure(), operands);
+    return factory.createTotalCall(name, List.of(arguments));
   }
 
   AggregateCall createAggregate(String name, Column... arguments) {

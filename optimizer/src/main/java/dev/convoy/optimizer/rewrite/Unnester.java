@@ -87,7 +87,11 @@ final class Unnester {
         : Plans.mapInputs(node, input -> unnest(input, inputColumns, mode));
   }
 
-  /** Makes a conjunct a part of every form if it is the only reader of a {@link BoundedAverage}. */
+  /**
+   * Makes the only reader of a range aggregate a part of every form: a {@link BoundedAverage}
+   * decides it without the aggregate, and a form with few bindings computes its threshold once for
+   * each.
+   */
   private Optional<PlanNode> unnestWithCondition(
       Apply apply, List<Expression> conjuncts, Set<Column> required, Mode mode) {
     List<Expression> readers =
@@ -108,19 +112,18 @@ final class Unnester {
     Apply filtering =
         new Apply(
             JoinKind.INNER, apply.left(), apply.right(), readers.getFirst(), null, Constant.TRUE);
-    return BoundedAverage.find(readers.getFirst(), aggregate, context)
-        .filter(
-            _ ->
-                new RangeJoins(context)
-                    .findForAggregate(aggregate, Constant.TRUE)
-                    .filter(range -> !range.hasCoarsePosition())
-                    .isPresent())
+    return new RangeJoins(context)
+        .findForAggregate(aggregate, Constant.TRUE)
+        .filter(_ -> Predicates.isPure(filtering.condition()))
+        .<Function<FormGenerator, List<Form>>>flatMap(
+            range ->
+                range.hasCoarsePosition()
+                    ? Optional.of(FormGenerator::generateThresholdForms)
+                    : BoundedAverage.find(filtering.condition(), aggregate, context)
+                        .map(average -> generator -> generator.generateForms(average)))
         .map(
-            average ->
-                Plans.createFilter(
-                    unnestApply(
-                        filtering, columns, mode, generator -> generator.generateForms(average)),
-                    others));
+            listForms ->
+                Plans.createFilter(unnestApply(filtering, columns, mode, listForms), others));
   }
 
   private PlanNode unnestApply(

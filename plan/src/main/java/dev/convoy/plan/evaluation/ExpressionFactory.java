@@ -69,6 +69,17 @@ public final class ExpressionFactory {
     return ConstantEvaluator.foldNode(new Call(signature, converted), context);
   }
 
+  /**
+   * As {@link #createCall}, for a call that the caller knows not to fail on the values that reach
+   * it.
+   */
+  public Expression createTotalCall(String name, List<Expression> arguments) {
+    Expression expression = createCall(name, arguments);
+    return expression instanceof Call call
+        ? new Call(call.function().withoutFailure(), call.arguments())
+        : expression;
+  }
+
   /** Compares two operands in their comparison type. Raises 42883. */
   public Expression createComparison(
       ComparisonOperator operator, Expression left, Expression right) {

@@ -1,0 +1,120 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.NodeExpressions;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.TypeCoercion;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns a constant limit of the {@link Distance} between an inner value p and an outer value s into
+ * bounds of p: {@code abs(p - s) <= c} becomes {@code p >= s - c AND p <= s + c}. Like an index,
+ * the resulting range join does not compute the difference of distant rows, and so does not raise
+ * its overflow.
+ */
+final class DistanceBounds {
+  /** Seconds up to this are exact as a double with microseconds. */
+  private static final BigDecimal MAX_LIMIT = BigDecimal.valueOf(1_000_000_000);
+
+  private static final int MICROSECOND_SCALE = 6;
+
+  private final RewriteContext context;
+
+  DistanceBounds(RewriteContext context) {
+    this.context = context;
+  }
+
+  PlanNode rewrite(PlanNode node) {
+    if (!(node instanceof Join || node instanceof Filter)) {
+      return node;
+    }
+    Set<Column> innerColumns = context.properties.getOutputColumns(node.getInputs().getLast());
+    PlanNode bounded =
+        NodeExpressions.mapExpressions(
+            node,
+            expression ->
+                Expressions.rewrite(expression, part -> convertComparison(part, innerColumns)));
+    return NodeExpressions.getExpressions(bounded).equals(NodeExpressions.getExpressions(node))
+        ? node
+        : bounded;
+  }
+
+  private Expression convertComparison(Expression expression, Set<Column> innerColumns) {
+    if (!(expression
+            instanceof
+            Comparison(ComparisonOperator operator, Expression value, Constant(_, Number number)))
+        || !Double.isFinite(number.doubleValue())) {
+      return expression;
+    }
+    Distance distance =
+        Distance.find(
+            value instanceof Cast cast
+                    && !cast.isExplicit()
+                    && cast.type().kind() == TypeKind.NUMERIC
+                ? cast.operand()
+                : value);
+    List<Expression> operands = distance == null ? null : distance.divideOperands(innerColumns);
+    BigDecimal limit = new BigDecimal(number.toString()).stripTrailingZeros();
+    if (distance == null
+        || operands == null
+        || limit.abs().compareTo(MAX_LIMIT) > 0
+        || limit.scale() > MICROSECOND_SCALE
+        || !(operator.isUpperBound() || (operator.isLowerBound() && !distance.isAbsolute()))) {
+      return expression;
+    }
+    Expression forward = createBound(distance, operands, operator, limit);
+    Expression backward = createBound(distance, operands, operator.commute(), limit.negate());
+    if (distance.isAbsolute()) {
+      return new And(List.of(backward, forward));
+    }
+    return operands.getFirst().equals(distance.getMinuend()) ? forward : backward;
+  }
+
+  /** Returns {@code inner - outer operator limit} as a bound of the inner operand. */
+  private Expression createBound(
+      Distance distance, List<Expression> operands, ComparisonOperator operator, BigDecimal limit) {
+    Expression inner = operands.getFirst();
+    Expression outer = operands.getLast();
+    BigDecimal exact = limit.setScale(Math.max(0, limit.scale()));
+    Constant amount =
+        exact.scale() == 0
+            ? Predicates.createBigint(exact.longValueExact())
+            : new Constant(TypeCoercion.getNumericType(exact), exact);
+    if (RangeCorrelation.isTime(inner)) {
+      // The simplifier separates a difference of times.
+      return context.factory.createComparison(
+          operator,
+          context.createCall("-", inner, outer),
+          distance.isInSeconds()
+              ? new Constant(
+                  SqlType.INTERVAL,
+                  new Interval(0, 0, limit.movePointRight(MICROSECOND_SCALE).longValueExact()))
+              : amount);
+    }
+    // The sum is computed in a type in which it cannot overflow.
+    Expression widened =
+        outer.type().isInteger()
+            ? context.factory.coerce(
+                outer,
+                outer.type().kind() == TypeKind.BIGINT ? SqlType.NUMERIC : SqlType.BIGINT,
+                CoercionContext.IMPLICIT)
+            : outer;
+    return context.factory.createComparison(
+        operator, inner, context.createTotalCall("+", widened, amount));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Evaluates a scalar subquery on one input of a join if its result is a key for the other input:
+ *
+ * <pre>
+ * Filter[r.t = m](Apply(Join[l.k = r.k](L, R), m := S(l, r.k))) = Filter[r.t = m](Join[l.k = r.k](Apply(L, m := S(l, l.k)), R))
+ * </pre>
+ *
+ * L may also be the outer rows of an enclosing subquery over R. Requires that S cannot fail,
+ * because it is now evaluated for rows of L without a match.
+ */
+final class SubqueryPlacement {
+  private final RewriteContext context;
+  private final PlanProperties properties;
+  private final Set<PlanNode> detachedSubqueries =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  SubqueryPlacement(RewriteContext context) {
+    this.context = context;
+    this.properties = context.properties;
+  }
+
+  PlanNode rewrite(PlanNode node) {
+    return switch (node) {
+      case Filter(Apply apply, Expression predicate) ->
+          findPlacement(apply, predicate)
+              .<PlanNode>map(input -> new Filter(input, predicate))
+              .orElse(node);
+      case Apply apply -> findPlacement(apply, Constant.TRUE).orElseGet(() -> hoistKeys(apply));
+      default -> node;
+    };
+  }
+
+  /** Moves the nested subqueries that no longer read the rows of their own level. */
+  private PlanNode hoistKeys(Apply apply) {
+    return Plans.containsMatch(apply.right(), detachedSubqueries::remove)
+        ? new SubqueryHoisting(context).hoistNested(apply)
+        : apply;
+  }
+
+  private Optional<PlanNode> findPlacement(Apply apply, Expression predicate) {
+    PlanNode subquery = apply.right();
+    if ((apply.kind() != JoinKind.INNER && Plans.findScalarAggregate(apply) == null)
+        || !apply.guard().equals(Constant.TRUE)
+        || !properties.isCorrelated(subquery)
+        || !properties.isUnique(subquery, Set.of())
+        || properties.canFail(subquery)
+        || properties.isVolatile(apply)) {
+      return Optional.empty();
+    }
+    for (Comparison key :
+        Correlation.classify(
+                Expressions.getConjuncts(new And(List.of(apply.condition(), predicate))),
+                properties.getOutputColumns(subquery))
+            .equalities()) {
+      Optional<PlanNode> placed =
+          context.readsOutput(key.right(), apply.left())
+              ? placeSubquery(apply.left(), subquery, key.right())
+              : Optional.empty();
+      if (key.operator() == ComparisonOperator.EQUAL
+          && key.left() instanceof Column
+          && placed.isPresent()) {
+        // The equality rejects the rows for which the subquery, now a left join, has no row.
+        return placed.map(plan -> Plans.createFilter(plan, List.of(apply.condition())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns {@code node} with the columns of {@code subquery}, evaluated before the join with the
+   * rows that supply {@code key}.
+   */
+  private Optional<PlanNode> placeSubquery(PlanNode node, PlanNode subquery, Expression key) {
+    if (node instanceof Join join && join.kind() == JoinKind.INNER) {
+      for (int keySide = 0; keySide < 2; keySide++) {
+        PlanNode keyed = join.getInputs().get(keySide);
+        PlanNode other = join.getInputs().get(1 - keySide);
+        if (context.isComputable(key, keyed)) {
+          return detachSubquery(subquery, keyed, join.condition())
+              .map(detached -> join.withInputs(List.of(createApply(other, detached), keyed)))
+              .or(
+                  () ->
+                      readsOutput(subquery, other)
+                          ? Optional.empty()
+                          : placeSubquery(keyed, subquery, key)
+                              .map(input -> join.withInputs(List.of(other, input))));
+        }
+      }
+    }
+    if (node instanceof Filter filter
+        && !properties.isCorrelated(filter.input())
+        && !properties.getOutputColumns(node).containsAll(properties.getFreeColumns(subquery))) {
+      return detachSubquery(subquery, filter.input(), filter.predicate())
+          .map(
+              detached -> {
+                detachedSubqueries.add(detached);
+                return createApply(node, detached);
+              });
+    }
+    boolean passesRows =
+        node instanceof Filter
+            || node instanceof Apply
+            || (node instanceof Join join && join.kind() != JoinKind.FULL);
+    return passesRows
+            && context.isComputable(key, node.getInputs().getFirst())
+            && properties.getFreeColumns(subquery).stream()
+                .noneMatch(column -> context.isAppendedBy(column, node))
+        ? placeSubquery(node.getInputs().getFirst(), subquery, key)
+            .map(input -> Plans.replaceFirstInput(node, input))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns {@code subquery} with each column of {@code rows} replaced by the column to which
+   * {@code condition} equates it. Empty if one remains, or if {@code condition} already selects at
+   * most one row.
+   */
+  private Optional<PlanNode> detachSubquery(
+      PlanNode subquery, PlanNode rows, Expression condition) {
+    Map<Column, Column> replacements = new HashMap<>();
+    for (Comparison equality :
+        Correlation.classify(Expressions.getConjuncts(condition), properties.getOutputColumns(rows))
+            .equalities()) {
+      if (equality instanceof Comparison(_, Column own, Column other)
+          && own.type().equals(other.type())
+          && OuterScope.isInterchangeable(own.type())) {
+        replacements.put(own, other);
+      }
+    }
+    return Optional.of(Plans.substitute(subquery, replacements))
+        .filter(
+            detached ->
+                !readsOutput(detached, rows) && !properties.hasAtMostOneMatch(rows, condition));
+  }
+
+  private boolean readsOutput(PlanNode subquery, PlanNode rows) {
+    return !Collections.disjoint(
+        properties.getFreeColumns(subquery), properties.getOutputColumns(rows));
+  }
+
+  private static PlanNode createApply(PlanNode rows, PlanNode subquery) {
+    return new Apply(JoinKind.LEFT, rows, subquery, Constant.TRUE, null, Constant.TRUE);
+  }
+}
