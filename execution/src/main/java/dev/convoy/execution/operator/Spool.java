@@ -29,7 +29,7 @@ public final class Spool {
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
       rowCount += batch.getRowCount();
       if (overflow == null) {
-        Batch copy = batch.copyEncoded();
+        Batch copy = batch.toImmutable();
         byteCount += copy.getRetainedBytes();
         if (query.getReservedBytes() < query.getMemoryLimitBytes() / 2
             && reservation.tryResize(byteCount)) {

@@ -33,7 +33,7 @@ final class RowBuffer {
 
   /** Adds a copy of {@code batch}. */
   void addBatch(Batch batch) {
-    Batch copy = batch.copyEncoded();
+    Batch copy = batch.toImmutable();
     batches.add(copy);
     rowCount = Math.addExact(rowCount, copy.getRowCount());
     // An encoded column may become flat.
