@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,39 @@ class IndexQueryTest {
       writer.execute("UPDATE growing SET id = -id WHERE k = 7");
       compareAnswers(reader);
       writer.execute("DROP TABLE growing");
+    }
+  }
+
+  @Test
+  void suggestsAnIndexForTheQueriesOfAnotherNode() throws SQLException {
+    String sql =
+        "SELECT count(*) FROM advised s WHERE amount > ? * (SELECT avg(amount) FROM advised WHERE k = s.k)";
+    String suggestions = " FROM convoy.index_suggestions WHERE table_name = 'advised'";
+    try (Connection analyst = TestCluster.getShared().connect(1);
+        PreparedStatement query = analyst.prepareStatement(sql);
+        SqlClient administrator = new SqlClient(TestCluster.getShared().connect(2))) {
+      administrator.execute(
+          "CREATE TABLE advised AS SELECT n AS id, n % 50000 AS k, n % 97 AS amount, 0 AS unused FROM generate_series(1, 500000) n");
+      administrator.execute("ANALYZE advised");
+      for (int factor = 1; factor <= 3; factor++) {
+        query.setInt(1, factor);
+        query.execute();
+      }
+      new SqlClient(analyst).queryRows("TABLE convoy.last_query");
+      assertThat(
+              administrator.queryRows(
+                  "SELECT query_count"
+                      + suggestions
+                      + " AND estimated_saving_ms <= duration_ms AND estimated_bytes BETWEEN 1e6 AND 1e7"))
+          .containsExactly("3");
+      String definition = administrator.queryRows("SELECT definition" + suggestions).getFirst();
+      assertThat(definition).endsWith("(\"k\") INCLUDE (\"amount\")");
+      administrator.execute(definition);
+      assertThat(administrator.queryRows("EXPLAIN " + sql.replace('?', '2')).toString())
+          .contains("advised_by_k");
+      assertThat(administrator.queryRows("SELECT definition" + suggestions)).isEmpty();
+      administrator.execute("DROP TABLE advised");
+      assertThat(administrator.queryRows("SELECT definition" + suggestions)).isEmpty();
     }
   }
 

@@ -2,11 +2,15 @@ package dev.convoy.server.activity;
 
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -22,6 +26,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatementTrace {
   private static final int MAX_SQL_LENGTH = 8192;
+  private static final int MAX_PARAMETER_COUNT = 32;
+  private static final int MAX_PARAMETER_LENGTH = 64;
   private static final int MAX_MESSAGE_LENGTH = 1000;
   private static final int FIXED_BYTES = 1000;
 
@@ -40,6 +46,7 @@ public final class StatementTrace {
   private volatile SqlState state = SqlState.SUCCESSFUL_COMPLETION;
   private volatile String errorMessage = "";
   private volatile @Nullable OptimizedPlan plan;
+  private volatile @Nullable List<Constant> parameters;
   private volatile PlanSummary planSummary = PlanSummary.EMPTY;
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
@@ -71,6 +78,30 @@ public final class StatementTrace {
 
   public void setRowCount(long rowCount) {
     this.rowCount = rowCount;
+  }
+
+  /**
+   * Returns the parameters with which the statement was bound, or null if they were too large to
+   * retain.
+   */
+  @Nullable List<Constant> getParameters() {
+    return parameters;
+  }
+
+  public void setParameters(List<Constant> values) {
+    boolean isSmall =
+        values.size() <= MAX_PARAMETER_COUNT
+            && values.stream().allMatch(value -> isSmall(value.value()));
+    parameters = isSmall ? values : null;
+  }
+
+  private static boolean isSmall(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length() <= MAX_PARAMETER_LENGTH;
+      case BigDecimal number -> number.precision() <= MAX_PARAMETER_LENGTH;
+      case null -> true;
+      default -> value instanceof Number || value instanceof Boolean || value instanceof Interval;
+    };
   }
 
   public long getPlanningNanos() {

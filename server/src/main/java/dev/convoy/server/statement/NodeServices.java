@@ -10,6 +10,7 @@ import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
+import dev.convoy.server.activity.Workload;
 import dev.convoy.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
@@ -20,6 +21,7 @@ public record NodeServices(
     NodeResources resources,
     QueryCoordinator coordinator,
     ClusterQueryLog queryLog,
+    Workload workload,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     QueryResources sessionMemory)
@@ -44,6 +46,7 @@ public record NodeServices(
         resources,
         coordinator,
         new ClusterQueryLog(transport, queryLog),
+        new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)));

@@ -156,7 +156,7 @@ public record QueryRunner(StatementContext context) {
         : new FalsifiedCatalog(context.getCatalog(), distinctCount);
   }
 
-  private OptimizerSettings createOptimizerSettings() {
+  OptimizerSettings createOptimizerSettings() {
     Snapshot snapshot = context.snapshot();
     int shardCount = snapshot.getShardCount();
     Set<Integer> nodeIds = new HashSet<>();

@@ -43,7 +43,9 @@ public record StatementContext(
         node.sessions(),
         session,
         trace,
-        settings);
+        settings,
+        node.workload(),
+        new QueryRunner(this)::createOptimizerSettings);
   }
 
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
@@ -53,6 +55,7 @@ public record StatementContext(
         new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
             .bind(statement, parameters, checker);
     checker.checkChanges(bound);
+    trace.setParameters(parameters);
     trace.setPlanningNanos(System.nanoTime() - startNanos);
     return bound;
   }

@@ -29,6 +29,7 @@ final class ConvoyTables {
     return List.of(
         createNodeTable(),
         StorageTables.createIndexTable(),
+        IndexSuggestions.createTable(),
         StorageTables.createSizeTable(),
         new VirtualTable<>(SCHEMA, "temporary_tables", ConvoyTables::listTemporaryTables)
             .addColumn("node_id", INTEGER, table -> TemporarySchema.getNodeId(table.schema()))

@@ -2,15 +2,18 @@ package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.server.activity.Workload;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Settings;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the system tables and functions of one statement are computed from. */
@@ -23,7 +26,9 @@ public record SystemContext(
     SessionRegistry sessions,
     SessionActivity session,
     StatementTrace trace,
-    Settings settings) {
+    Settings settings,
+    Workload workload,
+    Supplier<OptimizerSettings> optimizerSettings) {
   public static final String DATABASE_NAME = Securable.DATABASE.name();
 
   Catalog getCatalog() {

@@ -15,11 +15,15 @@ public final class Batch {
   public static final int MAX_ROW_COUNT = 2048;
 
   private final Vector[] vectors;
-  private final int rowCount; private final boolean isImmutable;
+  private final int rowCount;
+  private final boolean isImmutable;
 
-  public Batch(int rowCount, Vector... vectors) { this(rowCount, vectors, false); }
+  public Batch(int rowCount, Vector... vectors) {
+    this(rowCount, vectors, false);
+  }
 
-private Batch(int rowCount, Vector[] vectors, boolean isImmutable) { this.isImmutable = isImmutable;
+  private Batch(int rowCount, Vector[] vectors, boolean isImmutable) {
+    this.isImmutable = isImmutable;
     this.vectors = vectors;
     this.rowCount = rowCount;
   }
@@ -49,10 +53,15 @@ private Batch(int rowCount, Vector[] vectors, boolean isImmutable) { this.isImmu
   public Batch selectColumns(int[] columnIndexes) {
     Vector[] selected = new Vector[columnIndexes.length];
     Arrays.setAll(selected, i -> vectors[columnIndexes[i]]);
-    return new Batch(rowCount, selected, isImmutable); }
+    return new Batch(rowCount, selected, isImmutable);
+  }
 
-/** Returns these rows in vectors that nobody modifies: this batch if it is such a copy already. */
-public Batch toImmutable() { return isImmutable ? this : new Batch(rowCount, copyEncoded().vectors, true); }
+  /**
+   * Returns these rows in vectors that nobody modifies: this batch if it is such a copy already.
+   */
+  public Batch toImmutable() {
+    return isImmutable ? this : new Batch(rowCount, copyEncoded().vectors, true);
+  }
 
   public List<SqlType> getTypes() {
     return Arrays.stream(vectors).map(Vector::getType).toList();

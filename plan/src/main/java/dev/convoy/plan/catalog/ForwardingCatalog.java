@@ -1,0 +1,39 @@
+package dev.convoy.plan.catalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/** A catalog that answers as another one does, except where it overrides a method. */
+public interface ForwardingCatalog extends Catalog {
+  Catalog catalog();
+
+  @Override
+  default Optional<TableDescriptor> findTable(String schema, String name) {
+    return catalog().findTable(schema, name);
+  }
+
+  @Override
+  default Optional<ViewDescriptor> findView(String schema, String name) {
+    return catalog().findView(schema, name);
+  }
+
+  @Override
+  default List<TableDescriptor> getTables() {
+    return catalog().getTables();
+  }
+
+  @Override
+  default List<ViewDescriptor> getViews() {
+    return catalog().getViews();
+  }
+
+  @Override
+  default List<IndexDescriptor> getIndexes(long tableId) {
+    return catalog().getIndexes(tableId);
+  }
+
+  @Override
+  default TableStatistics getStatistics(long tableId) {
+    return catalog().getStatistics(tableId);
+  }
+}
