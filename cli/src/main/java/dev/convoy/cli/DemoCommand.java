@@ -55,7 +55,9 @@ final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--directory",
       description = "The directory of the cluster. Its freight tables are replaced.")
-  private Path directory = Path.of(System.getProperty("user.home"), ".convoy", "demo");
+  private Path directory =
+      Path.of(
+          System.getenv().getOrDefault("HOME", System.getProperty("user.home")), ".convoy", "demo");
 
   @Option(names = "--port", description = "The first of nine ports. Default: 5544.")
   private @Nullable Integer port;

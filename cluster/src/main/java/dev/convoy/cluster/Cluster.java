@@ -1,5 +1,6 @@
 package dev.convoy.cluster;
 
+import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
@@ -14,6 +15,9 @@ public interface Cluster extends AutoCloseable {
 
   /** Returns the latest committed state: one linearizable read of the metadata group. */
   Snapshot acquireSnapshot();
+
+  /** Returns the snapshots that outlive a session, for backups. */
+  RetainedSnapshots getRetainedSnapshots();
 
   /** Starts a transaction without any message, so every statement can afford one. */
   Transaction beginTransaction(IsolationLevel isolationLevel);

@@ -13,12 +13,14 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +58,9 @@ class TransferTest {
         "item_id, extra, city, price, day\n1, x, \"Köln, Süd\", 1234.5, 2026-02-01\n2, y, , 0.75, 2026-12-31"
             .getBytes(UTF_8),
         "--ignore-extra-columns");
+    assertImported(
+        "item_id, city, price, day\n1.0,\"Köln, Süd\", 1234.5, 2026-02-01\n2.00, , 0.75, 2026-12-31"
+            .getBytes(UTF_8));
     assertImported(clean.getBytes(StandardCharsets.UTF_16));
     assertImported(clean.getBytes(StandardCharsets.ISO_8859_1), "--encoding=latin1");
     assertImported(
@@ -76,6 +81,7 @@ class TransferTest {
       value = {
         "item_id,day\\n1,2026-01-01\\n\\n2,01/02/2026 | line 4, column day, value \"01/02/2026\": the order of day and month is unclear; use --date-order",
         "item_id;price\\n1;1.234 | --decimal-comma",
+        "item_id,city\\n1.000,Bonn | --decimal-point",
         "item_id,colour\\n1,red | no column \"colour\"",
         "1,Bonn,2,2026-01-01 | --no-header",
         "item_id,city\\n1,Köln | --encoding",
@@ -257,6 +263,7 @@ class TransferTest {
           """
           CREATE TABLE credits (id bigint PRIMARY KEY, "Note" text DEFAULT 'a''b', ratio float8) WITH (sort_key = 'Note'); CREATE TABLE debits (id bigint) WITH (distribution = 'replicated');
           INSERT INTO credits SELECT id, E'line\\n' || id, 1.0::float8 / id FROM generate_series(1, 50000) id; INSERT INTO debits SELECT id FROM credits;
+          CREATE INDEX ON credits (ratio) INCLUDE (id) WHERE id > 9;
           CREATE VIEW z_counts AS SELECT (SELECT count(*) FROM credits) c, (SELECT count(*) FROM debits) d; CREATE VIEW a_balance AS SELECT c - d FROM z_counts;
           CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET statement_timeout = '1min';
           CREATE ROLE z_team; GRANT z_team TO analyst; ALTER ROLE analyst CONNECTION LIMIT 5 VALID UNTIL '2099-01-01'; GRANT SELECT, INSERT ON credits TO z_team, PUBLIC;
@@ -273,7 +280,8 @@ class TransferTest {
                 }
                 return true;
               });
-      CommandResult backup = runCommand(source, "backup", "--directory", directory.toString());
+      CommandResult backup =
+          runCommand(source, "backup", "--directory", directory.toString(), "--part-rows=9000");
       isDone.set(true);
       writes.get();
       backup.getCheckedOutput();
@@ -288,6 +296,81 @@ class TransferTest {
       assertThat(runCommand(target, "restore", "--directory", directory.toString()).output())
           .contains("already exists");
     }
+  }
+
+  @Test
+  void updatesExistingRowsInTheColumnsOfTheFile() throws Exception {
+    client.execute("INSERT INTO import_items VALUES (1, 'Bonn', 5), (2, 'Ulm', 6)");
+    importFile("import_items.csv", "price,item_id\n7,2\n8,3\n".getBytes(UTF_8), "--upsert")
+        .getCheckedOutput();
+    assertThat(
+            importFile("import_items.csv", "price,item_id\n1,2\n2,2\n".getBytes(UTF_8), "--upsert")
+                .output())
+        .contains("several rows have the key [item_id] = [2]");
+    assertThat(client.queryRows("SELECT item_id, city, price FROM import_items ORDER BY 1"))
+        .containsExactly("1|Bonn|5.00", "2|Ulm|7.00", "3|null|8.00");
+  }
+
+  @Test
+  void resumesABackupAtItsSnapshotAndARestoreOfOneTable() throws Exception {
+    String directoryOption = "--directory=" + directory;
+    try (TestCluster source = new TestCluster(1, 2);
+        SqlClient writer = new SqlClient(source.connect(1));
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      writer.execute(
+          """
+          CREATE TABLE visits AS SELECT id, 'city ' || id % 50 AS city, date '2026-01-01' + nullif(id % 40, 9) AS day FROM generate_series(1, 4000) id;
+          CREATE INDEX visits_by_city ON visits (city); CREATE TABLE untouched AS SELECT 1 AS id""");
+      List<String> expectedRows = writer.queryRows("SELECT * FROM visits ORDER BY 1");
+      Future<CommandResult> backup =
+          executor.submit(
+              () -> runCommand(source, "backup", directoryOption, "--part-rows=20", "--jobs=1"));
+      while (!Files.exists(directory.resolve("plan.properties")) && !backup.isDone()) {
+        Thread.sleep(1);
+      }
+      Path obstacle = Files.createDirectory(directory.resolve("part-37.copy.gz.new"));
+      assertThat(backup.get().exitStatus()).isEqualTo(1);
+      Files.delete(obstacle);
+      writer.execute("DELETE FROM visits");
+      writer.execute("DROP TABLE visits");
+      runCommand(source, "backup", directoryOption, "--resume").getCheckedOutput();
+
+      Path part = directory.resolve("part-20.copy.gz");
+      byte[] content = Files.readAllBytes(part);
+      Files.write(part, Arrays.copyOf(content, content.length / 2));
+      assertThat(runCommand(source, "restore", directoryOption, "--table=visits").exitStatus())
+          .isEqualTo(1);
+      Files.write(part, content);
+      runCommand(source, "restore", directoryOption, "--table=visits", "--resume")
+          .getCheckedOutput();
+      assertThat(writer.queryRows("SELECT * FROM visits ORDER BY 1")).isEqualTo(expectedRows);
+      assertThat(
+              writer.queryRows(
+                  "SELECT name FROM convoy.definitions WHERE kind IN ('table', 'index') ORDER BY 1"))
+          .containsExactly("untouched", "visits", "visits_by_city");
+    }
+  }
+
+  @Test
+  void restoresABackupOfTheFirstFormatWithAZeroByte() throws Exception {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=1
+        snapshot_version=7
+        statement_count=1
+        statement.0=CREATE TABLE "import_new" ("id" integer, "note" text) WITH (shard_key = 'id')
+        table_count=1
+        table.0.name=import_new
+        table.0.row_count=2
+        """);
+    try (var output =
+        new GZIPOutputStream(Files.newOutputStream(directory.resolve("table-0.copy.gz")))) {
+      output.write("1\ta\0b\n2\t\\N\n".getBytes(UTF_8));
+    }
+    runCommand(cluster, "restore", "--directory=" + directory).getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM import_new ORDER BY 1"))
+        .containsExactly("1|a\uFFFDb", "2|null");
   }
 
   private void assertImported(byte[] content, String... options) throws IOException, SQLException {

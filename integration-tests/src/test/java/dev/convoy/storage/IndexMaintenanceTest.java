@@ -180,6 +180,53 @@ class IndexMaintenanceTest {
   }
 
   @Test
+  void buildsRangesOfDaysThatCoverNullAndInfiniteTimes() throws SQLException {
+    int rowCount =
+        220_000 * Integer.parseInt(client.queryValue("SELECT count(*) FROM convoy.shards"));
+    client.execute(
+        "INSERT INTO indexed_events (id, kind, at) SELECT id, id % 1000, timestamp '2026-01-01' + id * interval '1 s' FROM generate_series(1, "
+            + rowCount
+            + ") id");
+    client.execute(
+        "INSERT INTO indexed_events (id, at) VALUES (0, NULL), (-1, 'infinity'), (-2, '-infinity')");
+    client.execute("CREATE INDEX events_by_kind ON indexed_events (kind, at) INCLUDE (id)");
+    assertThat(client.queryValue("SELECT count(*), sum(id) FROM convoy_index.events_by_kind"))
+        .isEqualTo(client.queryValue("SELECT count(*), sum(id) FROM indexed_events"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n > 0",
+        "n::numeric(9, 2)",
+        "round(n::numeric, id % 3)",
+        "CASE n WHEN 0 THEN 'NaN' ELSE n::float8 END",
+        "n::char(9)",
+        "md5(n::text)::uuid",
+        "n * interval '1 day'",
+        "ARRAY[n]",
+        "timestamp '2026-01-01 10:00' + n * interval '1 hour'"
+      })
+  void spreadsAndDeletesKeysOfEveryType(String keySql) throws SQLException {
+    client.execute(
+        "CREATE TABLE typed_keys AS SELECT id, "
+            + keySql
+            + " AS key FROM (SELECT id, id * (id % 2) AS n FROM generate_series(1, 3000) id) t");
+    try {
+      client.execute("CREATE INDEX by_typed_key ON typed_keys (key) INCLUDE (id)");
+      assertThat(
+              client.queryValue(
+                  "SELECT spread_key_count > 0 FROM convoy.indexes WHERE name = 'by_typed_key'"))
+          .isEqualTo("t");
+      client.execute("DELETE FROM typed_keys WHERE id <= 4; DELETE FROM typed_keys WHERE id > 6");
+      assertThat(client.queryRows("SELECT id FROM convoy_index.by_typed_key ORDER BY id"))
+          .containsExactly("5", "6");
+    } finally {
+      client.execute("DROP TABLE typed_keys");
+    }
+  }
+
+  @Test
   void acceptsTheStatementsOfDumpsAndObjectMappers() throws SQLException {
     client.execute(
         """

@@ -16,6 +16,11 @@ public record QueryPriority(long arrivalNanos, long boostNanos, long foregroundC
     return new QueryPriority(NodeClock.getNanos(), 0, DEFAULT_FOREGROUND_CPU_NANOS);
   }
 
+  /** Returns the priority of maintenance work that arrives now. */
+  public static QueryPriority createBackground() {
+    return new QueryPriority(NodeClock.getNanos(), 0, 0);
+  }
+
   public boolean startsInBackground() {
     return foregroundCpuNanos == 0;
   }

@@ -1,11 +1,15 @@
 package dev.convoy.cli.transfer;
 
 import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.ParallelTasks;
 import dev.convoy.bench.Sql;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -13,8 +17,12 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,59 +32,185 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description =
-        "Copy one consistent snapshot of all tables, views and roles into a new directory.")
+        "Copy one consistent snapshot of all tables, indexes, views and roles into a new directory.")
 public final class BackupCommand implements Callable<Integer> {
   private static final int BUFFER_BYTES = 1 << 16;
 
   @Option(names = "--directory", required = true, description = "The directory to create.")
   private Path directory = Path.of("");
 
+  @Option(names = "--jobs", description = "The number of parts that a superuser copies at once.")
+  private int jobCount = 4;
+
+  @Option(names = "--part-rows", description = "The approximate row count of one part of a table.")
+  private long partRowCount = 5_000_000;
+
+  @Option(names = "--resume", description = "Continue the interrupted backup in --directory.")
+  private boolean isResumed;
+
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
-  public Integer call() throws IOException, SQLException {
+  public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
+    if (jobCount < 1 || partRowCount < 1) {
+      throw new IllegalArgumentException(
+          "--jobs " + jobCount + " and --part-rows " + partRowCount + " must be positive");
+    }
     try (Client client = Client.connect(connection, 0)) {
-      createEmptyDirectory();
-      client.execute("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-      List<List<String>> objects =
-          client.queryRows(
-              "SELECT kind, name, definition FROM convoy.definitions ORDER BY creation_order");
-      long version =
-          Sql.queryLong(client.connection(), "SELECT snapshot_version FROM convoy.last_query");
-      List<BackupManifest.TableData> tables = new ArrayList<>();
-      for (List<String> object : objects) {
-        if (object.get(0).equals("table")) {
-          tables.add(
-              copyTable(
-                  client, object.get(1), BackupManifest.getDataFile(directory, tables.size())));
-        }
+      client.execute("SET statement_timeout = 0");
+      BackupManifest plan = isResumed ? loadPlan() : createPlan(client);
+      BackupManifest.Part[] parts = plan.parts().toArray(BackupManifest.Part[]::new);
+      boolean isShared = plan.snapshotId() != 0;
+      ParallelTasks.runAll(
+          isShared ? jobCount : 1,
+          IntStream.range(0, parts.length)
+              .<Callable<?>>mapToObj(
+                  index ->
+                      () ->
+                          parts[index] =
+                              isShared
+                                  ? copySharedPart(plan, index)
+                                  : copyPart(client, parts[index]))
+              .toList());
+      new BackupManifest(
+              plan.snapshotId(), plan.snapshotVersion(), plan.definitions(), List.of(parts))
+          .store(directory.resolve(BackupManifest.FILE_NAME));
+      if (isShared) {
+        Files.delete(directory.resolve(BackupManifest.PLAN_FILE_NAME));
+        client.execute("SELECT convoy_release_snapshot(" + plan.snapshotId() + ")");
       }
-      client.execute("COMMIT");
-      new BackupManifest(version, objects.stream().map(object -> object.get(2)).toList(), tables)
-          .store(directory);
-      System.out.printf("The backup of version %d is in %s.%n", version, directory);
+      System.out.printf("The backup of version %d is in %s.%n", plan.snapshotVersion(), directory);
     }
     return 0;
+  }
+
+  private BackupManifest loadPlan() throws IOException {
+    Path file = directory.resolve(BackupManifest.PLAN_FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new IOException(
+          "--directory " + directory + " has no interrupted backup of a superuser");
+    }
+    return BackupManifest.load(file);
+  }
+
+  /**
+   * Only a superuser can retain a snapshot. Another role reads in one transaction of {@code
+   * client}.
+   */
+  private BackupManifest createPlan(Client client) throws IOException, SQLException {
+    createEmptyDirectory();
+    boolean isSuperuser =
+        Sql.queryLong(
+                client.connection(),
+                "SELECT count(*) FROM pg_roles WHERE rolname = current_user AND rolsuper")
+            > 0;
+    int snapshotId = isSuperuser ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
+    if (isSuperuser) {
+      client.execute(
+          "SELECT convoy_retain_snapshot(%1$d); SET convoy.snapshot_id = %1$d"
+              .formatted(snapshotId));
+      System.out.printf("The cluster retains snapshot %d for this backup.%n", snapshotId);
+    } else {
+      client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    }
+    List<List<String>> objects =
+        client.queryRows(
+            "SELECT kind, name, definition FROM convoy.definitions ORDER BY creation_order");
+    long version = readSnapshotVersion(client);
+    List<BackupManifest.Definition> definitions = new ArrayList<>();
+    List<BackupManifest.Part> parts = new ArrayList<>();
+    for (List<String> object : objects) {
+      String kind = object.get(0);
+      // An index follows its table.
+      String table =
+          switch (kind) {
+            case "table", "privileges" -> object.get(1);
+            case "index" -> definitions.getLast().table();
+            default -> "";
+          };
+      definitions.add(new BackupManifest.Definition(kind, table, object.get(2)));
+      if (kind.equals("table")) {
+        for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {
+          parts.add(
+              new BackupManifest.Part(
+                  table, condition, BackupManifest.getPartFileName(parts.size()), 0));
+        }
+      }
+    }
+    BackupManifest plan = new BackupManifest(snapshotId, version, definitions, parts);
+    if (isSuperuser) {
+      plan.store(directory.resolve(BackupManifest.PLAN_FILE_NAME));
+    }
+    return plan;
+  }
+
+  private static long readSnapshotVersion(Client client) throws SQLException {
+    return Sql.queryLong(client.connection(), "SELECT snapshot_version FROM convoy.last_query");
   }
 
   private void createEmptyDirectory() throws IOException {
     try (Stream<Path> entries = Files.list(Files.createDirectories(directory))) {
       if (entries.findAny().isPresent()) {
-        throw new IOException("--directory " + directory + " is not empty");
+        throw new IOException(
+            "--directory "
+                + directory
+                + " is not empty; to continue an interrupted backup, use --resume");
       }
     }
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
   }
 
-  private static BackupManifest.TableData copyTable(Client client, String table, Path file)
+  /** Copies a part over a connection of its own, unless an earlier run has. */
+  private BackupManifest.Part copySharedPart(BackupManifest plan, int partIndex)
       throws IOException, SQLException {
-    try (OutputStream output =
-        new BufferedOutputStream(new FastGzipStream(Files.newOutputStream(file)), BUFFER_BYTES)) {
-      long rowCount =
-          client.copyOut("COPY public." + SchemaFormatter.quoteName(table) + " TO STDOUT", output);
-      System.out.printf("%s: %d rows%n", table, rowCount);
-      return new BackupManifest.TableData(table, rowCount);
+    BackupManifest.Part part = plan.parts().get(partIndex);
+    Path file = directory.resolve(part.fileName());
+    if (Files.exists(file)) {
+      try (var lines =
+          new BufferedReader(
+              new InputStreamReader(
+                  new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES),
+                  StandardCharsets.ISO_8859_1))) {
+        return reportPart(part, lines.lines().count());
+      }
     }
+    try (Client client = Client.connect(connection, partIndex)) {
+      // The call fails if the snapshot has expired, and otherwise extends its life.
+      client.execute(
+          "SET statement_timeout = 0; SET convoy.snapshot_id = %1$d; SELECT convoy_retain_snapshot(%1$d)"
+              .formatted(plan.snapshotId()));
+      if (readSnapshotVersion(client) != plan.snapshotVersion()) {
+        throw new IOException(
+            "snapshot "
+                + plan.snapshotId()
+                + " of this cluster is not version "
+                + plan.snapshotVersion());
+      }
+      return copyPart(client, part);
+    }
+  }
+
+  private BackupManifest.Part copyPart(Client client, BackupManifest.Part part)
+      throws IOException, SQLException {
+    Path file = directory.resolve(part.fileName());
+    long rowCount;
+    try (OutputStream output =
+        new BufferedOutputStream(
+            new FastGzipStream(Files.newOutputStream(BackupManifest.getTemporaryFile(file))),
+            BUFFER_BYTES)) {
+      rowCount =
+          client.copyOut(
+              "COPY (SELECT * FROM public.%s WHERE %s) TO STDOUT"
+                  .formatted(SchemaFormatter.quoteName(part.table()), part.condition()),
+              output);
+    }
+    BackupManifest.publishFile(file);
+    return reportPart(part, rowCount);
+  }
+
+  private static BackupManifest.Part reportPart(BackupManifest.Part part, long rowCount) {
+    System.out.println(part.table() + ": " + rowCount + " rows in " + part.fileName());
+    return new BackupManifest.Part(part.table(), part.condition(), part.fileName(), rowCount);
   }
 
   private static final class FastGzipStream extends GZIPOutputStream {

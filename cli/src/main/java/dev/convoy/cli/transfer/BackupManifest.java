@@ -1,5 +1,7 @@
 package dev.convoy.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.Reader;
 import java.io.Writer;
@@ -7,88 +9,123 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 
-/**
- * The list of a backup's contents. It is written last, so a backup without it is incomplete.
- *
- * @param statements the SQL that creates the tables, views and roles, in order
- */
-record BackupManifest(long snapshotVersion, List<String> statements, List<TableData> tables) {
-  record TableData(String name, long rowCount) {}
+/** The list of a backup's contents. Format 1, which has one part for each table, is read too. */
+record BackupManifest(
+    int snapshotId, long snapshotVersion, List<Definition> definitions, List<Part> parts) {
+  /** The manifest of a complete backup. It is written last. */
+  static final String FILE_NAME = "manifest.properties";
 
-  private static final String FILE_NAME = "manifest.properties";
-  private static final String FORMAT_VERSION = "1";
+  /** The manifest of a backup in progress, which has no row counts. */
+  static final String PLAN_FILE_NAME = "plan.properties";
+
+  private static final String FORMAT_VERSION = "2";
 
   /**
-   * Returns the file with the rows of table number {@code index}: COPY's text format, compressed.
+   * A statement that restores an object.
+   *
+   * @param table the table that the object belongs to, or the empty string
    */
-  static Path getDataFile(Path directory, int index) {
-    return directory.resolve("table-" + index + ".copy.gz");
-  }
+  record Definition(String kind, String table, String sql) {}
 
-  static BackupManifest load(Path directory) throws IOException {
-    if (!Files.exists(directory.resolve(FILE_NAME))) {
-      throw new IOException(directory + " is not a complete backup: " + FILE_NAME + " is missing");
-    }
+  /**
+   * The rows of {@code table} that satisfy {@code condition}, in COPY's text format, compressed.
+   */
+  record Part(String table, String condition, String fileName, long rowCount) {}
+
+  static BackupManifest load(Path file) throws IOException {
     Properties properties = new Properties();
-    try (Reader reader = Files.newBufferedReader(directory.resolve(FILE_NAME))) {
+    try (Reader reader = Files.newBufferedReader(file)) {
       properties.load(reader);
     }
-    if (!FORMAT_VERSION.equals(properties.getProperty("format"))) {
+    String format = properties.getProperty("format");
+    boolean isFirstFormat = "1".equals(format);
+    if (!isFirstFormat && !FORMAT_VERSION.equals(format)) {
       throw new IOException(
           "the backup has format "
-              + properties.getProperty("format")
-              + ", but this version reads format "
+              + format
+              + ", but this version reads the formats 1 to "
               + FORMAT_VERSION);
     }
     ToLongFunction<String> number = key -> Long.parseLong(properties.getProperty(key));
+    List<Part> parts = new ArrayList<>();
+    for (long index = 0;
+        index < number.applyAsLong(isFirstFormat ? "table_count" : "part_count");
+        index++) {
+      String prefix = (isFirstFormat ? "table." : "part.") + index;
+      parts.add(
+          new Part(
+              properties.getProperty(prefix + ".name"),
+              properties.getProperty(prefix + ".condition", "true"),
+              isFirstFormat ? "table-" + index + ".copy.gz" : getPartFileName(index),
+              number.applyAsLong(prefix + ".row_count")));
+    }
+    List<Definition> definitions = new ArrayList<>();
+    for (int index = 0; index < Math.toIntExact(number.applyAsLong("statement_count")); index++) {
+      String prefix = "statement." + index;
+      String sql = properties.getProperty(prefix);
+      if (!isFirstFormat) {
+        definitions.add(
+            new Definition(
+                properties.getProperty(prefix + ".kind"),
+                properties.getProperty(prefix + ".table"),
+                sql));
+      } else if (index < parts.size()) {
+        definitions.add(new Definition("table", parts.get(index).table(), sql));
+      } else {
+        definitions.add(new Definition("other", "", RoleUpgrade.upgradeDefinition(sql)));
+      }
+    }
     return new BackupManifest(
+        Integer.parseInt(properties.getProperty("snapshot_id", "0")),
         number.applyAsLong("snapshot_version"),
-        LongStream.range(0, number.applyAsLong("statement_count"))
-            .mapToObj(index -> properties.getProperty("statement." + index))
-            .map(RoleUpgrade::upgradeDefinition)
-            .toList(),
-        LongStream.range(0, number.applyAsLong("table_count"))
-            .mapToObj(
-                index ->
-                    new TableData(
-                        properties.getProperty("table." + index + ".name"),
-                        number.applyAsLong("table." + index + ".row_count")))
-            .toList());
+        definitions,
+        parts);
   }
 
-  void store(Path directory) throws IOException {
+  static String getPartFileName(long partIndex) {
+    return "part-" + partIndex + ".copy.gz";
+  }
+
+  void store(Path file) throws IOException {
     Properties properties = new Properties();
-    properties.putAll(
-        Map.of(
-            "format",
-            FORMAT_VERSION,
-            "snapshot_version",
-            "" + snapshotVersion,
-            "statement_count",
-            "" + statements.size(),
-            "table_count",
-            "" + tables.size()));
-    for (int index = 0; index < statements.size(); index++) {
-      properties.setProperty("statement." + index, statements.get(index));
+    properties.setProperty("format", FORMAT_VERSION);
+    properties.setProperty("snapshot_id", "" + snapshotId);
+    properties.setProperty("snapshot_version", "" + snapshotVersion);
+    properties.setProperty("statement_count", "" + definitions.size());
+    properties.setProperty("part_count", "" + parts.size());
+    for (int index = 0; index < definitions.size(); index++) {
+      properties.setProperty("statement." + index, definitions.get(index).sql());
+      properties.setProperty("statement." + index + ".kind", definitions.get(index).kind());
+      properties.setProperty("statement." + index + ".table", definitions.get(index).table());
     }
-    for (int index = 0; index < tables.size(); index++) {
-      properties.setProperty("table." + index + ".name", tables.get(index).name());
-      properties.setProperty("table." + index + ".row_count", "" + tables.get(index).rowCount());
-      forceToDisk(getDataFile(directory, index));
+    for (int index = 0; index < parts.size(); index++) {
+      properties.setProperty("part." + index + ".name", parts.get(index).table());
+      properties.setProperty("part." + index + ".condition", parts.get(index).condition());
+      properties.setProperty("part." + index + ".row_count", "" + parts.get(index).rowCount());
     }
-    Path temporary = directory.resolve(FILE_NAME + ".new");
-    try (Writer writer = Files.newBufferedWriter(temporary)) {
+    try (Writer writer = Files.newBufferedWriter(getTemporaryFile(file))) {
       properties.store(writer, "Written by convoy backup");
     }
-    forceToDisk(temporary);
-    Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
-    forceToDisk(directory);
+    publishFile(file);
+  }
+
+  static Path getTemporaryFile(Path file) {
+    return file.resolveSibling(file.getFileName() + ".new");
+  }
+
+  /**
+   * Durably renames the {@link #getTemporaryFile temporary file}, so that a file that exists is
+   * complete.
+   */
+  static void publishFile(Path file) throws IOException {
+    forceToDisk(getTemporaryFile(file));
+    Files.move(getTemporaryFile(file), file, StandardCopyOption.ATOMIC_MOVE);
+    forceToDisk(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
   private static void forceToDisk(Path path) throws IOException {

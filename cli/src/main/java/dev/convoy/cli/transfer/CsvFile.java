@@ -17,6 +17,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * rows.
  */
 final class CsvFile implements TableFile {
-  private static final List<String> DELIMITERS = List.of(", ", "; ", ",", ";", "\t", "|");
+  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
   private static final int SAMPLE_ROW_COUNT = 30;
 
   /**
@@ -184,7 +185,10 @@ final class CsvFile implements TableFile {
     boolean isPointAmbiguous = isPointAmbiguous();
     UnaryOperator<String> normalizer =
         column.isNumber()
-            ? value -> options.normalizeNumber(value, isPointAmbiguous)
+            ? value ->
+                column.isInteger()
+                    ? options.normalizeInteger(value)
+                    : options.normalizeNumber(value, isPointAmbiguous)
             : column.isDateOrTimestamp() ? options::normalizeDate : value -> value;
     return value -> value.isBlank() ? null : normalizer.apply(value.strip());
   }
@@ -224,7 +228,7 @@ final class CsvFile implements TableFile {
 
     for (String delimiter :
         options.delimiter == null
-            ? DELIMITERS
+            ? listDelimiters()
             : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
       List<CsvRecords.Row> rows = new ArrayList<>();
       try (CsvRecords records = new CsvRecords(path, options, delimiter, input -> input)) {
@@ -268,6 +272,24 @@ final class CsvFile implements TableFile {
                   found.delimiter().charAt(0),
                   found.row().line() - 1));
     }
+  }
+
+  /**
+   * Returns the candidates. A comma or semicolon may have a space after it, but then usually has.
+   */
+  private List<String> listDelimiters() throws IOException {
+    String sample =
+        CsvRecords.readFirstLines(path, options, SAMPLE_ROW_COUNT).replaceAll("\"[^\"]*+\"", "_");
+    ToLongFunction<String> counter =
+        text -> Pattern.compile(text, Pattern.LITERAL).matcher(sample).results().count();
+    return DELIMITERS.stream()
+        .map(
+            delimiter ->
+                ",;".contains(delimiter)
+                        && 2 * counter.applyAsLong(delimiter + " ") > counter.applyAsLong(delimiter)
+                    ? delimiter + " "
+                    : delimiter)
+        .toList();
   }
 
   private static void rejectTie(Header best, List<Header> candidates, Comparator<Header> order) {

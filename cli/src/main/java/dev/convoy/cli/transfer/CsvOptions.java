@@ -93,6 +93,12 @@ final class CsvOptions {
         "the decimal separator is unclear; use --decimal-comma for 1.234,5 or --decimal-point for 1,234.5");
   }
 
+  /** Also removes a fraction of zeros, as in 1001.0. Without an option, 1.000 is ambiguous. */
+  String normalizeInteger(String value) {
+    String number = normalizeNumber(value, true);
+    return number.indexOf('.') < 0 ? number : number.replaceFirst("(?<=\\d)\\.0+$", "");
+  }
+
   /** Rewrites a date that does not start with its year. With dots, the day comes first. */
   String normalizeDate(String value) {
     Matcher matcher =

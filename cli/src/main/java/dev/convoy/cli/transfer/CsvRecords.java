@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -52,25 +54,48 @@ final class CsvRecords implements Closeable {
 
   CsvRecords(Path path, CsvOptions options, String delimiter, UnaryOperator<InputStream> tracker)
       throws IOException {
-    InputStream file = tracker.apply(Files.newInputStream(path));
-    BOMInputStream input =
-        BOMInputStream.builder()
-            .setInputStream(
-                path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
-            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-            .get();
-    charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding;
+    BOMInputStream input = openFile(path, tracker);
+    charset = getCharset(input, options);
+    boolean isSpaced = delimiter.length() == 2 && delimiter.endsWith(" ");
     skippedLineCount = options.skippedLineCount;
     reader =
         CsvReader.builder()
-            .fieldSeparator(delimiter)
+            .fieldSeparator(isSpaced ? delimiter.substring(0, 1) : delimiter)
+            .trimWhitespacesAroundQuotes(isSpaced)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .allowUnclosedQuote(false)
             .build(
-                new RowBuilder(options.nullText),
+                new RowBuilder(options.nullText, isSpaced),
                 new InputStreamReader(input, charset.newDecoder()));
     rows = reader.iterator();
+  }
+
+  /** Returns the first lines after the skipped ones. Invalid bytes become U+FFFD. */
+  static String readFirstLines(Path path, CsvOptions options, int lineCount) throws IOException {
+    BOMInputStream input = openFile(path, file -> file);
+    try (BufferedReader text =
+        new BufferedReader(new InputStreamReader(input, getCharset(input, options)))) {
+      return text.lines()
+          .skip(options.skippedLineCount)
+          .limit(lineCount)
+          .collect(Collectors.joining("\n"));
+    } catch (UncheckedIOException failure) {
+      throw new IOException(path + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private static BOMInputStream openFile(Path path, UnaryOperator<InputStream> tracker)
+      throws IOException {
+    InputStream file = tracker.apply(Files.newInputStream(path));
+    return BOMInputStream.builder()
+        .setInputStream(path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
+        .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+        .get();
+  }
+
+  private static Charset getCharset(BOMInputStream input, CsvOptions options) throws IOException {
+    return input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding;
   }
 
   @Nullable Row readRow() {
@@ -110,9 +135,11 @@ final class CsvRecords implements Closeable {
 
   private static final class RowBuilder extends AbstractBaseCsvCallbackHandler<Row> {
     private final String nullText;
+    private final boolean isSpaced;
     private final List<@Nullable String> fields = new ArrayList<>();
 
-    RowBuilder(String nullText) {
+    RowBuilder(String nullText, boolean isSpaced) {
+      this.isSpaced = isSpaced;
       this.nullText = nullText;
     }
 
@@ -123,8 +150,10 @@ final class CsvRecords implements Closeable {
 
     @Override
     protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
-      String field = new String(buffer, offset, length);
-      fields.add(!isQuoted && (length == 0 || field.equals(nullText)) ? null : field);
+      int spaceCount =
+          isSpaced && !isQuoted && index > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
+      String field = new String(buffer, offset + spaceCount, length - spaceCount);
+      fields.add(!isQuoted && (field.isEmpty() || field.equals(nullText)) ? null : field);
     }
 
     @Override

@@ -106,12 +106,8 @@ final class DumpImporter {
     if (hasInserts) {
       runInserts();
     }
-    var _ =
-        loader.runLoads(
-            copies.stream()
-                .map(this::createLoad)
-                .filter(load -> hasColumns(load.label()))
-                .toList());
+    loader.runLoads(
+        copies.stream().map(this::createLoad).filter(load -> hasColumns(load.label())).toList());
   }
 
   /** Repeats the views that fail while others succeed, because a view may read a later one. */
@@ -222,7 +218,7 @@ final class DumpImporter {
     String table = matcher.matches() ? getTargetTable(matcher.group(2)) : "";
     return new ParallelLoader.Load(
         unquoteName(matcher.group(2)),
-        "COPY " + table + " " + matcher.group(3),
+        (target, writer) -> target.copyIn("COPY " + table + " " + matcher.group(3), writer),
         copy.dataLength(),
         (output, progress) -> {
           try (FileChannel file = FileChannel.open(path)) {

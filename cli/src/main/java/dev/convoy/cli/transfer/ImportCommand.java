@@ -55,6 +55,11 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Leave out the columns of a file that its table does not have.")
   private boolean ignoresExtraColumns;
 
+  @Option(
+      names = "--upsert",
+      description = "Update the rows whose primary key exists, in the columns that the file has.")
+  private boolean updatesRows;
+
   @Mixin private KeyOptions keys = new KeyOptions();
   @Mixin private CsvOptions csvOptions = new CsvOptions();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
@@ -64,7 +69,9 @@ public final class ImportCommand implements Callable<Integer> {
     ParallelLoader loader = new ParallelLoader(connection, Math.max(1, jobCount));
     try (Client client = Client.connect(connection, 0)) {
       if (files.stream().noneMatch(file -> getFormat(file) == Format.SQL)) {
-        var _ = loader.runLoads(prepareLoads(client));
+        loader.runLoads(prepareLoads(client));
+      } else if (updatesRows) {
+        throw new IllegalArgumentException("--upsert does not apply to a pg_dump file");
       } else if (files.size() == 1) {
         new DumpImporter(files.getFirst(), client).importDump(keys, loader);
       } else {
@@ -87,6 +94,9 @@ public final class ImportCommand implements Callable<Integer> {
           getFormat(path) == Format.PARQUET ? new ParquetFile(path) : new CsvFile(path, csvOptions);
       try {
         if (!tables.containsKey(table)) {
+          if (updatesRows) {
+            throw new IllegalArgumentException("--upsert needs an existing table " + table);
+          }
           List<TableColumn> columns = file.inferColumns();
           tables.put(table, columns);
           newTables.put(table, columns);
@@ -133,7 +143,9 @@ public final class ImportCommand implements Callable<Integer> {
                     .collect(Collectors.joining(", ")));
     return new ParallelLoader.Load(
         path.toString(),
-        sql,
+        updatesRows
+            ? new UpsertTarget(table, columns.stream().map(TableColumn::name).toList())
+            : (client, writer) -> client.copyIn(sql, writer),
         Files.size(path),
         (output, progress) -> {
           CopyRowWriter writer = new CopyRowWriter(output, fileColumns);

@@ -17,30 +17,35 @@ record ParallelLoader(ConnectionOptions connection, int jobCount) {
     void writeData(OutputStream output, ProgressBar progress) throws IOException;
   }
 
-  /** {@code label} names the input in messages. */
-  record Load(String label, String copySql, long byteCount, Source source) {}
+  /**
+   * Runs the statements of one load, whose COPY reads from {@code writer}. Returns the row count.
+   */
+  interface Target {
+    long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException;
+  }
 
-  /** Returns the row count of each load, and refreshes the statistics. */
-  long[] runLoads(List<Load> loads) throws ExecutionException, InterruptedException, SQLException {
-    long[] rowCounts = new long[loads.size()];
+  /** {@code label} names the input in messages. */
+  record Load(String label, Target target, long byteCount, Source source) {}
+
+  /** Runs the loads, and refreshes the statistics. */
+  void runLoads(List<Load> loads) throws ExecutionException, InterruptedException, SQLException {
+
     try (ProgressBar progress = new ProgressBar(loads.stream().mapToLong(Load::byteCount).sum())) {
       ParallelTasks.runAll(
           jobCount,
           IntStream.range(0, loads.size())
-              .<Callable<?>>mapToObj(
-                  index -> () -> rowCounts[index] = runLoad(loads.get(index), index, progress))
+              .<Callable<?>>mapToObj(index -> () -> runLoad(loads.get(index), index, progress))
               .toList());
     }
     try (Client client = Client.connect(connection, 0)) {
       client.execute("ANALYZE");
     }
-    return rowCounts;
   }
 
   private long runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
     try (Client client = Client.connect(connection, hostIndex)) {
       long rowCount =
-          client.copyIn(load.copySql(), output -> load.source().writeData(output, progress));
+          load.target().loadRows(client, output -> load.source().writeData(output, progress));
       progress.printLine(load.label() + ": " + rowCount + " rows loaded");
       return rowCount;
     } catch (SQLException | IOException | IllegalArgumentException failure) {

@@ -62,6 +62,10 @@ record TableColumn(String name, String type, String constraints) {
     return resolved;
   }
 
+  boolean isInteger() {
+    return type.equals("smallint") || type.equals("integer") || type.equals("bigint");
+  }
+
   boolean isNumber() {
     return type.matches("(smallint|integer|bigint|numeric|real|double)[^\\[]*");
   }

@@ -83,16 +83,17 @@ public final class Gateway {
   }
 
   public Transaction beginTransaction(IsolationLevel isolationLevel) {
-    return createTransaction(isolationLevel);
+    return createTransaction(isolationLevel, encodingExecutor);
   }
 
-  GatewayTransaction createTransaction(IsolationLevel isolationLevel) {
-    return new GatewayTransaction(this, isolationLevel, writeMemory.openAccount());
+  GatewayTransaction createTransaction(IsolationLevel isolationLevel, Executor encoder) {
+    return new GatewayTransaction(this, isolationLevel, writeMemory.openAccount(), encoder);
   }
 
   /** Commits {@code change} in a transaction of its own. */
   public void changeSchema(SchemaChange change) {
-    try (GatewayTransaction transaction = createTransaction(IsolationLevel.READ_COMMITTED)) {
+    try (GatewayTransaction transaction =
+        createTransaction(IsolationLevel.READ_COMMITTED, encodingExecutor)) {
       transaction.changeSchema(change);
       var _ = transaction.commit();
     }
@@ -217,9 +218,5 @@ public final class Gateway {
 
   GatewayLease getLease() {
     return lease;
-  }
-
-  Executor getEncodingExecutor() {
-    return encodingExecutor;
   }
 }

@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ final class GatewayTransaction implements Transaction {
   private final Gateway gateway;
   private final IsolationLevel isolationLevel;
   private final WriteMemory.Account memory;
+  private final Executor encoder;
   private final AtomicInteger lastWriteNumber = new AtomicInteger();
 
   /** The writers of the current statement, by table id. */
@@ -61,7 +63,12 @@ final class GatewayTransaction implements Transaction {
       int schemaChangeCount,
       Map<Long, CommitRequest.TableChange> tableChanges) {}
 
-  GatewayTransaction(Gateway gateway, IsolationLevel isolationLevel, WriteMemory.Account memory) {
+  GatewayTransaction(
+      Gateway gateway,
+      IsolationLevel isolationLevel,
+      WriteMemory.Account memory,
+      Executor encoder) {
+    this.encoder = encoder;
     this.gateway = gateway;
     this.isolationLevel = isolationLevel;
     this.memory = memory;
@@ -165,7 +172,8 @@ final class GatewayTransaction implements Transaction {
         lastWriteNumber,
         statementNumber,
         getView(),
-        this::spreadKeys);
+        this::spreadKeys,
+        encoder);
   }
 
   private IndexDescriptor spreadKeys(IndexDescriptor index, List<@Nullable Object> keys) {

@@ -9,7 +9,12 @@ import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryPriority;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -28,6 +33,8 @@ public final class IndexBuildWorker {
 
   private final Transport transport;
   private final Gateway gateway;
+  private final ShardService shards;
+  private final NodeResources resources;
 
   /** A part of a build; see {@link IndexBuild}. */
   public sealed interface Step {
@@ -40,7 +47,10 @@ public final class IndexBuildWorker {
   /** Removes the copies of the rows that one shard has deleted since the start of the build. */
   public record RemoveDeletedRows(long indexId, int shardId) implements Step {}
 
-  public IndexBuildWorker(Transport transport, Gateway gateway) {
+  public IndexBuildWorker(
+      Transport transport, Gateway gateway, ShardService shards, NodeResources resources) {
+    this.shards = shards;
+    this.resources = resources;
     this.transport = transport;
     this.gateway = gateway;
     transport.registerHandler(
@@ -68,11 +78,15 @@ public final class IndexBuildWorker {
     if (index == null || build == null) {
       return;
     }
-    try (GatewayTransaction transaction =
-        gateway.createTransaction(IsolationLevel.READ_COMMITTED)) {
+    try (QueryResources job = resources.openQuery(0, QueryPriority.createBackground());
+        GatewayTransaction transaction =
+            gateway.createTransaction(
+                IsolationLevel.READ_COMMITTED,
+                encoding -> runWithPermit(job.createTask(), encoding))) {
       switch (step) {
         case CopyUnit(long indexId, int unit) -> {
           if (!build.isUnitCopied(unit)) {
+            shards.requireBuildSpace();
             IndexBuild.Units units = requireNonNull(build.units());
             Expression filter =
                 BuildPlanner.createFilter(
@@ -89,6 +103,15 @@ public final class IndexBuildWorker {
                 indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
       }
       var _ = transaction.commit();
+    }
+  }
+
+  private static void runWithPermit(TaskContext task, Runnable action) {
+    task.acquirePermit();
+    try {
+      action.run();
+    } finally {
+      task.releasePermit();
     }
   }
 

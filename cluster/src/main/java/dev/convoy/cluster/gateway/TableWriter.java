@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,6 +55,7 @@ final class TableWriter {
   private final TableDescriptor table;
   private final int statementNumber;
   private final int shardCount;
+  private final Executor encodingExecutor;
   private final List<SqlType> rowTypes;
   private final ObjIntConsumer<Batch> rowListener;
   private final AtomicReference<CompletableFuture<Void>> encodings =
@@ -77,6 +79,7 @@ final class TableWriter {
     statementNumber = context.statementNumber();
     shardCount = context.getShardCount();
     this.table = table;
+    encodingExecutor = context.encoder();
     this.rowListener = rowListener;
     rowTypes = new ArrayList<>(table.getColumnTypes());
     if (table.isIndexStorage()) {
@@ -283,8 +286,7 @@ final class TableWriter {
           };
       CompletableFuture<EncodedWrite> write =
           CompletableFuture.supplyAsync(
-              encoder,
-              byteCount <= MAX_INLINE_BYTES ? Runnable::run : gateway.getEncodingExecutor());
+              encoder, byteCount <= MAX_INLINE_BYTES ? Runnable::run : encodingExecutor);
       var _ = encodings.updateAndGet(earlier -> CompletableFuture.allOf(earlier, write));
       var _ =
           CompletableFuture.allOf(write, enqueue(shardId, write))

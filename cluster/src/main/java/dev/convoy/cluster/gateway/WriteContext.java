@@ -4,6 +4,7 @@ import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What the writers of one statement share.
  *
  * @param view the statement's snapshot
+ * @param encoder encodes large buffers
  */
 record WriteContext(
     Gateway gateway,
@@ -19,7 +21,8 @@ record WriteContext(
     AtomicInteger lastWriteNumber,
     int statementNumber,
     ClusterView view,
-    KeySpreader keySpreader) {
+    KeySpreader keySpreader,
+    Executor encoder) {
   /** Makes keys spread for every snapshot that can see the rows which are written afterwards. */
   interface KeySpreader {
     /** Returns the index with its new spread keys. A concurrent call may have chosen others. */

@@ -8,6 +8,7 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.shard.ShardService;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryPriority;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
@@ -174,7 +175,12 @@ public final class RemoteScanService {
       TableReader reader = shards.openShard(scan.shardId(), scan.token());
       ScanRequest request = scan.createRequest();
       outputIndexes = scan.ordinals().stream().mapToInt(request.ordinals()::indexOf).toArray();
-      query = resources.openQuery(0);
+      query =
+          resources.openQuery(
+              0,
+              scan.isCopyOfVersion()
+                  ? QueryPriority.createBackground()
+                  : QueryPriority.createDefault());
       task = query.createTask();
       if (scan.rowIds() != null) {
         task.markUrgent();

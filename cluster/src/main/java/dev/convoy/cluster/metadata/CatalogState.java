@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
+import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.StoredSchema;
@@ -125,13 +126,19 @@ final class CatalogState {
             });
   }
 
-  /** Lowers {@code horizon} to the oldest version that an index build reads. */
+  /**
+   * Lowers {@code horizon} to the oldest version that an index build reads or a snapshot retains.
+   */
   long limitHorizon(long horizon) {
+    long retainedVersion =
+        RetainedSnapshot.listAll(schema).values().stream()
+            .mapToLong(RetainedSnapshot::version)
+            .reduce(horizon, Math::min);
     return schema.indexes().values().stream()
         .map(IndexState::build)
         .filter(Objects::nonNull)
         .mapToLong(IndexBuild::startVersion)
-        .reduce(horizon, Math::min);
+        .reduce(retainedVersion, Math::min);
   }
 
   void setStatistics(MetadataCommand.SetStatistics command, long index) {

@@ -10,6 +10,8 @@ import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
+import dev.convoy.cluster.gateway.IndexBuildWorker;
+import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
 import dev.convoy.cluster.metadata.Epochs;
@@ -122,6 +124,7 @@ public final class ClusterNode implements Cluster {
             topology,
             leaders,
             statistics,
+            new IndexBuildWorker(transport, gateway, shardService, resources),
             () -> metadataService.findLeadingReplica().isPresent());
   }
 
@@ -209,6 +212,13 @@ public final class ClusterNode implements Cluster {
           indexBuilder.resumeBuilds();
         });
     threads.repeat(
+        "snapshot-expiry",
+        Duration.ofMinutes(1),
+        () ->
+            metadataService
+                .findLeadingReplica()
+                .ifPresent(_ -> getRetainedSnapshots().releaseExpiredSnapshots()));
+    threads.repeat(
         "statistics",
         STATISTICS_INTERVAL,
         () ->
@@ -285,6 +295,11 @@ public final class ClusterNode implements Cluster {
   @Override
   public RowReservation reserveRows(TableDescriptor table) {
     return gateway.reserveRows(table.tableId());
+  }
+
+  @Override
+  public RetainedSnapshots getRetainedSnapshots() {
+    return new RetainedSnapshots(gateway);
   }
 
   @Override

@@ -78,13 +78,14 @@ final class IndexBuilder {
       TopologyCache topology,
       LeaderClient leaders,
       StatisticsCollector statistics,
+      IndexBuildWorker workers,
       BooleanSupplier isLeader) {
     this.gateway = gateway;
     this.topology = topology;
     this.leaders = leaders;
     this.statistics = statistics;
     this.isLeader = isLeader;
-    workers = new IndexBuildWorker(transport, gateway);
+    this.workers = workers;
     leaders.relayEndpoints(AWAIT);
     transport.registerHandler(
         AWAIT,

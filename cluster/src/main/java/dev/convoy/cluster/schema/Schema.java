@@ -72,6 +72,10 @@ public record Schema(
         .toList();
   }
 
+  public Schema withProperties(Map<String, String> newProperties) {
+    return new Schema(tables, views, newProperties, indexes);
+  }
+
   /** Returns this schema for a reader that must not use the indexes with the ids. */
   public Schema withUnreadyIndexes(Set<Long> indexIds) {
     Map<Long, IndexState> newIndexes = new LinkedHashMap<>(indexes);

@@ -137,6 +137,9 @@ public final class IndexBinder {
       return skipCreation(
           "no index was created: every shard has all rows of \"" + table.name() + "\"");
     }
+    if (!table.schema().equals(BindingContext.USER_SCHEMA)) {
+      return skipCreation("no index was created: \"" + table.name() + "\" is a temporary table");
+    }
     String name =
         create.name() == null ? chooseName(table, keyNames, create.includedNames()) : create.name();
     if (isNameInUse(name) && create.ifNotExists()) {

@@ -67,14 +67,24 @@ final class DataStatementRunner {
   /** Takes the statement's snapshot, which the caller closes. */
   private StatementContext openContext(StatementTrace trace) {
     batchContext = null;
+
+    int snapshotId =
+        (int) Math.min(Integer.MAX_VALUE, transactions.getSettings().getCount(Setting.SNAPSHOT_ID));
     Snapshot snapshot =
-        trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot);
+        snapshotId == 0
+            ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
+            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
+
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
-      return createContext(
-          snapshot,
-          Authorizer.create(transactions.getTransaction(), snapshot, activity.getLoginRole()),
-          trace);
+      Authorizer authorizer =
+          Authorizer.create(transactions.getTransaction(), snapshot, activity.getLoginRole());
+      if (snapshotId != 0 && !authorizer.isSuperuser()) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: only a superuser may read a retained snapshot");
+      }
+      return createContext(snapshot, authorizer, trace);
     } catch (RuntimeException failure) {
       snapshot.close();
       throw failure;
@@ -371,7 +381,8 @@ final class DataStatementRunner {
   }
 
   private void checkNotReadOnly() {
-    if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+    if (transactions.getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)
+        || transactions.getSettings().getCount(Setting.SNAPSHOT_ID) != 0) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot write in a read-only transaction");
     }

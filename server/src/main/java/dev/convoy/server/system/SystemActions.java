@@ -8,7 +8,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.NodeActions;
 
-/** The effects of pg_cancel_backend, pg_terminate_backend and convoy_remove_node. */
+/** The effects of the system functions that act on sessions, nodes and snapshots. */
 public record SystemActions(Cluster cluster, SessionRegistry sessions)
     implements NodeActions.Handler {
   @Override
@@ -26,18 +26,31 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
       case "cancel_backend", "terminate_backend" ->
           sessions.signalSession(
               target, action.equals("terminate_backend"), isSuperuser ? null : role.name());
-      case "remove_node" -> {
-        if (!isSuperuser) {
-          throw new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "permission denied: only a superuser may remove a node");
-        }
-        cluster.removeNode(target);
-        yield true;
-      }
+      case "remove_node" ->
+          runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
+      case "retain_snapshot" ->
+          runAsSuperuser(
+              isSuperuser,
+              "retain a snapshot",
+              () -> cluster.getRetainedSnapshots().retainSnapshot(target));
+      case "release_snapshot" ->
+          runAsSuperuser(
+              isSuperuser,
+              "release a snapshot",
+              () -> cluster.getRetainedSnapshots().releaseSnapshot(target));
       default ->
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE, "unknown action \"" + action + "\"");
     };
+  }
+
+  private static boolean runAsSuperuser(boolean isSuperuser, String description, Runnable action) {
+    if (!isSuperuser) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only a superuser may " + description);
+    }
+    action.run();
+    return true;
   }
 }

@@ -3,6 +3,8 @@
 CREATE FUNCTION pg_cancel_backend(integer) RETURN convoy_call(convoy_session_key(), 'cancel_backend', $1);
 CREATE FUNCTION pg_terminate_backend(integer) RETURN convoy_call(convoy_session_key(), 'terminate_backend', $1);
 CREATE FUNCTION convoy_remove_node(integer) RETURN convoy_call(convoy_session_key(), 'remove_node', $1);
+CREATE FUNCTION convoy_retain_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'retain_snapshot', $1);
+CREATE FUNCTION convoy_release_snapshot(integer) RETURN convoy_call(convoy_session_key(), 'release_snapshot', $1);
 
 CREATE FUNCTION current_setting(text, boolean) RETURN
   (SELECT max(setting) FROM pg_catalog.pg_settings WHERE lower(name) = lower($1));

@@ -1,0 +1,33 @@
+package dev.convoy.cluster.schema;
+
+import com.google.common.collect.Maps;
+import dev.convoy.types.io.RecordCodec;
+import java.util.Base64;
+import java.util.Map;
+
+/**
+ * A snapshot that any node can read until it is released or expires. It is a property of the
+ * catalog, and holds back the horizon.
+ *
+ * @param expiryMillis the time since 1970 after which the metadata leader releases it
+ * @param schema has no properties: roles and privileges are always the current ones
+ */
+public record RetainedSnapshot(
+    long version, long expiryMillis, Schema schema, Map<Long, Long> tableVersions) {
+  private static final String PROPERTY_PREFIX = "snapshot/";
+
+  public static String getPropertyKey(int snapshotId) {
+    return PROPERTY_PREFIX + snapshotId;
+  }
+
+  /** Returns the snapshots that {@code current} retains, by property key. */
+  public static Map<String, RetainedSnapshot> listAll(Schema current) {
+    return Maps.transformValues(
+        Maps.filterKeys(current.properties(), key -> key.startsWith(PROPERTY_PREFIX)),
+        value -> RecordCodec.decode(Base64.getDecoder().decode(value), RetainedSnapshot.class));
+  }
+
+  public String toPropertyValue() {
+    return Base64.getEncoder().encodeToString(RecordCodec.encode(this));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class IndexBuildTest {
+  private static final int ROW_COUNT = 600_000;
+
+  @Test
+  void resumesABuildAfterAllNodesRestart(@TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, 3, 4, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      TableDescriptor table = accounts.table();
+      TableDescriptor storage =
+          new TableDescriptor(
+              0,
+              IndexDescriptor.STORAGE_SCHEMA,
+              "by_balance",
+              table.columns().reversed(),
+              TableDistribution.SHARDED,
+              0,
+              List.of(),
+              List.of(0));
+      IndexDescriptor index;
+      try (Transaction transaction = accounts.begin(1)) {
+        accounts.insert(transaction, 0, ROW_COUNT, id -> id % 2 == 0 ? 0 : id);
+        index =
+            transaction.createIndex(
+                table,
+                new IndexDescriptor(
+                    table.tableId(), storage, List.of(1, 0), 1, null, List.of(), false));
+        transaction.commit();
+      }
+      TestCluster.waitUntil(
+          "a unit is copied",
+          () -> {
+            try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+              return snapshot.getTableVersion(index.getIndexId()) > 0;
+            }
+          });
+      cluster.stop(1, 2, 3);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      TestCluster.waitUntil(
+          "the index is ready",
+          () -> {
+            try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+              return snapshot.getCatalog().findIndex("by_balance").orElseThrow().isReady();
+            }
+          });
+      try (Snapshot snapshot = cluster.getNode(3).acquireSnapshot()) {
+        assertThat(snapshot.getCatalog().findIndex("by_balance").orElseThrow().spreadKeys())
+            .containsExactly(0L);
+        assertThat(
+                cluster.scanTable(snapshot, index.storage(), List.of(1)).stream()
+                    .mapToLong(row -> (Long) row.getFirst())
+                    .sorted()
+                    .toArray())
+            .isEqualTo(LongStream.range(0, ROW_COUNT).toArray());
+      }
+    }
+  }
+}
