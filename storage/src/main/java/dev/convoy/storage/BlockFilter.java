@@ -93,7 +93,7 @@ abstract sealed class BlockFilter {
 
     @Override
     void filterRows(int block, RowSelection selection, int[] scratch) {
-      if (matchesBlock(block) || !reader.getHeader().format().storesCodes()) {
+      if (matchesBlock(block) || !reader.storesCodes()) {
         return;
       }
       ToIntBiFunction<LongVector, int[]> selectCodes =

@@ -80,10 +80,9 @@ final class CheckpointLoader {
       case ManifestEntry.Write write -> {
         WriteStamp stamp =
             new WriteStamp(write.transaction(), write.statementNumber(), write.version());
-        state
-            .getOrCreateTransaction(write.transaction())
-            .stampsByWriteNumber
-            .put(write.writeNumber(), stamp);
+        TransactionState transaction = state.getOrCreateTransaction(write.transaction());
+transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
+if (write.widerTable() != null) { transaction.widerTables.put(write.writeNumber(), write.widerTable()); }
         if (stamp.isPending()) {
           pendingStamps.add(stamp);
         }
@@ -92,7 +91,7 @@ final class CheckpointLoader {
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
       case ManifestEntry.Table(TableDescriptor descriptor) -> {
         currentTable = new StoredTable(descriptor, state.files);
-        state.tables.put(descriptor.tableId(), currentTable);
+        currentTable.widenTo(descriptor); state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
       case ManifestEntry.SegmentFile file ->

@@ -34,7 +34,7 @@ final class Compaction implements AutoCloseable {
   private final SegmentFiles files;
   private final SegmentFiles.Pin pin;
   private final List<StoredSegment> inputs = new ArrayList<>();
-  private final List<SqlType> types;
+  private final TableDescriptor descriptor; private final List<SqlType> types;
   // The surviving recent rows, then those of each input.
   private final BatchBuilder rows;
   private final int[] recentRows;
@@ -48,10 +48,10 @@ final class Compaction implements AutoCloseable {
     this.job = job;
     this.table = table;
     this.files = files;
-    inputs.addAll(findInputs());
+    inputs.addAll(findInputs()); descriptor = job.columnCount() == null ? StoredColumns.describeOriginal(table.getDescriptor()) : StoredColumns.describe(table.getDescriptor(), job.columnCount());
     types =
         Stream.concat(
-                StoredTable.getTypesWithRowId(table.getDescriptor()).stream(),
+                StoredTable.getTypesWithRowId(descriptor).stream(),
                 Stream.of(SqlType.BIGINT))
             .toList();
     rows = new BatchBuilder(types);
@@ -66,8 +66,8 @@ final class Compaction implements AutoCloseable {
     LongVector versions = new LongVector(SqlType.BIGINT);
     IntStream.range(0, recent.getRowCount())
         .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
-    rows.appendSelected(
-        PayloadEncoder.appendColumns(recent.getRows(), versions), recentRows, 0, recentRows.length);
+    Batch all = recent.getRows(); Batch values = all.selectColumns(IntStream.range(0, descriptor.columns().size()).toArray());
+rows.appendSelected(PayloadEncoder.appendColumns(values, all.getVector(all.getColumnCount() - 1), versions), recentRows, 0, recentRows.length);
     pin = files.pin();
   }
 
@@ -93,7 +93,7 @@ final class Compaction implements AutoCloseable {
 
   /** Writes the output segment, unless no row survives. */
   void merge() {
-    TableDescriptor descriptor = table.getDescriptor();
+    
     long[] recentIds = ((LongVector) rows.getVector(types.size() - 2)).getValues();
     ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
     if (recentRows.length == 0
@@ -127,7 +127,7 @@ final class Compaction implements AutoCloseable {
   private void appendSurvivors(StoredSegment input) {
     Batch batch =
         TableScan.readSegment(
-            input.segment(), IntStream.range(0, types.size()).boxed().toList(), types);
+            input.segment(), descriptor, IntStream.concat(IntStream.range(0, descriptor.columns().size()), IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL)).boxed().toList());
     long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
     long segmentVersion = input.stamp().getVersion();
     Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));

@@ -75,7 +75,7 @@ record Manifest(
         StampEntry stamp = stamps.get(write.getValue());
         consumer.accept(
             new ManifestEntry.Write(
-                entry.id(), write.getKey(), stamp.statementNumber(), stamp.version()));
+                entry.id(), write.getKey(), stamp.statementNumber(), stamp.version(), null));
         if (stamp.version() == WriteStamp.PENDING) {
           references[write.getValue()] = nextReference--;
         }

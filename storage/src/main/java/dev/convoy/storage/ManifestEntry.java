@@ -1,5 +1,7 @@
 package dev.convoy.storage;
 
+import dev.convoy.types.io.Appended;
+import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.catalog.TableDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ sealed interface ManifestEntry {
       Map<Long, Long> markCounts)
       implements ManifestEntry {}
 
-  record Write(TransactionId transaction, int writeNumber, int statementNumber, long version)
+  record Write(TransactionId transaction, int writeNumber, int statementNumber, long version, @Appended @Nullable TableDescriptor widerTable)
       implements ManifestEntry {}
 
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}

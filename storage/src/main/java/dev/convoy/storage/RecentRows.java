@@ -1,5 +1,7 @@
 package dev.convoy.storage;
 
+import java.util.function.IntPredicate;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -151,14 +153,17 @@ final class RecentRows {
   }
 
   /** Returns the rows that remain after a flush through {@code version}. */
-  RecentRows copyUnflushedRows(long version) {
-    RecentRows remaining = new RecentRows(types);
-    Batch batch = getRows();
-    for (int row = 0; row < getRowCount(); row++) {
-      if (!isFlushable(row, version)) {
-        remaining.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row));
-      }
-    }
-    return remaining;
-  }
+  RecentRows copyUnflushedRows(long version) { return copyRows(getRows(), row -> !isFlushable(row, version)); }
+
+/** Returns these rows, or a copy, with at least the stored columns of {@code table}. */
+RecentRows widenTo(TableDescriptor table) {
+  Batch widened = StoredColumns.insertAddedColumns(table, getRows());
+  return widened.getColumnCount() == types.size() ? this : copyRows(widened, _ -> true);
+}
+
+private RecentRows copyRows(Batch batch, IntPredicate isCopied) {
+  RecentRows copy = new RecentRows(batch.getTypes());
+  IntStream.range(0, getRowCount()).filter(isCopied).forEach(row -> copy.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row)));
+  return copy;
+}
 }

@@ -100,10 +100,7 @@ final class ReplicaState {
         new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
     CommandResult result = deleteRows(table, prepare.deletedRowIds(), stamp);
     if (result instanceof CommandResult.Accepted && payload.length > 0) {
-      result =
-          PayloadEncoder.isSegment(payload)
-              ? insertSegment(table, payload, stamp, transaction)
-              : insertRows(table, payload, stamp);
+      result = insertPayload(table, prepare, payload, stamp, transaction);
     }
     if (result instanceof CommandResult.Accepted) {
       transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
@@ -131,9 +128,18 @@ final class ReplicaState {
     return result;
   }
 
-  private static CommandResult insertRows(StoredTable table, byte[] payload, WriteStamp stamp) {
-    Batch rows =
-        PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(table.getDescriptor()));
+  private CommandResult insertPayload(StoredTable table, ShardCommand.Prepare prepare, byte[] payload, WriteStamp stamp, TransactionState transaction) {
+  TableDescriptor columns = StoredColumns.describe(prepare.table());
+  if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
+    return PayloadEncoder.isSegment(payload) ? insertSegment(table, payload, stamp, transaction) : insertRows(table, columns, payload, stamp);
+  }
+  // The transaction may have added the columns itself. Until it commits, only its segments have them.
+  transaction.widerTables.put(prepare.writeNumber(), columns);
+  return insertSegment(table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
+}
+
+private static CommandResult insertRows(StoredTable table, TableDescriptor columns, byte[] payload, WriteStamp stamp) {
+  Batch rows = StoredColumns.insertAddedColumns(table.getDescriptor(), PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns)));
     CommandResult result =
         PayloadEncoder.isReinserted(payload)
             ? CommandResult.ACCEPTED
@@ -157,7 +163,7 @@ final class ReplicaState {
             : ConflictChecks.checkPrimaryKeys(
                 table,
                 TableScan.readSegment(
-                    segment, descriptor.primaryKey(), descriptor.getColumnTypes()),
+                    segment, descriptor, descriptor.primaryKey()),
                 stamp.getTransaction());
     if (result instanceof CommandResult.Accepted) {
       String checksum = Checkpoint.computeChecksum(payload, payload.length - 1);
@@ -229,14 +235,21 @@ final class ReplicaState {
         .forEach(stamp -> stamp.decide(isCommit ? outcome.version() : Outcome.ABORTED));
     if (isCommit) {
       transaction.version = outcome.version();
-      transaction.chunksByWriteNumber.clear();
+      transaction.chunksByWriteNumber.clear(); widenTables(transaction);
     } else {
       transactions.remove(outcome.transaction());
       removeAbortedWrites(transaction);
     }
   }
 
-  private static SqlException createMissingPrepareError(Outcome outcome) {
+  private void widenTables(TransactionState committed) {
+  committed.widerTables.forEach((writeNumber, columns) -> {
+    WriteStamp stamp = committed.stampsByWriteNumber.get(writeNumber);
+    if (stamp != null && stamp.isCommitted()) { findTable(columns.tableId()).ifPresent(table -> table.widenTo(columns)); }
+  });
+}
+
+private static SqlException createMissingPrepareError(Outcome outcome) {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
         outcome.transaction()
@@ -267,7 +280,7 @@ final class ReplicaState {
         && compact.recentRowsVersion() <= resolvedVersion
         && tables.containsKey(compact.tableId())) {
       compactionCount++;
-      compactionJobs.add(new CompactionJob(compact, horizon, nextSegmentId++));
+      compactionJobs.add(new CompactionJob(compact, horizon, nextSegmentId++, findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size()));
     }
   }
 

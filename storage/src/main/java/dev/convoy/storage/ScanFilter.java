@@ -37,7 +37,7 @@ final class ScanFilter {
 
   ScanFilter(ScanRequest request) {
     this.request = request;
-    storedOrdinals = request.ordinals().stream().mapToInt(Integer::intValue).toArray();
+    storedOrdinals = request.ordinals().stream().mapToInt(request.table()::getStoredOrdinal).toArray();
     Expressions.getConjuncts(request.filter()).forEach(this::addConjunct);
     valueSets.forEach(
         (columnIndex, values) -> {
@@ -164,11 +164,11 @@ final class ScanFilter {
   }
 
   SqlType getStoredType(int storedOrdinal) {
-    return storedOrdinal < 0 ? SqlType.BIGINT : request.table().columns().get(storedOrdinal).type();
+    return request.table().getStoredType(storedOrdinal);
   }
 
   ColumnReader createReader(int storedOrdinal) {
-    return new ColumnReader(getStoredType(storedOrdinal), storedOrdinal);
+    return ColumnReader.create(request.table(), storedOrdinal);
   }
 
   int[] getStoredOrdinals() {

@@ -56,7 +56,7 @@ final class SegmentScanner {
     readers = new ColumnReader[request.columns().size()];
     Arrays.setAll(
         readers,
-        i -> new ColumnReader(request.columns().get(i).type(), filter.getStoredOrdinals()[i]));
+        i -> filter.createReader(filter.getStoredOrdinals()[i]));
     outputReaders = Arrays.copyOf(readers, request.outputCount());
     versionReader = new ColumnReader(SqlType.BIGINT, Segment.VERSION_ORDINAL);
     filter

@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import java.util.Arrays;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
@@ -9,19 +10,17 @@ import java.util.stream.Stream;
 
 /**
  * The rows of one table on one replica. One thread at a time changes it, and may read it freely;
- * other threads use the synchronized methods. A <em>stored ordinal</em> is a table ordinal, or that
- * of a hidden column.
+ * other threads use the synchronized methods. Its descriptor has the stored columns that committed writes have used.
  */
 final class StoredTable {
-  private final TableDescriptor descriptor;
+  private volatile TableDescriptor descriptor;
   private final SegmentFiles files;
   private final SketchCache sketchCache = new SketchCache();
   private SegmentIndex segments = SegmentIndex.EMPTY;
   private RecentRows recentRows;
   private volatile long recentBytes;
 
-  StoredTable(TableDescriptor descriptor, SegmentFiles files) {
-    this.descriptor = descriptor;
+  StoredTable(TableDescriptor table, SegmentFiles files) { descriptor = StoredColumns.describeOriginal(table);
     this.files = files;
     this.recentRows = new RecentRows(getTypesWithRowId(descriptor));
   }
@@ -34,7 +33,12 @@ final class StoredTable {
     return descriptor;
   }
 
-  SketchCache getSketchCache() {
+  /** Adopts the further columns of {@code committed}, which has no dropped ones. */
+synchronized void widenTo(TableDescriptor committed) {
+  if (committed.columns().size() > descriptor.columns().size()) { descriptor = committed; recentRows = recentRows.widenTo(committed); }
+}
+
+SketchCache getSketchCache() {
     return sketchCache;
   }
 
@@ -53,9 +57,8 @@ final class StoredTable {
   /** What a scan reads: pinned segments, and its own copy of the matching recent rows. */
   record Contents(List<StoredSegment> segments, Batch recentRows, SegmentFiles.Pin pin) {}
 
-  synchronized Contents captureContents(ScanFilter filter, Visibility visibility) {
-    Batch recent =
-        recentRows.copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
+  synchronized Contents captureContents(ScanFilter filter, Visibility visibility) { StoredColumns.requireCompatible(descriptor, filter.getRequest().table()); Batch recent =
+        (Arrays.stream(filter.getStoredOrdinals()).allMatch(ordinal -> ordinal < descriptor.columns().size()) ? recentRows : recentRows.widenTo(filter.getRequest().table())).copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
     return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
   }
 

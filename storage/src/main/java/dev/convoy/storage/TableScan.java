@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
@@ -71,18 +72,18 @@ final class TableScan implements SplittableScan {
   }
 
   /**
-   * Returns the columns at {@code ordinals} of all rows of one segment, deleted or not, in stored
+   * Returns the columns at the stored {@code ordinals} of all rows of one segment, deleted or not, in stored
    * order.
    */
-  static Batch readSegment(Segment segment, List<Integer> ordinals, List<SqlType> types) {
+  static Batch readSegment(Segment segment, TableDescriptor table, List<Integer> ordinals) {
     segment.loadColumns(ordinals);
     FlatVector[] vectors = new FlatVector[ordinals.size()];
     RowSelection selection = new RowSelection();
     for (int i = 0; i < vectors.length; i++) {
-      ColumnReader reader = new ColumnReader(types.get(ordinals.get(i)), ordinals.get(i));
+      ColumnReader reader = ColumnReader.create(table, ordinals.get(i));
       reader.open(segment);
 
-      vectors[i] = FlatVector.create(types.get(ordinals.get(i)));
+      vectors[i] = FlatVector.create(reader.getType());
       vectors[i].reset(segment.getRowCount());
       vectors[i].clear();
       for (int block = 0; block < segment.getBlockCount(); block++) {

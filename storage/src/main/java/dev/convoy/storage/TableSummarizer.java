@@ -41,9 +41,9 @@ final class TableSummarizer {
     long maximum = Long.MIN_VALUE;
     double blockRangeSum;
 
-    ColumnState(SqlType type, int ordinal, byte[] storedSketch) {
+    ColumnState(ColumnReader reader, byte[] storedSketch) {
       sketch.addSketch(storedSketch);
-      reader = new ColumnReader(type, ordinal);
+      this.reader = reader;
     }
 
     void includeRange(long low, long high) {
@@ -53,11 +53,10 @@ final class TableSummarizer {
   }
 
   private TableSummarizer(
-      List<SqlType> types, List<byte[]> sketches, long storedRowCount, long blockCount) {
-    this.types = types;
+      TableDescriptor table, List<byte[]> sketches, long storedRowCount, long blockCount) {
+    types = table.getColumnTypes();
     sample = new BatchBuilder(types);
-    types.forEach(
-        type -> columns.add(new ColumnState(type, columns.size(), sketches.get(columns.size()))));
+    for (int storedOrdinal : table.getHistory().storedOrdinals()) { columns.add(new ColumnState(ColumnReader.create(table, storedOrdinal), sketches.get(storedOrdinal))); }
     samplingRate = Math.min(1, (double) SAMPLE_SIZE / storedRowCount);
     minBlockSampleSize =
         blockCount > MAX_SAMPLED_BLOCK_COUNT ? SAMPLE_SIZE / MAX_SAMPLED_BLOCK_COUNT : 1;
@@ -67,8 +66,7 @@ final class TableSummarizer {
    * Summarizes the rows of {@code table} that are not aborted, so that a load counts before it is
    * resolved.
    */
-  static TableSummary summarize(StoredTable table) {
-    TableDescriptor descriptor = table.getDescriptor();
+  static TableSummary summarize(StoredTable table, TableDescriptor descriptor) {
     ScanFilter filter =
         new ScanFilter(
             ScanRequest.createUnfiltered(
@@ -80,11 +78,11 @@ final class TableSummarizer {
       index = table.getSegmentIndex();
     }
     try (var _ = contents.pin()) {
-      List<Segment> segments = contents.segments().stream().map(StoredSegment::segment).toList();
+      // The added columns of a pending segment may be other ones.
+List<Segment> segments = contents.segments().stream().filter(stored -> descriptor.history() == null || stored.stamp().isCommitted()).map(StoredSegment::segment).toList();
       TableSummarizer summarizer =
           new TableSummarizer(
-              descriptor.getColumnTypes(),
-              table.getSketchCache().mergeSketches(index, descriptor.columns().size()).sketches(),
+              descriptor, table.getSketchCache().mergeSketches(index, descriptor.getHistory().types().size()).sketches(),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
               segments.stream().mapToLong(Segment::getBlockCount).sum());
@@ -98,9 +96,7 @@ final class TableSummarizer {
   }
 
   private void addRanges(ColumnRanges ranges) {
-    for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
-      columns.get(ordinal).includeRange(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal));
-    }
+    for (ColumnState column : columns) { int ordinal = column.reader.getStoredOrdinal(); if (ranges.isBounded(ordinal)) { column.includeRange(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal)); } }
   }
 
   private void addSegment(Segment segment) {
@@ -123,7 +119,7 @@ final class TableSummarizer {
                     .toArray(Vector[]::new)));
         sampledBlockCount++;
         for (ColumnState column : columns) {
-          column.blockRangeSum +=
+          column.includeRange(column.reader.getMinimum(block), column.reader.getMaximum(block)); column.blockRangeSum +=
               Math.max(
                   0, (double) column.reader.getMaximum(block) - column.reader.getMinimum(block));
         }

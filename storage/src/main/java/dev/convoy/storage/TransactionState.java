@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +32,10 @@ final class TransactionState {
   /** The number of its delete marks, by table id. */
   final Map<Long, Long> markCounts = new TreeMap<>();
 
-  /** The commit version, or {@link WriteStamp#PENDING}. */
+  /** The stored columns of each write that has some which its table lacks, by write number. */
+final Map<Integer, TableDescriptor> widerTables = new TreeMap<>();
+
+/** The commit version, or {@link WriteStamp#PENDING}. */
   volatile long version = WriteStamp.PENDING;
 
   /** An estimate of the heap that the accepted writes take. */

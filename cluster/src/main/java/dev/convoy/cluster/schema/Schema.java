@@ -199,25 +199,27 @@ public record Schema(
   }
 
   /**
-   * Gives the storage the new names and nullability. A predicate is text, so its names must stay.
+   * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names must stay.
    */
   private void alterIndex(IndexState state, TableDescriptor previous, TableDescriptor table) {
     IndexDescriptor index = state.descriptor();
     rejectRenaming(index, previous.name(), table.name());
     for (int ordinal = 0; ordinal < previous.columns().size(); ordinal++) {
-      rejectRenaming(
-          index, previous.columns().get(ordinal).name(), table.columns().get(ordinal).name());
-    }
+      int newOrdinal = table.findOrdinal(previous, ordinal);
+rejectRenaming(index, previous.columns().get(ordinal).name(), newOrdinal < 0 ? "" : table.columns().get(newOrdinal).name()); }
+List<Integer> ordinals = index.tableOrdinals().stream().map(ordinal -> table.findOrdinal(previous, ordinal)).toList();
+// The statement has dropped the indexes on its dropped columns, unless they are newer.
+requireUnchanged(!ordinals.contains(-1), table.name());
     TableDescriptor storage = index.storage();
     putIndex(
         state.withDescriptor(
-            index.withStorage(
+            index.withTableOrdinals(ordinals).withStorage(
                 table.tableId(),
                 new TableDescriptor(
                     storage.tableId(),
                     storage.schema(),
                     storage.name(),
-                    index.tableOrdinals().stream().map(table.columns()::get).toList(),
+                    ordinals.stream().map(table.columns()::get).toList(),
                     storage.distribution(),
                     storage.shardKey(),
                     storage.primaryKey(),
@@ -234,7 +236,7 @@ public record Schema(
             .find()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "renaming \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"
+          "renaming or dropping \"%s\" is not supported while the predicate of index \"%s\" names it; drop the index and create it again"
               .formatted(oldName, index.storage().name()));
     }
   }

@@ -43,7 +43,8 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
 
   @Override
   public TableStatistics getStatistics(long tableId) {
-    return statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
+    TableStatistics stored = statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
+return schema.findTable(tableId).map(TableDescriptor::history).map(stored::selectCurrentColumns).orElse(stored);
   }
 
   /**

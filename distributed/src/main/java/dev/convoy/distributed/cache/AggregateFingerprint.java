@@ -1,5 +1,6 @@
 package dev.convoy.distributed.cache;
 
+import java.util.Optional;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
@@ -44,7 +45,7 @@ record AggregateFingerprint(List<Object> steps, String timeZone) {
     List<Object> steps =
         new ArrayList<>(
             List.of(
-                scan.table().tableId(),
+                scan.table().tableId(), Optional.ofNullable(scan.table().history()),
                 scan.ordinals().subList(0, scan.outputCount()),
                 scan.getOutputColumns().stream().map(rename).toList()));
     for (PlanNode operator : operators) {

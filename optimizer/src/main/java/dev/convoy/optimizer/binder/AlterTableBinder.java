@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.plan.catalog.ColumnHistory;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
@@ -37,7 +40,7 @@ final class AlterTableBinder {
    */
   private final List<@Nullable Column> sources;
 
-  private String name;
+  private ColumnHistory history; private String name;
   private List<String> primaryKey;
   private boolean hasNewPrimaryKey;
   private boolean rewritesRows;
@@ -49,7 +52,7 @@ final class AlterTableBinder {
     scan = FromBinder.createScan(context, table, false);
     columns = new ArrayList<>(table.columns());
     sources = new ArrayList<>(scan.columns());
-    name = table.name();
+    history = table.getHistory(); name = table.name();
     primaryKey = getCurrentNames(table.primaryKey());
   }
 
@@ -79,7 +82,7 @@ final class AlterTableBinder {
               draft.distribution(),
               draft.shardKey(),
               draft.primaryKey(),
-              draft.sortKey()),
+              draft.sortKey(), history.equals(table.getHistory()) ? table.history() : history),
           null);
     }
     TargetTable target = new TargetTable(context, draft);
@@ -118,19 +121,14 @@ final class AlterTableBinder {
               view ->
                   view.querySql().matches("(?is).*(?<!\\(\\s{0,8})\\*.*|.*\\b(natural|table)\\b.*")
                       || mentionsName(view, column.name()));
-          columns.add(DefinitionBinder.bindColumn(column));
-          sources.add(null);
-          rewritesRows = true;
+          addColumn(DefinitionBinder.bindColumn(column));
         }
       }
       case TableChange.DropColumn(String columnName, boolean ifExists) -> {
         if (!ifExists || findIndex(columnName) >= 0) {
           int index = getIndex(columnName);
           rejectDependentViews("dropping a column", _ -> true);
-          columns.remove(index);
-          sources.remove(index);
-          primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
-          rewritesRows = true;
+          dropColumn(index);
         }
       }
       case TableChange.AddPrimaryKey(List<String> columnNames) -> {
@@ -187,7 +185,29 @@ final class AlterTableBinder {
     }
   }
 
-  private static boolean mentionsName(ViewDescriptor view, String columnName) {
+  private void addColumn(ColumnDescriptor column) {
+  columns.add(column);
+  sources.add(null);
+  if (context.factory.foldConstants(TargetTable.bindDefault(context, column)) instanceof Constant initial && (initial.value() != null || column.isNullable())) {
+    history = history.addColumn(column.type(), initial.value());
+  } else {
+    // The default differs between rows, or fails unless the table is empty.
+    history = history.addColumn(column.type(), null);
+    rewritesRows = true;
+  }
+}
+
+private void dropColumn(int index) {
+  String columnName = columns.get(index).name();
+  rewritesRows |= primaryKey.contains(columnName) || getCurrentNames(table.sortKey()).contains(columnName)
+      || (table.shardKey() >= 0 && getCurrentNames(List.of(table.shardKey())).contains(columnName));
+  primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
+  history = history.dropColumn(index);
+  columns.remove(index);
+  sources.remove(index);
+}
+
+private static boolean mentionsName(ViewDescriptor view, String columnName) {
     return Pattern.compile("(?i)(?<![\\w.])" + Pattern.quote(columnName) + "(?!\\w)")
         .matcher(view.querySql())
         .find();

@@ -51,4 +51,6 @@ public record IndexDescriptor(
     return new IndexDescriptor(
         tableId, storage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReadyNow);
   }
+
+public IndexDescriptor withTableOrdinals(List<Integer> ordinals) { return new IndexDescriptor(tableId, storage, ordinals, keyColumnCount, predicateSql, spreadKeys, isReady); }
 }

@@ -231,4 +231,7 @@ public final class ExpressionFactory {
   private static List<SqlType> getTypes(List<Expression> expressions) {
     return expressions.stream().map(Expression::type).toList();
   }
+
+/** See {@link ConstantEvaluator#foldConstants}. */
+public Expression foldConstants(Expression expression) { return ConstantEvaluator.foldConstants(expression, context); }
 }

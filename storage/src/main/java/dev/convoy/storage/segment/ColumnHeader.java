@@ -26,7 +26,10 @@ public record ColumnHeader(
     int bloomPageCount) {
   static final int DIRECTORY_ENTRY_BYTES = 28;
 
-  /** Returns whether the code of every row is in {@code codes}. */
+  /** A column that was added after the segment was written. Only a reader knows its value. */
+static final ColumnHeader ABSENT = new ColumnHeader(ColumnFormat.BOXED, Long.MIN_VALUE, Long.MAX_VALUE, true, 0, Chunk.NONE, Chunk.NONE, Chunk.NONE, 0, 0);
+
+/** Returns whether the code of every row is in {@code codes}. */
   public boolean isWithin(ValueSet codes) {
     return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
   }
@@ -62,4 +65,6 @@ public record ColumnHeader(
         input.readVarInt(),
         input.readVarInt());
   }
+
+static void writeDirectoryEntry(long minimum, long maximum, Chunk chunk, int nullCount, ByteWriter output) { output.writeLong(minimum); output.writeLong(maximum); output.writeInt(chunk.offset()); output.writeInt(chunk.length()); output.writeInt(nullCount); }
 }

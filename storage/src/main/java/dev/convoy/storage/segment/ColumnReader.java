@@ -1,5 +1,7 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.plan.catalog.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.PhysicalType;
@@ -29,6 +31,8 @@ public final class ColumnReader {
 
   private final SqlType type;
   private final int storedOrdinal;
+// The value of every row of a segment from which the column is absent.
+private final @Nullable Object initialValue;
   private final LongBlockCodec codec = new LongBlockCodec();
   private final LongVector blockCodes;
   private final LongVector selectedCodes;
@@ -42,14 +46,17 @@ public final class ColumnReader {
   private @Nullable Segment segment;
   private @Nullable ColumnHeader header;
   private ColumnFormat format = ColumnFormat.LONG;
-  private boolean isDirectoryLoaded;
+  private boolean isAbsent; private boolean isDirectoryLoaded;
   private int loadedBlock;
   private int decodedBlock;
   private int decodedValuesBlock;
   private @Nullable TextVector dictionary;
   private @Nullable DigitPattern pattern;
 
-  public ColumnReader(SqlType type, int storedOrdinal) {
+  /** Creates a reader of a column that every segment has. */
+public ColumnReader(SqlType type, int storedOrdinal) { this(type, storedOrdinal, null); }
+
+private ColumnReader(SqlType type, int storedOrdinal, @Nullable Object initialValue) { this.initialValue = initialValue;
     this.type = type;
     this.storedOrdinal = storedOrdinal;
     SqlType codeType = type.getPhysicalType() == PhysicalType.LONG ? type : SqlType.BIGINT;
@@ -59,10 +66,14 @@ public final class ColumnReader {
     blockValues = FlatVector.create(type);
   }
 
-  public void open(Segment newSegment) {
+  public static ColumnReader create(TableDescriptor table, int storedOrdinal) {
+ return new ColumnReader(table.getStoredType(storedOrdinal), storedOrdinal, table.history() == null ? null : table.history().getInitialValue(storedOrdinal));
+}
+
+public void open(Segment newSegment) {
     segment = newSegment;
     header = newSegment.getColumn(storedOrdinal);
-    format = header.format();
+    isAbsent = storedOrdinal >= newSegment.getColumnCount(); format = isAbsent && values instanceof LongVector ? ColumnFormat.LONG : header.format();
     isDirectoryLoaded = false;
     loadedBlock = -1;
     decodedBlock = -1;
@@ -84,7 +95,12 @@ public final class ColumnReader {
     return storedOrdinal;
   }
 
-  public ColumnHeader getHeader() {
+  public SqlType getType() { return type; }
+
+/** See {@link ColumnFormat#storesCodes}. */
+public boolean storesCodes() { return format.storesCodes(); }
+
+public ColumnHeader getHeader() {
     return requireNonNull(header);
   }
 
@@ -114,13 +130,23 @@ public final class ColumnReader {
   private byte[] getDirectory() {
     if (!isDirectoryLoaded) {
       Chunk location = getHeader().directory();
-      directory = getSegment().readChunk(location.offset(), location.length(), directory);
+      directory = isAbsent ? createAbsentDirectory() : getSegment().readChunk(location.offset(), location.length(), directory);
       isDirectoryLoaded = true;
     }
     return directory;
   }
 
-  /** Returns the entries of a DICTIONARY column, followed by NULL if the column has one. */
+  private byte[] createAbsentDirectory() {
+  boolean hasCode = initialValue != null && format == ColumnFormat.LONG;
+  long code = initialValue != null && hasCode ? LongVector.toLong(type, initialValue) : Long.MAX_VALUE;
+  ByteWriter entries = new ByteWriter();
+  for (int block = 0; block < getSegment().getBlockCount(); block++) {
+    ColumnHeader.writeDirectoryEntry(code, hasCode ? code : Long.MIN_VALUE, Chunk.NONE, initialValue == null ? getSegment().getBlockRowCount(block) : 0, entries);
+  }
+  return entries.toByteArray();
+}
+
+/** Returns the entries of a DICTIONARY column, followed by NULL if the column has one. */
   public TextVector getDictionary() {
     if (dictionary == null) {
       ByteReader input = new ByteReader(getSegment().readChunk(getHeader().symbols()));
@@ -147,7 +173,8 @@ public final class ColumnReader {
 
   /** Returns the values of {@code selection}, valid until the next read. */
   public Vector read(RowSelection selection) {
-    if (!format.hasCodes()) {
+    if (isAbsent) { return ConstantVector.of(type, initialValue, selection.getRowCount()); }
+if (!format.hasCodes()) {
       return readUncoded(selection);
     }
     if (!isConstant(selection)) {
@@ -174,7 +201,7 @@ public final class ColumnReader {
   /**
    * Returns the codes of {@code selection}, valid until the next read. The format must store codes.
    */
-  public LongVector readCodes(RowSelection selection) {
+  public LongVector readCodes(RowSelection selection) { if (isAbsent) { return (LongVector) read(selection).flatten(); }
     if (selection.isDense()) {
       int block = selection.getBlock(0);
       if (decodedBlock != block) {
@@ -203,7 +230,7 @@ public final class ColumnReader {
   public boolean tryFilterRuns(
       RowSelection selection, ToIntBiFunction<LongVector, int[]> selectCodes, int[] scratch) {
     long[] runLengths =
-        selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0
+        !isAbsent && selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0
             ? codec.tryReadRuns(loadBlock(selection.getBlock(0)), selectedCodes)
             : null;
     if (runLengths == null) {

@@ -61,11 +61,7 @@ final class ColumnWriter {
       gatherCodes(encoding.codes(), nullCount, start, end - start);
       writeValues(vector, encoding.format(), role, start, end - start);
       Chunk chunk = Chunk.finish(output, offset);
-      entries.writeLong(blockMinimum);
-      entries.writeLong(blockMaximum);
-      entries.writeInt(chunk.offset());
-      entries.writeInt(chunk.length());
-      entries.writeInt(nullCount);
+      ColumnHeader.writeDirectoryEntry(blockMinimum, blockMaximum, chunk, nullCount, entries);
       minimum = Math.min(minimum, blockMinimum);
       maximum = Math.max(maximum, blockMaximum);
       hasNulls |= nullCount > 0;

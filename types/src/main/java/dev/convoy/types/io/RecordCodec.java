@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Components are encoded by position; enum constants and members of a sealed interface by a hash
  * of their simple name. Adding a constant or a member therefore keeps stored bytes readable;
- * renaming one, or changing components, does not.
+ * renaming one, or changing components, does not, except by {@link Appended}.
  */
 public final class RecordCodec {
   private static final int NULL = 0;
@@ -251,7 +251,7 @@ public final class RecordCodec {
     Map<Class<?>, RecordLayout> layouts = new HashMap<>();
     collectLayouts(declaredType, layouts);
     Map<Integer, RecordLayout> layoutsByTag = new HashMap<>();
-    layouts.forEach((type, layout) -> putByName(layoutsByTag, type.getSimpleName(), layout));
+    layouts.values().forEach(layout -> layout.registerTags(layoutsByTag));
     return new Codec(
         (original, encoder) -> {
           UnaryOperator<Object> substitution = encoder.substitution();
@@ -284,7 +284,7 @@ public final class RecordCodec {
 
   private static void collectLayouts(Class<?> type, Map<Class<?>, RecordLayout> layouts) {
     if (type.isRecord()) {
-      layouts.put(type, new RecordLayout(type));
+      layouts.put(type, new RecordLayout(type, type.getRecordComponents()));
     } else if (type.isSealed()) {
       for (Class<?> member : type.getPermittedSubclasses()) {
         collectLayouts(member, layouts);
@@ -311,14 +311,17 @@ public final class RecordCodec {
   }
 
   private static final class RecordLayout {
-    private final int tag;
+    private final String name;
+// The layout without the appended component, if this one has it.
+private final @Nullable RecordLayout shortLayout;
     private final Constructor<?> constructor;
     private final Method[] accessors;
     private final Codec[] codecs;
 
-    RecordLayout(Class<?> type) {
-      RecordComponent[] components = type.getRecordComponents();
-      tag = type.getSimpleName().hashCode();
+    RecordLayout(Class<?> type, RecordComponent[] components) {
+boolean hasAppended = components.length > 0 && components[components.length - 1].isAnnotationPresent(Appended.class);
+name = type.getSimpleName() + (hasAppended ? "+" + components.length : "");
+shortLayout = hasAppended ? new RecordLayout(type, Arrays.copyOf(components, components.length - 1)) : null;
       accessors =
           Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
       codecs =
@@ -328,7 +331,7 @@ public final class RecordCodec {
       try {
         constructor =
             type.getDeclaredConstructor(
-                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+                Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new));
       } catch (NoSuchMethodException e) {
         throw new IllegalArgumentException("no canonical constructor in " + type, e);
       }
@@ -336,9 +339,14 @@ public final class RecordCodec {
       Method.setAccessible(accessors, true);
     }
 
-    void write(Object value, Encoder encoder) {
-      encoder.output().writeInt(tag);
-      try {
+    void registerTags(Map<Integer, RecordLayout> layoutsByTag) {
+ putByName(layoutsByTag, name, this);
+ if (shortLayout != null) { shortLayout.registerTags(layoutsByTag); }
+}
+
+void write(Object value, Encoder encoder) { try {
+if (shortLayout != null && accessors[accessors.length - 1].invoke(value) == null) { shortLayout.write(value, encoder); return; }
+encoder.output().writeInt(name.hashCode());
         for (int i = 0; i < codecs.length; i++) {
           codecs[i].writer().accept(accessors[i].invoke(value), encoder);
         }
@@ -348,7 +356,7 @@ public final class RecordCodec {
     }
 
     Object read(Decoder decoder) {
-      @Nullable Object[] arguments = new Object[codecs.length];
+      @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
       for (int i = 0; i < codecs.length; i++) {
         arguments[i] = codecs[i].reader().apply(decoder);
       }
