@@ -1,21 +1,24 @@
 package dev.convoy.storage;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.sql.Connection;
-import java.io.IOException;
-import java.util.List;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Adds and drops columns beside writes. PostgreSQL runs the committed statements one after another. */
+/**
+ * Adds and drops columns beside writes. PostgreSQL runs the committed statements one after another.
+ */
 final class ColumnChangeTest {
   private Connection reference;
   private Connection first;
@@ -26,8 +29,10 @@ final class ColumnChangeTest {
     reference = ReferenceServer.getShared().connect();
     first = TestCluster.getShared().connect(1);
     second = TestCluster.getShared().connect(2);
-    executeOnBoth("CREATE TABLE altered (note text, id bigint PRIMARY KEY, kind integer, amount integer)");
-    executeOnBoth("INSERT INTO altered SELECT 'n' || g % 7, g, g % 20, g FROM generate_series(1, 9000) g");
+    executeOnBoth(
+        "CREATE TABLE altered (note text, id bigint PRIMARY KEY, kind integer, amount integer)");
+    executeOnBoth(
+        "INSERT INTO altered SELECT 'n' || g % 7, g, g % 20, g FROM generate_series(1, 9000) g");
     executeOnBoth("INSERT INTO altered VALUES ('recent', -1, 1, 1)");
     executeOnBoth("ANALYZE altered");
   }
@@ -42,23 +47,25 @@ final class ColumnChangeTest {
 
   @Test
   void keepsRowsAndIndexesThroughChanges() throws SQLException {
-    for (String sql : List.of(
-        "CREATE INDEX altered_by_kind ON altered (kind) INCLUDE (amount)",
-        "CREATE INDEX altered_by_amount ON altered (amount) WHERE note = 'n1'",
-        "ALTER TABLE altered ADD price numeric(8, 2) DEFAULT 1.5, ADD label text NOT NULL DEFAULT 'old', ADD due date",
-        "ALTER TABLE altered ALTER price SET DEFAULT 2, DROP note",
-        "INSERT INTO altered (id, kind) VALUES (-2, 3)",
-        "UPDATE altered SET label = 'new', due = '2026-01-01', amount = 0 WHERE id % 3 = 0",
-        "ALTER TABLE altered DROP price, ADD price integer[] DEFAULT '{1,NULL}', ADD weight float8 DEFAULT 'NaN'",
-        "ALTER TABLE altered DROP due, ADD due date DEFAULT '2027-01-01'",
-        "ANALYZE altered",
-        "DELETE FROM altered WHERE id % 5 = 0 AND label = 'old'",
-        "CREATE INDEX altered_by_amount ON altered (due) INCLUDE (label)",
-        "ALTER TABLE altered ALTER due SET NOT NULL")) {
+    for (String sql :
+        List.of(
+            "CREATE INDEX altered_by_kind ON altered (kind) INCLUDE (amount)",
+            "CREATE INDEX altered_by_amount ON altered (amount) WHERE note = 'n1'",
+            "ALTER TABLE altered ADD price numeric(8, 2) DEFAULT 1.5, ADD label text NOT NULL DEFAULT 'old', ADD due date",
+            "ALTER TABLE altered ALTER price SET DEFAULT 2, DROP note",
+            "INSERT INTO altered (id, kind) VALUES (-2, 3)",
+            "UPDATE altered SET label = 'new', due = '2026-01-01', amount = 0 WHERE id % 3 = 0",
+            "ALTER TABLE altered DROP price, ADD price integer[] DEFAULT '{1,NULL}', ADD weight float8 DEFAULT 'NaN'",
+            "ALTER TABLE altered DROP due, ADD due date DEFAULT '2027-01-01'",
+            "ANALYZE altered",
+            "DELETE FROM altered WHERE id % 5 = 0 AND label = 'old'",
+            "CREATE INDEX altered_by_amount ON altered (due) INCLUDE (label)",
+            "ALTER TABLE altered ALTER due SET NOT NULL")) {
       executeOnBoth(sql);
       assertSameAnswer("SELECT * FROM altered");
       assertSameAnswer("SELECT kind, sum(amount) FROM altered WHERE kind < 5 GROUP BY kind");
-      assertSameAnswer("SELECT count(*), max(due) FROM altered WHERE due > '2026-06-01' AND label = 'old'");
+      assertSameAnswer(
+          "SELECT count(*), max(due) FROM altered WHERE due > '2026-06-01' AND label = 'old'");
       assertSameAnswer("SELECT count(*) FROM altered WHERE due IS NULL");
       assertSameAnswer("INSERT INTO altered (id) VALUES (7) RETURNING id");
     }
@@ -66,7 +73,8 @@ final class ColumnChangeTest {
 
   @Test
   void commitsWritesThatBeganBeforeChange() throws SQLException {
-    String writes = "INSERT INTO altered VALUES ('open', -2, 2, 2); UPDATE altered SET amount = 0 WHERE id > 1000";
+    String writes =
+        "INSERT INTO altered VALUES ('open', -2, 2, 2); UPDATE altered SET amount = 0 WHERE id > 1000";
     new SqlClient(second).execute("BEGIN; " + writes);
     new SqlClient(reference).execute(writes);
     executeOnBoth("ALTER TABLE altered ADD flag boolean NOT NULL DEFAULT true, DROP note");
@@ -76,9 +84,12 @@ final class ColumnChangeTest {
     assertSameAnswer("SELECT * FROM altered");
   }
 
-  @ParameterizedTest @ValueSource(strings = {"COMMIT", "SELECT extra FROM altered"}) void discardsColumnOfTransactionThatLosesToAnotherChange(String failingSql) throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "SELECT extra FROM altered"})
+  void discardsColumnOfTransactionThatLosesToAnotherChange(String failingSql) throws SQLException {
     SqlClient loser = new SqlClient(second);
-    loser.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE altered ADD extra text DEFAULT 'lost'; UPDATE altered SET extra = 'x' WHERE id < 50");
+    loser.execute(
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE altered ADD extra text DEFAULT 'lost'; UPDATE altered SET extra = 'x' WHERE id < 50");
     executeOnBoth("ALTER TABLE altered ADD extra integer DEFAULT 4");
     executeOnBoth("UPDATE altered SET extra = 5 WHERE id BETWEEN 100 AND 150");
     executeOnBoth("ANALYZE altered");
@@ -96,6 +107,8 @@ final class ColumnChangeTest {
   private void assertSameAnswer(String sql) {
     QueryOutcome expected = QueryOutcome.execute(reference, sql).sortRows();
     QueryOutcome actual = QueryOutcome.execute(first, sql).sortRows();
-    assertThat(actual.isEquivalent(expected)).as(() -> sql + "\n" + actual.describeDifference(expected)).isTrue();
+    assertThat(actual.isEquivalent(expected))
+        .as(() -> sql + "\n" + actual.describeDifference(expected))
+        .isTrue();
   }
 }

@@ -86,7 +86,11 @@ public final class Checkpoint implements AutoCloseable {
         (writeNumber, stamp) -> {
           leadingEntries.add(
               new ManifestEntry.Write(
-                  id, writeNumber, stamp.getStatementNumber(), stamp.getVersion(), transaction.widerTables.get(writeNumber)));
+                  id,
+                  writeNumber,
+                  stamp.getStatementNumber(),
+                  stamp.getVersion(),
+                  transaction.widerTables.get(writeNumber)));
           if (stamp.isPending()) {
             pendingReferences.put(
                 stamp, ManifestEntry.FIRST_PENDING_STAMP - pendingReferences.size());

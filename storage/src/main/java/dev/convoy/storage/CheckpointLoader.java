@@ -81,8 +81,10 @@ final class CheckpointLoader {
         WriteStamp stamp =
             new WriteStamp(write.transaction(), write.statementNumber(), write.version());
         TransactionState transaction = state.getOrCreateTransaction(write.transaction());
-transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
-if (write.widerTable() != null) { transaction.widerTables.put(write.writeNumber(), write.widerTable()); }
+        transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
+        if (write.widerTable() != null) {
+          transaction.widerTables.put(write.writeNumber(), write.widerTable());
+        }
         if (stamp.isPending()) {
           pendingStamps.add(stamp);
         }
@@ -91,7 +93,8 @@ if (write.widerTable() != null) { transaction.widerTables.put(write.writeNumber(
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
       case ManifestEntry.Table(TableDescriptor descriptor) -> {
         currentTable = new StoredTable(descriptor, state.files);
-        currentTable.widenTo(descriptor); state.tables.put(descriptor.tableId(), currentTable);
+        currentTable.widenTo(descriptor);
+        state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
       case ManifestEntry.SegmentFile file ->

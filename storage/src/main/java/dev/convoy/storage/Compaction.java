@@ -34,7 +34,8 @@ final class Compaction implements AutoCloseable {
   private final SegmentFiles files;
   private final SegmentFiles.Pin pin;
   private final List<StoredSegment> inputs = new ArrayList<>();
-  private final TableDescriptor descriptor; private final List<SqlType> types;
+  private final TableDescriptor descriptor;
+  private final List<SqlType> types;
   // The surviving recent rows, then those of each input.
   private final BatchBuilder rows;
   private final int[] recentRows;
@@ -48,11 +49,13 @@ final class Compaction implements AutoCloseable {
     this.job = job;
     this.table = table;
     this.files = files;
-    inputs.addAll(findInputs()); descriptor = job.columnCount() == null ? StoredColumns.describeOriginal(table.getDescriptor()) : StoredColumns.describe(table.getDescriptor(), job.columnCount());
+    inputs.addAll(findInputs());
+    descriptor =
+        job.columnCount() == null
+            ? StoredColumns.describeOriginal(table.getDescriptor())
+            : StoredColumns.describe(table.getDescriptor(), job.columnCount());
     types =
-        Stream.concat(
-                StoredTable.getTypesWithRowId(descriptor).stream(),
-                Stream.of(SqlType.BIGINT))
+        Stream.concat(StoredTable.getTypesWithRowId(descriptor).stream(), Stream.of(SqlType.BIGINT))
             .toList();
     rows = new BatchBuilder(types);
     RecentRows recent = table.getRecentRows();
@@ -66,8 +69,13 @@ final class Compaction implements AutoCloseable {
     LongVector versions = new LongVector(SqlType.BIGINT);
     IntStream.range(0, recent.getRowCount())
         .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
-    Batch all = recent.getRows(); Batch values = all.selectColumns(IntStream.range(0, descriptor.columns().size()).toArray());
-rows.appendSelected(PayloadEncoder.appendColumns(values, all.getVector(all.getColumnCount() - 1), versions), recentRows, 0, recentRows.length);
+    Batch all = recent.getRows();
+    Batch values = all.selectColumns(IntStream.range(0, descriptor.columns().size()).toArray());
+    rows.appendSelected(
+        PayloadEncoder.appendColumns(values, all.getVector(all.getColumnCount() - 1), versions),
+        recentRows,
+        0,
+        recentRows.length);
     pin = files.pin();
   }
 
@@ -93,7 +101,7 @@ rows.appendSelected(PayloadEncoder.appendColumns(values, all.getVector(all.getCo
 
   /** Writes the output segment, unless no row survives. */
   void merge() {
-    
+
     long[] recentIds = ((LongVector) rows.getVector(types.size() - 2)).getValues();
     ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
     if (recentRows.length == 0
@@ -127,7 +135,13 @@ rows.appendSelected(PayloadEncoder.appendColumns(values, all.getVector(all.getCo
   private void appendSurvivors(StoredSegment input) {
     Batch batch =
         TableScan.readSegment(
-            input.segment(), descriptor, IntStream.concat(IntStream.range(0, descriptor.columns().size()), IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL)).boxed().toList());
+            input.segment(),
+            descriptor,
+            IntStream.concat(
+                    IntStream.range(0, descriptor.columns().size()),
+                    IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL))
+                .boxed()
+                .toList());
     long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
     long segmentVersion = input.stamp().getVersion();
     Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));

@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import dev.convoy.types.io.Appended;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A logged compaction. Its output depends only on the log: rows and marks through {@code horizon}
  * and the command's {@code recentRowsVersion} are final when it is logged, and jobs run in log
@@ -9,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnCount the stored columns of the output, or null for the original ones
  */
-record CompactionJob(ShardCommand.Compact command, long horizon, long outputSegmentId, @Appended @Nullable Integer columnCount) {}
+record CompactionJob(
+    ShardCommand.Compact command,
+    long horizon,
+    long outputSegmentId,
+    @Appended @Nullable Integer columnCount) {}

@@ -4,7 +4,6 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.storage.segment.Inversions;
-import dev.convoy.storage.segment.PageReader;
 import dev.convoy.storage.segment.Segment;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,5 @@ record InversionFilter(
       case EQUAL -> new InversionFilter(residual, stored, false, true);
       case LESS, LESS_OR_EQUAL, NOT_EQUAL, NOT_DISTINCT, IDENTICAL -> null;
     };
-  }
-
-  /** Returns the ascending positions of the matching rows. */
-  int[] readPositions(Segment segment, PageReader pages) {
-    return stored.readPositions(segment, includesGreater, includesEqual, pages);
   }
 }

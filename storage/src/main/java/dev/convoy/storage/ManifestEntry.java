@@ -1,10 +1,10 @@
 package dev.convoy.storage;
 
-import dev.convoy.types.io.Appended;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record of a checkpoint's manifest, which holds a replica's state apart from segment contents. A
@@ -33,7 +33,12 @@ sealed interface ManifestEntry {
       Map<Long, Long> markCounts)
       implements ManifestEntry {}
 
-  record Write(TransactionId transaction, int writeNumber, int statementNumber, long version, @Appended @Nullable TableDescriptor widerTable)
+  record Write(
+      TransactionId transaction,
+      int writeNumber,
+      int statementNumber,
+      long version,
+      @Appended @Nullable TableDescriptor widerTable)
       implements ManifestEntry {}
 
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}

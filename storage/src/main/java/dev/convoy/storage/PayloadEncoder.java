@@ -54,7 +54,9 @@ public final class PayloadEncoder {
   public static byte[] encodeRows(
       TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds) {
     int rowCount = rows.getRowCount();
-    checkDistinctKeys(table, rows); TableDescriptor storedTable = StoredColumns.describe(table); Batch storedRows = StoredColumns.insertDroppedColumns(table, rows);
+    checkDistinctKeys(table, rows);
+    TableDescriptor storedTable = StoredColumns.describe(table);
+    Batch storedRows = StoredColumns.insertDroppedColumns(table, rows);
     RowLayout layout = chooseLayout(storedTable, storedRows);
     rowIds.reset(rowCount);
     // Ids follow the stored order, so they take no space.
@@ -71,15 +73,19 @@ public final class PayloadEncoder {
   }
 
   /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
-static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
-  if (isSegment(payload)) { return payload; }
-  Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
-  byte[] converted = writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE));
-  if (isReinserted(payload)) { markReinserted(converted); }
-  return converted;
-}
+  static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
+    if (isSegment(payload)) {
+      return payload;
+    }
+    Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
+    byte[] converted = writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE));
+    if (isReinserted(payload)) {
+      markReinserted(converted);
+    }
+    return converted;
+  }
 
-/** Returns null for rows that are too few for a segment. */
+  /** Returns null for rows that are too few for a segment. */
   private static @Nullable RowLayout chooseLayout(TableDescriptor table, Batch rows) {
     return rows.getRowCount() >= MIN_SEGMENT_ROW_COUNT
             || SegmentWriter.estimateDecodedBytes(rows) >= MIN_SEGMENT_BYTES

@@ -1,6 +1,5 @@
 package dev.convoy.storage;
 
-import java.util.function.IntPredicate;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,17 +153,21 @@ final class RecentRows {
   }
 
   /** Returns the rows that remain after a flush through {@code version}. */
-  RecentRows copyUnflushedRows(long version) { return copyRows(getRows(), row -> !isFlushable(row, version)); }
+  RecentRows copyUnflushedRows(long version) {
+    return copyRows(getRows(), row -> !isFlushable(row, version));
+  }
 
-/** Returns these rows, or a copy, with at least the stored columns of {@code table}. */
-RecentRows widenTo(TableDescriptor table) {
-  Batch widened = StoredColumns.insertAddedColumns(table, getRows());
-  return widened.getColumnCount() == types.size() ? this : copyRows(widened, _ -> true);
-}
+  /** Returns these rows, or a copy, with at least the stored columns of {@code table}. */
+  RecentRows widenTo(TableDescriptor table) {
+    Batch widened = StoredColumns.insertAddedColumns(table, getRows());
+    return widened.getColumnCount() == types.size() ? this : copyRows(widened, _ -> true);
+  }
 
-private RecentRows copyRows(Batch batch, IntPredicate isCopied) {
-  RecentRows copy = new RecentRows(batch.getTypes());
-  IntStream.range(0, getRowCount()).filter(isCopied).forEach(row -> copy.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row)));
-  return copy;
-}
+  private RecentRows copyRows(Batch batch, IntPredicate isCopied) {
+    RecentRows copy = new RecentRows(batch.getTypes());
+    IntStream.range(0, getRowCount())
+        .filter(isCopied)
+        .forEach(row -> copy.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row)));
+    return copy;
+  }
 }

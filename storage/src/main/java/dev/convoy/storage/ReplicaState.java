@@ -128,18 +128,31 @@ final class ReplicaState {
     return result;
   }
 
-  private CommandResult insertPayload(StoredTable table, ShardCommand.Prepare prepare, byte[] payload, WriteStamp stamp, TransactionState transaction) {
-  TableDescriptor columns = StoredColumns.describe(prepare.table());
-  if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
-    return PayloadEncoder.isSegment(payload) ? insertSegment(table, payload, stamp, transaction) : insertRows(table, columns, payload, stamp);
+  private CommandResult insertPayload(
+      StoredTable table,
+      ShardCommand.Prepare prepare,
+      byte[] payload,
+      WriteStamp stamp,
+      TransactionState transaction) {
+    TableDescriptor columns = StoredColumns.describe(prepare.table());
+    if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
+      return PayloadEncoder.isSegment(payload)
+          ? insertSegment(table, payload, stamp, transaction)
+          : insertRows(table, columns, payload, stamp);
+    }
+    // The transaction may have added the columns itself. Until it commits, only its segments have
+    // them.
+    transaction.widerTables.put(prepare.writeNumber(), columns);
+    return insertSegment(
+        table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
   }
-  // The transaction may have added the columns itself. Until it commits, only its segments have them.
-  transaction.widerTables.put(prepare.writeNumber(), columns);
-  return insertSegment(table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
-}
 
-private static CommandResult insertRows(StoredTable table, TableDescriptor columns, byte[] payload, WriteStamp stamp) {
-  Batch rows = StoredColumns.insertAddedColumns(table.getDescriptor(), PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns)));
+  private static CommandResult insertRows(
+      StoredTable table, TableDescriptor columns, byte[] payload, WriteStamp stamp) {
+    Batch rows =
+        StoredColumns.insertAddedColumns(
+            table.getDescriptor(),
+            PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns)));
     CommandResult result =
         PayloadEncoder.isReinserted(payload)
             ? CommandResult.ACCEPTED
@@ -162,8 +175,7 @@ private static CommandResult insertRows(StoredTable table, TableDescriptor colum
             ? CommandResult.ACCEPTED
             : ConflictChecks.checkPrimaryKeys(
                 table,
-                TableScan.readSegment(
-                    segment, descriptor, descriptor.primaryKey()),
+                TableScan.readSegment(segment, descriptor, descriptor.primaryKey()),
                 stamp.getTransaction());
     if (result instanceof CommandResult.Accepted) {
       String checksum = Checkpoint.computeChecksum(payload, payload.length - 1);
@@ -235,7 +247,8 @@ private static CommandResult insertRows(StoredTable table, TableDescriptor colum
         .forEach(stamp -> stamp.decide(isCommit ? outcome.version() : Outcome.ABORTED));
     if (isCommit) {
       transaction.version = outcome.version();
-      transaction.chunksByWriteNumber.clear(); widenTables(transaction);
+      transaction.chunksByWriteNumber.clear();
+      widenTables(transaction);
     } else {
       transactions.remove(outcome.transaction());
       removeAbortedWrites(transaction);
@@ -243,13 +256,16 @@ private static CommandResult insertRows(StoredTable table, TableDescriptor colum
   }
 
   private void widenTables(TransactionState committed) {
-  committed.widerTables.forEach((writeNumber, columns) -> {
-    WriteStamp stamp = committed.stampsByWriteNumber.get(writeNumber);
-    if (stamp != null && stamp.isCommitted()) { findTable(columns.tableId()).ifPresent(table -> table.widenTo(columns)); }
-  });
-}
+    committed.widerTables.forEach(
+        (writeNumber, columns) -> {
+          WriteStamp stamp = committed.stampsByWriteNumber.get(writeNumber);
+          if (stamp != null && stamp.isCommitted()) {
+            findTable(columns.tableId()).ifPresent(table -> table.widenTo(columns));
+          }
+        });
+  }
 
-private static SqlException createMissingPrepareError(Outcome outcome) {
+  private static SqlException createMissingPrepareError(Outcome outcome) {
     return new SqlException(
         SqlState.DATA_CORRUPTED,
         outcome.transaction()
@@ -280,7 +296,12 @@ private static SqlException createMissingPrepareError(Outcome outcome) {
         && compact.recentRowsVersion() <= resolvedVersion
         && tables.containsKey(compact.tableId())) {
       compactionCount++;
-      compactionJobs.add(new CompactionJob(compact, horizon, nextSegmentId++, findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size()));
+      compactionJobs.add(
+          new CompactionJob(
+              compact,
+              horizon,
+              nextSegmentId++,
+              findTable(compact.tableId()).orElseThrow().getDescriptor().columns().size()));
     }
   }
 

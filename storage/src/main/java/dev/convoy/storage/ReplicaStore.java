@@ -169,7 +169,8 @@ public final class ReplicaStore implements AutoCloseable {
   public TableSummary summarizeTable(TableDescriptor table) {
     return TableSummarizer.summarize(
         Objects.requireNonNullElseGet(
-            state.tables.get(table.tableId()), () -> new StoredTable(table, files)), table);
+            state.tables.get(table.tableId()), () -> new StoredTable(table, files)),
+        table);
   }
 
   /**

@@ -37,7 +37,8 @@ final class ScanFilter {
 
   ScanFilter(ScanRequest request) {
     this.request = request;
-    storedOrdinals = request.ordinals().stream().mapToInt(request.table()::getStoredOrdinal).toArray();
+    storedOrdinals =
+        request.ordinals().stream().mapToInt(request.table()::getStoredOrdinal).toArray();
     Expressions.getConjuncts(request.filter()).forEach(this::addConjunct);
     valueSets.forEach(
         (columnIndex, values) -> {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnReader;
-import dev.convoy.storage.segment.PageReader;
+import dev.convoy.storage.segment.InversionReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSelector;
@@ -37,11 +37,10 @@ final class SegmentScanner {
   private int filteredBlockCount;
   private boolean selectsDeletedRows;
 
-  private final PageReader inversionPages = new PageReader(SqlType.BIGINT);
+  private final InversionReader inversionReader = new InversionReader();
 
   private @Nullable StoredSegment stored;
-  // The only rows that can match, if the segment lists them.
-  private int @Nullable [] listedPositions;
+  private boolean readsInversions;
 
   // The filters that the current segment needs: those that may run in any order on any row, and the
   // others.
@@ -54,9 +53,7 @@ final class SegmentScanner {
     this.visibility = visibility;
     ScanRequest request = filter.getRequest();
     readers = new ColumnReader[request.columns().size()];
-    Arrays.setAll(
-        readers,
-        i -> filter.createReader(filter.getStoredOrdinals()[i]));
+    Arrays.setAll(readers, i -> filter.createReader(filter.getStoredOrdinals()[i]));
     outputReaders = Arrays.copyOf(readers, request.outputCount());
     versionReader = new ColumnReader(SqlType.BIGINT, Segment.VERSION_ORDINAL);
     filter
@@ -130,7 +127,11 @@ final class SegmentScanner {
     addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
     pureFilters.addAll(keyFilters);
     InversionFilter inversions = InversionFilter.find(filter, segment);
-    listedPositions = inversions == null ? null : inversions.readPositions(segment, inversionPages);
+    readsInversions = inversions != null;
+    if (inversions != null) {
+      inversionReader.open(
+          segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
+    }
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
         addConjunct(conjunct);
@@ -200,11 +201,11 @@ final class SegmentScanner {
   void selectRows(int block, RowSelection selection) {
     StoredSegment current = requireNonNull(stored);
     selection.selectBlock(block, current.segment().getBlockRowCount(block));
-    if (listedPositions != null) {
+    if (readsInversions) {
       selection.retainRows(
           scratch,
-          findListedRows(
-              listedPositions, current.segment().getBlockStart(block), selection.getRowCount()));
+          inversionReader.readRows(
+              current.segment().getBlockStart(block), selection.getRowCount(), scratch));
       if (selection.getRowCount() == 0) {
         return;
       }
@@ -236,21 +237,6 @@ final class SegmentScanner {
       selection.removeRows(scratch, deletedCount);
     }
     applyFilters(orderedFilters, block, selection);
-  }
-
-  /**
-   * Writes those of {@code positions} that are in a block to {@code scratch}, and returns their
-   * count.
-   */
-  private int findListedRows(int[] positions, int blockStart, int blockRowCount) {
-    int index = Arrays.binarySearch(positions, blockStart);
-    int count = 0;
-    for (int i = index >= 0 ? index : -index - 1;
-        i < positions.length && positions[i] - blockStart < blockRowCount;
-        i++) {
-      scratch[count++] = positions[i] - blockStart;
-    }
-    return count;
   }
 
   private void applyFilters(List<BlockFilter> filters, int block, RowSelection selection) {

@@ -1,16 +1,17 @@
 package dev.convoy.storage;
 
-import java.util.Arrays;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The rows of one table on one replica. One thread at a time changes it, and may read it freely;
- * other threads use the synchronized methods. Its descriptor has the stored columns that committed writes have used.
+ * other threads use the synchronized methods. Its descriptor has the stored columns that committed
+ * writes have used.
  */
 final class StoredTable {
   private volatile TableDescriptor descriptor;
@@ -20,7 +21,8 @@ final class StoredTable {
   private RecentRows recentRows;
   private volatile long recentBytes;
 
-  StoredTable(TableDescriptor table, SegmentFiles files) { descriptor = StoredColumns.describeOriginal(table);
+  StoredTable(TableDescriptor table, SegmentFiles files) {
+    descriptor = StoredColumns.describeOriginal(table);
     this.files = files;
     this.recentRows = new RecentRows(getTypesWithRowId(descriptor));
   }
@@ -34,11 +36,14 @@ final class StoredTable {
   }
 
   /** Adopts the further columns of {@code committed}, which has no dropped ones. */
-synchronized void widenTo(TableDescriptor committed) {
-  if (committed.columns().size() > descriptor.columns().size()) { descriptor = committed; recentRows = recentRows.widenTo(committed); }
-}
+  synchronized void widenTo(TableDescriptor committed) {
+    if (committed.columns().size() > descriptor.columns().size()) {
+      descriptor = committed;
+      recentRows = recentRows.widenTo(committed);
+    }
+  }
 
-SketchCache getSketchCache() {
+  SketchCache getSketchCache() {
     return sketchCache;
   }
 
@@ -57,8 +62,14 @@ SketchCache getSketchCache() {
   /** What a scan reads: pinned segments, and its own copy of the matching recent rows. */
   record Contents(List<StoredSegment> segments, Batch recentRows, SegmentFiles.Pin pin) {}
 
-  synchronized Contents captureContents(ScanFilter filter, Visibility visibility) { StoredColumns.requireCompatible(descriptor, filter.getRequest().table()); Batch recent =
-        (Arrays.stream(filter.getStoredOrdinals()).allMatch(ordinal -> ordinal < descriptor.columns().size()) ? recentRows : recentRows.widenTo(filter.getRequest().table())).copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
+  synchronized Contents captureContents(ScanFilter filter, Visibility visibility) {
+    StoredColumns.requireCompatible(descriptor, filter.getRequest().table());
+    Batch recent =
+        (Arrays.stream(filter.getStoredOrdinals())
+                    .allMatch(ordinal -> ordinal < descriptor.columns().size())
+                ? recentRows
+                : recentRows.widenTo(filter.getRequest().table()))
+            .copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
     return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
   }
 

@@ -1,14 +1,13 @@
 package dev.convoy.storage;
 
-import dev.convoy.plan.catalog.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
@@ -72,8 +71,8 @@ final class TableScan implements SplittableScan {
   }
 
   /**
-   * Returns the columns at the stored {@code ordinals} of all rows of one segment, deleted or not, in stored
-   * order.
+   * Returns the columns at the stored {@code ordinals} of all rows of one segment, deleted or not,
+   * in stored order.
    */
   static Batch readSegment(Segment segment, TableDescriptor table, List<Integer> ordinals) {
     segment.loadColumns(ordinals);

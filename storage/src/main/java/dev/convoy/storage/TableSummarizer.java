@@ -56,7 +56,10 @@ final class TableSummarizer {
       TableDescriptor table, List<byte[]> sketches, long storedRowCount, long blockCount) {
     types = table.getColumnTypes();
     sample = new BatchBuilder(types);
-    for (int storedOrdinal : table.getHistory().storedOrdinals()) { columns.add(new ColumnState(ColumnReader.create(table, storedOrdinal), sketches.get(storedOrdinal))); }
+    for (int storedOrdinal : table.getHistory().storedOrdinals()) {
+      columns.add(
+          new ColumnState(ColumnReader.create(table, storedOrdinal), sketches.get(storedOrdinal)));
+    }
     samplingRate = Math.min(1, (double) SAMPLE_SIZE / storedRowCount);
     minBlockSampleSize =
         blockCount > MAX_SAMPLED_BLOCK_COUNT ? SAMPLE_SIZE / MAX_SAMPLED_BLOCK_COUNT : 1;
@@ -79,10 +82,18 @@ final class TableSummarizer {
     }
     try (var _ = contents.pin()) {
       // The added columns of a pending segment may be other ones.
-List<Segment> segments = contents.segments().stream().filter(stored -> descriptor.history() == null || stored.stamp().isCommitted()).map(StoredSegment::segment).toList();
+      List<Segment> segments =
+          contents.segments().stream()
+              .filter(stored -> descriptor.history() == null || stored.stamp().isCommitted())
+              .map(StoredSegment::segment)
+              .toList();
       TableSummarizer summarizer =
           new TableSummarizer(
-              descriptor, table.getSketchCache().mergeSketches(index, descriptor.getHistory().types().size()).sketches(),
+              descriptor,
+              table
+                  .getSketchCache()
+                  .mergeSketches(index, descriptor.getHistory().types().size())
+                  .sketches(),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
               segments.stream().mapToLong(Segment::getBlockCount).sum());
@@ -96,7 +107,12 @@ List<Segment> segments = contents.segments().stream().filter(stored -> descripto
   }
 
   private void addRanges(ColumnRanges ranges) {
-    for (ColumnState column : columns) { int ordinal = column.reader.getStoredOrdinal(); if (ranges.isBounded(ordinal)) { column.includeRange(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal)); } }
+    for (ColumnState column : columns) {
+      int ordinal = column.reader.getStoredOrdinal();
+      if (ranges.isBounded(ordinal)) {
+        column.includeRange(ranges.getMinimum(ordinal), ranges.getMaximum(ordinal));
+      }
+    }
   }
 
   private void addSegment(Segment segment) {
@@ -119,7 +135,8 @@ List<Segment> segments = contents.segments().stream().filter(stored -> descripto
                     .toArray(Vector[]::new)));
         sampledBlockCount++;
         for (ColumnState column : columns) {
-          column.includeRange(column.reader.getMinimum(block), column.reader.getMaximum(block)); column.blockRangeSum +=
+          column.includeRange(column.reader.getMinimum(block), column.reader.getMaximum(block));
+          column.blockRangeSum +=
               Math.max(
                   0, (double) column.reader.getMaximum(block) - column.reader.getMinimum(block));
         }

@@ -33,9 +33,9 @@ final class TransactionState {
   final Map<Long, Long> markCounts = new TreeMap<>();
 
   /** The stored columns of each write that has some which its table lacks, by write number. */
-final Map<Integer, TableDescriptor> widerTables = new TreeMap<>();
+  final Map<Integer, TableDescriptor> widerTables = new TreeMap<>();
 
-/** The commit version, or {@link WriteStamp#PENDING}. */
+  /** The commit version, or {@link WriteStamp#PENDING}. */
   volatile long version = WriteStamp.PENDING;
 
   /** An estimate of the heap that the accepted writes take. */

@@ -76,7 +76,8 @@ final class StatisticsCollector {
         var _ = gateway.spreadKeys(index, keys);
       }
     }
-    TableStatistics statistics = TableSummary.merge(table, results).expandToStoredColumns(table.getHistory());
+    TableStatistics statistics =
+        TableSummary.merge(table, results).expandToStoredColumns(table.getHistory());
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(

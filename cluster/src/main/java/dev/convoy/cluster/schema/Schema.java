@@ -199,31 +199,41 @@ public record Schema(
   }
 
   /**
-   * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names must stay.
+   * Gives the storage the new ordinals, names and nullability. A predicate is text, so its names
+   * must stay.
    */
   private void alterIndex(IndexState state, TableDescriptor previous, TableDescriptor table) {
     IndexDescriptor index = state.descriptor();
     rejectRenaming(index, previous.name(), table.name());
     for (int ordinal = 0; ordinal < previous.columns().size(); ordinal++) {
       int newOrdinal = table.findOrdinal(previous, ordinal);
-rejectRenaming(index, previous.columns().get(ordinal).name(), newOrdinal < 0 ? "" : table.columns().get(newOrdinal).name()); }
-List<Integer> ordinals = index.tableOrdinals().stream().map(ordinal -> table.findOrdinal(previous, ordinal)).toList();
-// The statement has dropped the indexes on its dropped columns, unless they are newer.
-requireUnchanged(!ordinals.contains(-1), table.name());
+      rejectRenaming(
+          index,
+          previous.columns().get(ordinal).name(),
+          newOrdinal < 0 ? "" : table.columns().get(newOrdinal).name());
+    }
+    List<Integer> ordinals =
+        index.tableOrdinals().stream()
+            .map(ordinal -> table.findOrdinal(previous, ordinal))
+            .toList();
+    // The statement has dropped the indexes on its dropped columns, unless they are newer.
+    requireUnchanged(!ordinals.contains(-1), table.name());
     TableDescriptor storage = index.storage();
     putIndex(
         state.withDescriptor(
-            index.withTableOrdinals(ordinals).withStorage(
-                table.tableId(),
-                new TableDescriptor(
-                    storage.tableId(),
-                    storage.schema(),
-                    storage.name(),
-                    ordinals.stream().map(table.columns()::get).toList(),
-                    storage.distribution(),
-                    storage.shardKey(),
-                    storage.primaryKey(),
-                    storage.sortKey()))));
+            index
+                .withTableOrdinals(ordinals)
+                .withStorage(
+                    table.tableId(),
+                    new TableDescriptor(
+                        storage.tableId(),
+                        storage.schema(),
+                        storage.name(),
+                        ordinals.stream().map(table.columns()::get).toList(),
+                        storage.distribution(),
+                        storage.shardKey(),
+                        storage.primaryKey(),
+                        storage.sortKey()))));
   }
 
   private static void rejectRenaming(IndexDescriptor index, String oldName, String newName) {

@@ -44,7 +44,11 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
   @Override
   public TableStatistics getStatistics(long tableId) {
     TableStatistics stored = statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
-return schema.findTable(tableId).map(TableDescriptor::history).map(stored::selectCurrentColumns).orElse(stored);
+    return schema
+        .findTable(tableId)
+        .map(TableDescriptor::history)
+        .map(stored::selectCurrentColumns)
+        .orElse(stored);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.cache;
 
-import java.util.Optional;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -45,7 +45,8 @@ record AggregateFingerprint(List<Object> steps, String timeZone) {
     List<Object> steps =
         new ArrayList<>(
             List.of(
-                scan.table().tableId(), Optional.ofNullable(scan.table().history()),
+                scan.table().tableId(),
+                Optional.ofNullable(scan.table().history()),
                 scan.ordinals().subList(0, scan.outputCount()),
                 scan.getOutputColumns().stream().map(rename).toList()));
     for (PlanNode operator : operators) {

@@ -1,17 +1,16 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.plan.catalog.ColumnHistory;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.parser.syntax.ColumnDefinition;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TableChange;
 import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
@@ -40,7 +39,8 @@ final class AlterTableBinder {
    */
   private final List<@Nullable Column> sources;
 
-  private ColumnHistory history; private String name;
+  private ColumnHistory history;
+  private String name;
   private List<String> primaryKey;
   private boolean hasNewPrimaryKey;
   private boolean rewritesRows;
@@ -52,7 +52,8 @@ final class AlterTableBinder {
     scan = FromBinder.createScan(context, table, false);
     columns = new ArrayList<>(table.columns());
     sources = new ArrayList<>(scan.columns());
-    history = table.getHistory(); name = table.name();
+    history = table.getHistory();
+    name = table.name();
     primaryKey = getCurrentNames(table.primaryKey());
   }
 
@@ -82,7 +83,8 @@ final class AlterTableBinder {
               draft.distribution(),
               draft.shardKey(),
               draft.primaryKey(),
-              draft.sortKey(), history.equals(table.getHistory()) ? table.history() : history),
+              draft.sortKey(),
+              history.equals(table.getHistory()) ? table.history() : history),
           null);
     }
     TargetTable target = new TargetTable(context, draft);
@@ -186,28 +188,33 @@ final class AlterTableBinder {
   }
 
   private void addColumn(ColumnDescriptor column) {
-  columns.add(column);
-  sources.add(null);
-  if (context.factory.foldConstants(TargetTable.bindDefault(context, column)) instanceof Constant initial && (initial.value() != null || column.isNullable())) {
-    history = history.addColumn(column.type(), initial.value());
-  } else {
-    // The default differs between rows, or fails unless the table is empty.
-    history = history.addColumn(column.type(), null);
-    rewritesRows = true;
+    columns.add(column);
+    sources.add(null);
+    if (context.factory.foldConstants(TargetTable.bindDefault(context, column))
+            instanceof Constant initial
+        && (initial.value() != null || column.isNullable())) {
+      history = history.addColumn(column.type(), initial.value());
+    } else {
+      // The default differs between rows, or fails unless the table is empty.
+      history = history.addColumn(column.type(), null);
+      rewritesRows = true;
+    }
   }
-}
 
-private void dropColumn(int index) {
-  String columnName = columns.get(index).name();
-  rewritesRows |= primaryKey.contains(columnName) || getCurrentNames(table.sortKey()).contains(columnName)
-      || (table.shardKey() >= 0 && getCurrentNames(List.of(table.shardKey())).contains(columnName));
-  primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
-  history = history.dropColumn(index);
-  columns.remove(index);
-  sources.remove(index);
-}
+  private void dropColumn(int index) {
+    String columnName = columns.get(index).name();
+    rewritesRows |=
+        primaryKey.contains(columnName)
+            || getCurrentNames(table.sortKey()).contains(columnName)
+            || (table.shardKey() >= 0
+                && getCurrentNames(List.of(table.shardKey())).contains(columnName));
+    primaryKey = primaryKey.contains(columnName) ? List.of() : primaryKey;
+    history = history.dropColumn(index);
+    columns.remove(index);
+    sources.remove(index);
+  }
 
-private static boolean mentionsName(ViewDescriptor view, String columnName) {
+  private static boolean mentionsName(ViewDescriptor view, String columnName) {
     return Pattern.compile("(?i)(?<![\\w.])" + Pattern.quote(columnName) + "(?!\\w)")
         .matcher(view.querySql())
         .find();

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import java.util.HashSet;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
@@ -24,6 +23,7 @@ import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,17 +59,23 @@ public final class IndexBinder {
     return bindPredicate(table, predicateSql, columns, EvaluationContext.DEFAULT);
   }
 
-  /** Returns the columns of {@code table} that {@code index} stores, or that its predicate reads. */
-public static Set<Integer> listUsedOrdinals(TableDescriptor table, IndexDescriptor index) {
- Set<Integer> ordinals = new HashSet<>(index.tableOrdinals());
- if (index.predicateSql() != null) {
-  List<Column> columns = IntStream.range(0, table.columns().size()).mapToObj(ordinal -> new Column(ordinal, "", table.columns().get(ordinal).type())).toList();
-  Expressions.getColumns(bindPredicate(table, index.predicateSql(), columns)).forEach(column -> ordinals.add(column.id()));
- }
- return ordinals;
-}
+  /**
+   * Returns the columns of {@code table} that {@code index} stores, or that its predicate reads.
+   */
+  public static Set<Integer> listUsedOrdinals(TableDescriptor table, IndexDescriptor index) {
+    Set<Integer> ordinals = new HashSet<>(index.tableOrdinals());
+    if (index.predicateSql() != null) {
+      List<Column> columns =
+          IntStream.range(0, table.columns().size())
+              .mapToObj(ordinal -> new Column(ordinal, "", table.columns().get(ordinal).type()))
+              .toList();
+      Expressions.getColumns(bindPredicate(table, index.predicateSql(), columns))
+          .forEach(column -> ordinals.add(column.id()));
+    }
+    return ordinals;
+  }
 
-private static Expression bindPredicate(
+  private static Expression bindPredicate(
       TableDescriptor table,
       String predicateSql,
       List<Column> columns,

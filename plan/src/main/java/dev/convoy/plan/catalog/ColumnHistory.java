@@ -1,11 +1,12 @@
 package dev.convoy.plan.catalog;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Every column that a table has had, in order of creation. An index into these is a <em>stored
  * ordinal</em>: adding or dropping a column changes none, and so no stored row.
@@ -13,26 +14,40 @@ import java.util.stream.Stream;
  * @param initialValues for the last columns, which were added, their value in older rows
  * @param storedOrdinals those of the current columns, ascending
  */
-public record ColumnHistory(List<SqlType> types, List<@Nullable Object> initialValues, List<Integer> storedOrdinals) {
+public record ColumnHistory(
+    List<SqlType> types, List<@Nullable Object> initialValues, List<Integer> storedOrdinals) {
   static ColumnHistory of(List<SqlType> types, List<@Nullable Object> initialValues) {
-    return new ColumnHistory(types, initialValues, IntStream.range(0, types.size()).boxed().toList());
+    return new ColumnHistory(
+        types, initialValues, IntStream.range(0, types.size()).boxed().toList());
   }
 
   /** Returns the number of columns with which the table was created. */
-  public int getOriginalCount() { return types.size() - initialValues.size(); }
+  public int getOriginalCount() {
+    return types.size() - initialValues.size();
+  }
 
   public @Nullable Object getInitialValue(int storedOrdinal) {
-    return storedOrdinal < getOriginalCount() ? null : initialValues.get(storedOrdinal - getOriginalCount());
+    return storedOrdinal < getOriginalCount()
+        ? null
+        : initialValues.get(storedOrdinal - getOriginalCount());
   }
 
   public ColumnHistory addColumn(SqlType type, @Nullable Object initialValue) {
     List<@Nullable Object> values = new ArrayList<>(initialValues);
     values.add(initialValue);
-    return new ColumnHistory(Stream.concat(types.stream(), Stream.of(type)).toList(), values, Stream.concat(storedOrdinals.stream(), Stream.of(types.size())).toList());
+    return new ColumnHistory(
+        Stream.concat(types.stream(), Stream.of(type)).toList(),
+        values,
+        Stream.concat(storedOrdinals.stream(), Stream.of(types.size())).toList());
   }
 
   public ColumnHistory dropColumn(int ordinal) {
-    return new ColumnHistory(types, initialValues, storedOrdinals.stream().filter(stored -> !stored.equals(storedOrdinals.get(ordinal))).toList());
+    return new ColumnHistory(
+        types,
+        initialValues,
+        storedOrdinals.stream()
+            .filter(stored -> !stored.equals(storedOrdinals.get(ordinal)))
+            .toList());
   }
 
   /** Returns the history of the first {@code count} columns, with none dropped. */

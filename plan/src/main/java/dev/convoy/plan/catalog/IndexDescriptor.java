@@ -52,5 +52,8 @@ public record IndexDescriptor(
         tableId, storage, tableOrdinals, keyColumnCount, predicateSql, spreadKeys, isReadyNow);
   }
 
-public IndexDescriptor withTableOrdinals(List<Integer> ordinals) { return new IndexDescriptor(tableId, storage, ordinals, keyColumnCount, predicateSql, spreadKeys, isReady); }
+  public IndexDescriptor withTableOrdinals(List<Integer> ordinals) {
+    return new IndexDescriptor(
+        tableId, storage, ordinals, keyColumnCount, predicateSql, spreadKeys, isReady);
+  }
 }

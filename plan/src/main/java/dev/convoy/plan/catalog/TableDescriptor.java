@@ -1,9 +1,9 @@
 package dev.convoy.plan.catalog;
 
-import dev.convoy.types.io.Appended;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table. Keys are column ordinals; {@code shardKey} is -1 unless the table is sharded.
@@ -19,25 +19,43 @@ public record TableDescriptor(
     TableDistribution distribution,
     int shardKey,
     List<Integer> primaryKey,
-    List<Integer> sortKey, @Appended @Nullable ColumnHistory history) {
+    List<Integer> sortKey,
+    @Appended @Nullable ColumnHistory history) {
   /** The ordinal of the hidden bigint column that holds a row's immutable id. */
   public static final int ROW_ID_ORDINAL = -1;
 
-  public TableDescriptor(long tableId, String schema, String name, List<ColumnDescriptor> columns, TableDistribution distribution, int shardKey, List<Integer> primaryKey, List<Integer> sortKey) {
- this(tableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey, null);
-}
+  public TableDescriptor(
+      long tableId,
+      String schema,
+      String name,
+      List<ColumnDescriptor> columns,
+      TableDistribution distribution,
+      int shardKey,
+      List<Integer> primaryKey,
+      List<Integer> sortKey) {
+    this(tableId, schema, name, columns, distribution, shardKey, primaryKey, sortKey, null);
+  }
 
-public ColumnHistory getHistory() { return history != null ? history : ColumnHistory.of(getColumnTypes(), List.of()); }
+  public ColumnHistory getHistory() {
+    return history != null ? history : ColumnHistory.of(getColumnTypes(), List.of());
+  }
 
-/** See {@link ColumnHistory}. A negative {@code ordinal} is returned as it is. */
-public int getStoredOrdinal(int ordinal) { return history == null || ordinal < 0 ? ordinal : history.storedOrdinals().get(ordinal); }
+  /** See {@link ColumnHistory}. A negative {@code ordinal} is returned as it is. */
+  public int getStoredOrdinal(int ordinal) {
+    return history == null || ordinal < 0 ? ordinal : history.storedOrdinals().get(ordinal);
+  }
 
-/** Returns the ordinal here of a column of {@code previous}, an earlier definition, or -1 if it was dropped. */
-public int findOrdinal(TableDescriptor previous, int previousOrdinal) {
- return history == null ? previousOrdinal : history.storedOrdinals().indexOf(previous.getStoredOrdinal(previousOrdinal));
-}
+  /**
+   * Returns the ordinal here of a column of {@code previous}, an earlier definition, or -1 if it
+   * was dropped.
+   */
+  public int findOrdinal(TableDescriptor previous, int previousOrdinal) {
+    return history == null
+        ? previousOrdinal
+        : history.storedOrdinals().indexOf(previous.getStoredOrdinal(previousOrdinal));
+  }
 
-public List<SqlType> getColumnTypes() {
+  public List<SqlType> getColumnTypes() {
     return columns.stream().map(ColumnDescriptor::type).toList();
   }
 
@@ -55,6 +73,10 @@ public List<SqlType> getColumnTypes() {
         tableId, newSchema, name, columns, distribution, shardKey, primaryKey, sortKey);
   }
 
-/** A negative {@code storedOrdinal} is that of a hidden column. */
-public SqlType getStoredType(int storedOrdinal) { return storedOrdinal < 0 ? SqlType.BIGINT : history == null ? columns.get(storedOrdinal).type() : history.types().get(storedOrdinal); }
+  /** A negative {@code storedOrdinal} is that of a hidden column. */
+  public SqlType getStoredType(int storedOrdinal) {
+    return storedOrdinal < 0
+        ? SqlType.BIGINT
+        : history == null ? columns.get(storedOrdinal).type() : history.types().get(storedOrdinal);
+  }
 }

@@ -232,6 +232,8 @@ public final class ExpressionFactory {
     return expressions.stream().map(Expression::type).toList();
   }
 
-/** See {@link ConstantEvaluator#foldConstants}. */
-public Expression foldConstants(Expression expression) { return ConstantEvaluator.foldConstants(expression, context); }
+  /** See {@link ConstantEvaluator#foldConstants}. */
+  public Expression foldConstants(Expression expression) {
+    return ConstantEvaluator.foldConstants(expression, context);
+  }
 }

@@ -57,7 +57,8 @@ public record SchemaWriter(StatementContext context) {
     Transaction transaction = context.transaction();
     BoundQuery rows = alter.rows();
     if (rows == null) {
-      dropIndexesOfDroppedColumns(alter.oldTable(), alter.newTable()); transaction.alterTable(alter.newTable());
+      dropIndexesOfDroppedColumns(alter.oldTable(), alter.newTable());
+      transaction.alterTable(alter.newTable());
     } else {
       // The snapshot still holds the old table. A concurrent write to it fails one of the two
       // transactions.
@@ -75,17 +76,20 @@ public record SchemaWriter(StatementContext context) {
   }
 
   private void dropIndexesOfDroppedColumns(TableDescriptor oldTable, TableDescriptor newTable) {
-  for (IndexDescriptor index : context.getCatalog().getIndexes(oldTable.tableId())) {
-    if (IndexBinder.listUsedOrdinals(oldTable, index).stream().anyMatch(ordinal -> newTable.findOrdinal(oldTable, ordinal) < 0)) {
-      context.transaction().dropIndex(index);
-      reportDroppedIndex(index);
+    for (IndexDescriptor index : context.getCatalog().getIndexes(oldTable.tableId())) {
+      if (IndexBinder.listUsedOrdinals(oldTable, index).stream()
+          .anyMatch(ordinal -> newTable.findOrdinal(oldTable, ordinal) < 0)) {
+        context.transaction().dropIndex(index);
+        reportDroppedIndex(index);
+      }
     }
   }
-}
 
-private void reportDroppedIndex(IndexDescriptor index) { context.sendNotice("drop cascades to index " + index.storage().name()); }
+  private void reportDroppedIndex(IndexDescriptor index) {
+    context.sendNotice("drop cascades to index " + index.storage().name());
+  }
 
-public StatementResult skipStatement(BoundStatement.Skipped skipped) {
+  public StatementResult skipStatement(BoundStatement.Skipped skipped) {
     context.sendNotice(skipped.notice());
     return new StatementResult.Command(skipped.commandTag());
   }

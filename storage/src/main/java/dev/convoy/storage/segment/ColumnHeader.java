@@ -27,9 +27,20 @@ public record ColumnHeader(
   static final int DIRECTORY_ENTRY_BYTES = 28;
 
   /** A column that was added after the segment was written. Only a reader knows its value. */
-static final ColumnHeader ABSENT = new ColumnHeader(ColumnFormat.BOXED, Long.MIN_VALUE, Long.MAX_VALUE, true, 0, Chunk.NONE, Chunk.NONE, Chunk.NONE, 0, 0);
+  static final ColumnHeader ABSENT =
+      new ColumnHeader(
+          ColumnFormat.BOXED,
+          Long.MIN_VALUE,
+          Long.MAX_VALUE,
+          true,
+          0,
+          Chunk.NONE,
+          Chunk.NONE,
+          Chunk.NONE,
+          0,
+          0);
 
-/** Returns whether the code of every row is in {@code codes}. */
+  /** Returns whether the code of every row is in {@code codes}. */
   public boolean isWithin(ValueSet codes) {
     return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
   }
@@ -66,5 +77,12 @@ static final ColumnHeader ABSENT = new ColumnHeader(ColumnFormat.BOXED, Long.MIN
         input.readVarInt());
   }
 
-static void writeDirectoryEntry(long minimum, long maximum, Chunk chunk, int nullCount, ByteWriter output) { output.writeLong(minimum); output.writeLong(maximum); output.writeInt(chunk.offset()); output.writeInt(chunk.length()); output.writeInt(nullCount); }
+  static void writeDirectoryEntry(
+      long minimum, long maximum, Chunk chunk, int nullCount, ByteWriter output) {
+    output.writeLong(minimum);
+    output.writeLong(maximum);
+    output.writeInt(chunk.offset());
+    output.writeInt(chunk.length());
+    output.writeInt(nullCount);
+  }
 }

@@ -1,13 +1,13 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.io.ByteWriter;
-import dev.convoy.plan.catalog.TableDescriptor;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
@@ -31,8 +31,8 @@ public final class ColumnReader {
 
   private final SqlType type;
   private final int storedOrdinal;
-// The value of every row of a segment from which the column is absent.
-private final @Nullable Object initialValue;
+  // The value of every row of a segment from which the column is absent.
+  private final @Nullable Object initialValue;
   private final LongBlockCodec codec = new LongBlockCodec();
   private final LongVector blockCodes;
   private final LongVector selectedCodes;
@@ -46,7 +46,8 @@ private final @Nullable Object initialValue;
   private @Nullable Segment segment;
   private @Nullable ColumnHeader header;
   private ColumnFormat format = ColumnFormat.LONG;
-  private boolean isAbsent; private boolean isDirectoryLoaded;
+  private boolean isAbsent;
+  private boolean isDirectoryLoaded;
   private int loadedBlock;
   private int decodedBlock;
   private int decodedValuesBlock;
@@ -54,9 +55,12 @@ private final @Nullable Object initialValue;
   private @Nullable DigitPattern pattern;
 
   /** Creates a reader of a column that every segment has. */
-public ColumnReader(SqlType type, int storedOrdinal) { this(type, storedOrdinal, null); }
+  public ColumnReader(SqlType type, int storedOrdinal) {
+    this(type, storedOrdinal, null);
+  }
 
-private ColumnReader(SqlType type, int storedOrdinal, @Nullable Object initialValue) { this.initialValue = initialValue;
+  private ColumnReader(SqlType type, int storedOrdinal, @Nullable Object initialValue) {
+    this.initialValue = initialValue;
     this.type = type;
     this.storedOrdinal = storedOrdinal;
     SqlType codeType = type.getPhysicalType() == PhysicalType.LONG ? type : SqlType.BIGINT;
@@ -67,13 +71,17 @@ private ColumnReader(SqlType type, int storedOrdinal, @Nullable Object initialVa
   }
 
   public static ColumnReader create(TableDescriptor table, int storedOrdinal) {
- return new ColumnReader(table.getStoredType(storedOrdinal), storedOrdinal, table.history() == null ? null : table.history().getInitialValue(storedOrdinal));
-}
+    return new ColumnReader(
+        table.getStoredType(storedOrdinal),
+        storedOrdinal,
+        table.history() == null ? null : table.history().getInitialValue(storedOrdinal));
+  }
 
-public void open(Segment newSegment) {
+  public void open(Segment newSegment) {
     segment = newSegment;
     header = newSegment.getColumn(storedOrdinal);
-    isAbsent = storedOrdinal >= newSegment.getColumnCount(); format = isAbsent && values instanceof LongVector ? ColumnFormat.LONG : header.format();
+    isAbsent = storedOrdinal >= newSegment.getColumnCount();
+    format = isAbsent && values instanceof LongVector ? ColumnFormat.LONG : header.format();
     isDirectoryLoaded = false;
     loadedBlock = -1;
     decodedBlock = -1;
@@ -95,12 +103,16 @@ public void open(Segment newSegment) {
     return storedOrdinal;
   }
 
-  public SqlType getType() { return type; }
+  public SqlType getType() {
+    return type;
+  }
 
-/** See {@link ColumnFormat#storesCodes}. */
-public boolean storesCodes() { return format.storesCodes(); }
+  /** See {@link ColumnFormat#storesCodes}. */
+  public boolean storesCodes() {
+    return format.storesCodes();
+  }
 
-public ColumnHeader getHeader() {
+  public ColumnHeader getHeader() {
     return requireNonNull(header);
   }
 
@@ -130,23 +142,32 @@ public ColumnHeader getHeader() {
   private byte[] getDirectory() {
     if (!isDirectoryLoaded) {
       Chunk location = getHeader().directory();
-      directory = isAbsent ? createAbsentDirectory() : getSegment().readChunk(location.offset(), location.length(), directory);
+      directory =
+          isAbsent
+              ? createAbsentDirectory()
+              : getSegment().readChunk(location.offset(), location.length(), directory);
       isDirectoryLoaded = true;
     }
     return directory;
   }
 
   private byte[] createAbsentDirectory() {
-  boolean hasCode = initialValue != null && format == ColumnFormat.LONG;
-  long code = initialValue != null && hasCode ? LongVector.toLong(type, initialValue) : Long.MAX_VALUE;
-  ByteWriter entries = new ByteWriter();
-  for (int block = 0; block < getSegment().getBlockCount(); block++) {
-    ColumnHeader.writeDirectoryEntry(code, hasCode ? code : Long.MIN_VALUE, Chunk.NONE, initialValue == null ? getSegment().getBlockRowCount(block) : 0, entries);
+    boolean hasCode = initialValue != null && format == ColumnFormat.LONG;
+    long code =
+        initialValue != null && hasCode ? LongVector.toLong(type, initialValue) : Long.MAX_VALUE;
+    ByteWriter entries = new ByteWriter();
+    for (int block = 0; block < getSegment().getBlockCount(); block++) {
+      ColumnHeader.writeDirectoryEntry(
+          code,
+          hasCode ? code : Long.MIN_VALUE,
+          Chunk.NONE,
+          initialValue == null ? getSegment().getBlockRowCount(block) : 0,
+          entries);
+    }
+    return entries.toByteArray();
   }
-  return entries.toByteArray();
-}
 
-/** Returns the entries of a DICTIONARY column, followed by NULL if the column has one. */
+  /** Returns the entries of a DICTIONARY column, followed by NULL if the column has one. */
   public TextVector getDictionary() {
     if (dictionary == null) {
       ByteReader input = new ByteReader(getSegment().readChunk(getHeader().symbols()));
@@ -173,8 +194,10 @@ public ColumnHeader getHeader() {
 
   /** Returns the values of {@code selection}, valid until the next read. */
   public Vector read(RowSelection selection) {
-    if (isAbsent) { return ConstantVector.of(type, initialValue, selection.getRowCount()); }
-if (!format.hasCodes()) {
+    if (isAbsent) {
+      return ConstantVector.of(type, initialValue, selection.getRowCount());
+    }
+    if (!format.hasCodes()) {
       return readUncoded(selection);
     }
     if (!isConstant(selection)) {
@@ -201,7 +224,10 @@ if (!format.hasCodes()) {
   /**
    * Returns the codes of {@code selection}, valid until the next read. The format must store codes.
    */
-  public LongVector readCodes(RowSelection selection) { if (isAbsent) { return (LongVector) read(selection).flatten(); }
+  public LongVector readCodes(RowSelection selection) {
+    if (isAbsent) {
+      return (LongVector) read(selection).flatten();
+    }
     if (selection.isDense()) {
       int block = selection.getBlock(0);
       if (decodedBlock != block) {

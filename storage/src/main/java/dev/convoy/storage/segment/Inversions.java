@@ -6,7 +6,6 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,24 +82,6 @@ public record Inversions(int earlierOrdinal, int laterOrdinal, int rowCount, Chu
     return earlier.getValues()[row] >= later.getValues()[row]
         && !earlier.isNull(row)
         && !later.isNull(row);
-  }
-
-  /** Returns the ascending positions at which the earlier column is greater, equal, or either. */
-  public int[] readPositions(
-      Segment segment, boolean includesGreater, boolean includesEqual, PageReader pages) {
-    int[] positions = new int[rowCount];
-    int includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
-    int count = 0;
-    pages.open(segment, entries, rowCount);
-    while (pages.hasNextPage()) {
-      LongVector page = pages.readPage();
-      long[] values = page.getValues();
-      for (int i = 0; i < page.getRowCount(); i++) {
-        positions[count] = (int) (values[i] >>> 1);
-        count += (includedFlags >>> (values[i] & 1)) & 1;
-      }
-    }
-    return count == rowCount ? positions : Arrays.copyOf(positions, count);
   }
 
   void write(ByteWriter output) {

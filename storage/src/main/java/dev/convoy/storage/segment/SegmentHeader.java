@@ -25,7 +25,10 @@ record SegmentHeader(
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
       case Segment.VERSION_ORDINAL -> columns[columns.length - 1];
-      default -> storedOrdinal < columns.length - Segment.HIDDEN_COLUMN_COUNT ? columns[storedOrdinal] : ColumnHeader.ABSENT;
+      default ->
+          storedOrdinal < columns.length - Segment.HIDDEN_COLUMN_COUNT
+              ? columns[storedOrdinal]
+              : ColumnHeader.ABSENT;
     };
   }
 

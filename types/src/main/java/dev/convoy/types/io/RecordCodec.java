@@ -312,16 +312,21 @@ public final class RecordCodec {
 
   private static final class RecordLayout {
     private final String name;
-// The layout without the appended component, if this one has it.
-private final @Nullable RecordLayout shortLayout;
+    // The layout without the appended component, if this one has it.
+    private final @Nullable RecordLayout shortLayout;
     private final Constructor<?> constructor;
     private final Method[] accessors;
     private final Codec[] codecs;
 
     RecordLayout(Class<?> type, RecordComponent[] components) {
-boolean hasAppended = components.length > 0 && components[components.length - 1].isAnnotationPresent(Appended.class);
-name = type.getSimpleName() + (hasAppended ? "+" + components.length : "");
-shortLayout = hasAppended ? new RecordLayout(type, Arrays.copyOf(components, components.length - 1)) : null;
+      boolean hasAppended =
+          components.length > 0
+              && components[components.length - 1].isAnnotationPresent(Appended.class);
+      name = type.getSimpleName() + (hasAppended ? "+" + components.length : "");
+      shortLayout =
+          hasAppended
+              ? new RecordLayout(type, Arrays.copyOf(components, components.length - 1))
+              : null;
       accessors =
           Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
       codecs =
@@ -331,7 +336,9 @@ shortLayout = hasAppended ? new RecordLayout(type, Arrays.copyOf(components, com
       try {
         constructor =
             type.getDeclaredConstructor(
-                Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new));
+                Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new));
       } catch (NoSuchMethodException e) {
         throw new IllegalArgumentException("no canonical constructor in " + type, e);
       }
@@ -340,13 +347,19 @@ shortLayout = hasAppended ? new RecordLayout(type, Arrays.copyOf(components, com
     }
 
     void registerTags(Map<Integer, RecordLayout> layoutsByTag) {
- putByName(layoutsByTag, name, this);
- if (shortLayout != null) { shortLayout.registerTags(layoutsByTag); }
-}
+      putByName(layoutsByTag, name, this);
+      if (shortLayout != null) {
+        shortLayout.registerTags(layoutsByTag);
+      }
+    }
 
-void write(Object value, Encoder encoder) { try {
-if (shortLayout != null && accessors[accessors.length - 1].invoke(value) == null) { shortLayout.write(value, encoder); return; }
-encoder.output().writeInt(name.hashCode());
+    void write(Object value, Encoder encoder) {
+      try {
+        if (shortLayout != null && accessors[accessors.length - 1].invoke(value) == null) {
+          shortLayout.write(value, encoder);
+          return;
+        }
+        encoder.output().writeInt(name.hashCode());
         for (int i = 0; i < codecs.length; i++) {
           codecs[i].writer().accept(accessors[i].invoke(value), encoder);
         }
