@@ -24,6 +24,8 @@
     <module>integration-tests</module>
   </modules>
   <properties>
+    <netty.version>4.2.21.Final</netty.version>
+    <tcnative.version>2.0.86.Final</tcnative.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Vectors expose their arrays, and messages carry byte arrays, by design. -->
@@ -59,7 +61,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-handler</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
       </dependency>
       <dependency>
         <groupId>com.alipay.sofa</groupId>

@@ -46,7 +46,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       new ConcurrentHashMap<>();
   private volatile int peerId;
   private volatile TrafficClass trafficClass;
-  private volatile boolean isGreeted;
+  private volatile long peerInstanceId;
+  private volatile boolean isHandshakeComplete;
   private List<ByteBuf> queue = new ArrayList<>();
   private long unwrittenBytes;
   private boolean isFlushRequested;
@@ -69,18 +70,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return trafficClass;
   }
 
+  long getPeerInstanceId() {
+return peerInstanceId;
+}
+
   boolean isOutbound() {
     return isOutbound;
   }
 
-  boolean isGreeted() {
-    return isGreeted;
+  boolean isHandshakeComplete() {
+    return isHandshakeComplete;
   }
 
   void acceptHello(Frame.Hello hello) {
     peerId = hello.senderId();
     trafficClass = hello.trafficClass();
-    isGreeted = true;
+    peerInstanceId = hello.senderInstanceId();
+    isHandshakeComplete = true;
     flushQueue();
   }
 
@@ -110,10 +116,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     queue.add(frame);
     unwrittenBytes += frame.readableBytes();
-    if (isGreeted && !isDeferrable && !isFlushRequested) {
+    if (isHandshakeComplete && !isDeferrable && !isFlushRequested) {
       isFlushRequested = true;
       requireNonNull(channel).eventLoop().execute(this::flushQueue);
-    } else if (isGreeted && queue.size() == 1) {
+    } else if (isHandshakeComplete && queue.size() == 1) {
       var _ =
           requireNonNull(channel).eventLoop().schedule(this::flushQueue, 1, TimeUnit.MILLISECONDS);
     }

@@ -25,14 +25,15 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
     PONG
   }
 
-  /** The first frame in each direction of a connection. */
+  /** The first frame in each direction of a connection. {@code senderInstanceId} changes when the sender restarts. */
   record Hello(
       int protocolVersion,
       String clusterName,
       int senderId,
+ long senderInstanceId,
       int receiverId,
       TrafficClass trafficClass) {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
   }
 
   /** The payload of a FAILURE. */

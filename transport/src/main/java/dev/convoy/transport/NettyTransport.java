@@ -1,5 +1,7 @@
 package dev.convoy.transport;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.security.SecureRandom;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
@@ -40,6 +42,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   private final TrafficCounters totals = new TrafficCounters();
   private final AtomicLong nextRequestId = new AtomicLong();
   private final Set<Deadline> deadlines = ConcurrentHashMap.newKeySet();
+  private final long instanceId = new SecureRandom().nextLong();
   private final Sockets sockets;
 
   private record Deadline(CompletableFuture<?> response, long nanos) {}
@@ -56,11 +59,24 @@ final class NettyTransport implements Transport, Connection.Listener {
   /** Also expires requests: a timer per request would wake a thread twice for each. */
   private void tick() {
     peers.forEach(this::checkLiveness);
+openMissingConnection();
     long now = System.nanoTime();
     for (Deadline deadline : deadlines) {
       if (now - deadline.nanos() >= 0) {
         deadline.response().completeExceptionally(new TimeoutException());
       }
+    }
+  }
+
+  /**
+   * Connects before any query needs it, with one TLS handshake per tick. The random order keeps all
+   * nodes from connecting to the same peer at once.
+   */
+  private void openMissingConnection() {
+    List<Peer> candidates = peers.values().stream().filter(peer -> peer.findMissingClass().isPresent()).toList();
+    if (!candidates.isEmpty()) {
+      Peer peer = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+      peer.findMissingClass().ifPresent(peer::getConnection);
     }
   }
 
@@ -224,12 +240,16 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   @Override
   public void handleFrame(Connection connection, Frame frame) {
-    if (!connection.isGreeted()) {
+    if (!connection.isHandshakeComplete()) {
       acceptHello(connection, frame);
     }
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null) {
-      peer.markHeard(connection.isOutbound());
+      peer.markHeard(switch (frame.kind()) {
+case HELLO -> connection.isOutbound();
+case PONG, RESPONSE, FAILURE -> true;
+case PING, REQUEST, MESSAGE -> false;
+});
     }
     switch (frame.kind()) {
       case HELLO, PONG -> {}
@@ -258,14 +278,14 @@ final class NettyTransport implements Transport, Connection.Listener {
   @Override
   public void handleClose(Connection connection) {
     Peer peer = peers.get(connection.getPeerId());
-    if (peer != null && connection.isOutbound() && !connection.isGreeted()) {
+    if (peer != null && connection.isOutbound() && !connection.isHandshakeComplete()) {
       peer.markRefused();
     } else if (peer != null
         && connection.isOutbound()
         && connection.getTrafficClass() == TrafficClass.CONTROL) {
       peer.markPingLost();
     }
-    if (connection.isOutbound() || connection.isGreeted()) {
+    if (connection.isOutbound() || connection.isHandshakeComplete()) {
       probe(connection.getPeerId());
       reportDisconnect(connection.getPeerId());
     }
@@ -310,7 +330,7 @@ final class NettyTransport implements Transport, Connection.Listener {
         new Frame.Hello(
             Frame.Hello.PROTOCOL_VERSION,
             configuration.clusterName(),
-            getLocalNodeId(),
+            getLocalNodeId(), instanceId,
             connection.getPeerId(),
             connection.getTrafficClass()));
   }
@@ -339,6 +359,13 @@ final class NettyTransport implements Transport, Connection.Listener {
       sockets.moveToControlLoop(connection.getChannel(), reply);
     } else if (!connection.isOutbound()) {
       reply.run();
+    }
+    Peer peer = peers.get(hello.senderId());
+    if (peer != null) {
+      peer.closeStaleConnections(hello.senderInstanceId());
+      if (hello.trafficClass() == TrafficClass.INTERACTIVE) {
+        peer.adoptConnection(connection);
+      }
     }
   }
 

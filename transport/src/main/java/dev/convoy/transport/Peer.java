@@ -1,21 +1,29 @@
 package dev.convoy.transport;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** The outbound connections to one node, and whether it answers. */
+/** The connections on which this node sends to one peer, and whether it answers. */
 final class Peer {
   /** The period of {@link #checkLiveness}. */
   static final long TICK_MILLIS = 50;
 
   // Counted in ticks, not in time, so that a pause of this process does not condemn its peers.
   private static final int PING_TIMEOUT_TICKS = 20;
+  // A peer that still sends is busy, or cannot receive. Only a longer wait tells which.
+  private static final int BUSY_PING_TIMEOUT_TICKS = 40;
   private static final int RECONNECT_TICKS = 120;
   private static final int RETRY_TICKS = 4;
+  // Every node retries a dead peer, so the period grows with the number of refusals.
+  private static final int MAX_RETRY_TICKS = 20;
   private static final long RECENT_NANOS = 300_000_000;
+  private static final List<TrafficClass> QUERY_CLASSES = List.of(TrafficClass.CONTROL, TrafficClass.INTERACTIVE);
 
   private final InetSocketAddress address;
   private final Function<TrafficClass, Connection> connector;
@@ -25,6 +33,7 @@ final class Peer {
   private volatile boolean isReachable = true;
   private volatile boolean isPingPending;
   private volatile int silentTicks;
+  private final AtomicInteger refusalCount = new AtomicInteger();
 
   Peer(InetSocketAddress address, Function<TrafficClass, Connection> connector) {
     this.address = address;
@@ -48,8 +57,40 @@ final class Peer {
     return connection;
   }
 
+  /** Returns a traffic class that queries need and that has no connection, if the peer is reachable. */
+  Optional<TrafficClass> findMissingClass() {
+    for (TrafficClass trafficClass : QUERY_CLASSES) {
+      if (isReachable && !isOpen(trafficClass)) {
+        return Optional.of(trafficClass);
+      }
+    }
+    return Optional.empty();
+  }
+
   /**
-   * Records a frame from the peer. Only an answer, on an outbound connection, shows that both
+   * Sends on a connection that the peer opened, unless another is in use. With one connection for both
+   * directions, a reply and the rows before it share a packet, and packets carry each other's acknowledgements.
+   */
+  synchronized void adoptConnection(Connection inbound) {
+    if (!isOpen(inbound.getTrafficClass())) {
+      connections.put(inbound.getTrafficClass(), inbound);
+    }
+  }
+
+  /** Closes the connections to an earlier process, which a machine that lost power leaves open. */
+  void closeStaleConnections(long instanceId) {
+    getConnections().stream()
+        .filter(connection -> connection.isHandshakeComplete() && connection.getPeerInstanceId() != instanceId)
+        .forEach(connection -> connection.close("the node restarted"));
+  }
+
+  private synchronized boolean isOpen(TrafficClass trafficClass) {
+    Connection connection = connections.get(trafficClass);
+    return connection != null && !connection.isClosed();
+  }
+
+  /**
+   * Records a frame from the peer. Only an answer shows that both
    * directions work.
    */
   void markHeard(boolean isAnswer) {
@@ -57,6 +98,7 @@ final class Peer {
     if (isAnswer) {
       lastAnswerNanos = lastHeardNanos;
       isReachable = true;
+refusalCount.set(0);
       isPingPending = false;
     } else if (!isReachable && !isPingPending) {
       sendPing();
@@ -65,6 +107,7 @@ final class Peer {
 
   /** Records that a connection attempt failed. */
   void markRefused() {
+refusalCount.incrementAndGet();
     isReachable = false;
     isPingPending = false;
     silentTicks = 0;
@@ -98,7 +141,7 @@ final class Peer {
       "NonAtomicVolatileUpdate") // A lost reset or increment moves a timeout by ticks.
   boolean checkLiveness() {
     if (!isPingPending) {
-      if (!isReachable && ++silentTicks >= RETRY_TICKS) {
+      if (!isReachable && ++silentTicks >= Math.clamp(refusalCount.get() / 4, RETRY_TICKS, MAX_RETRY_TICKS)) {
         sendPing();
       }
       return false;
@@ -108,14 +151,19 @@ final class Peer {
     if (tickCount >= RECONNECT_TICKS) {
       markRefused();
       getConnections().stream()
-          .filter(Connection::isGreeted)
+          .filter(Connection::isHandshakeComplete)
           .forEach(connection -> connection.close(reason));
-    } else if (tickCount == PING_TIMEOUT_TICKS && isReachable) {
+    } else if (isReachable && tickCount >= getPingTimeoutTicks()) {
       isReachable = false;
       getConnections().forEach(connection -> connection.failWaiters(reason));
       return true;
     }
     return false;
+  }
+
+  private int getPingTimeoutTicks() {
+    long silentMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastHeardNanos);
+    return silentMillis < PING_TIMEOUT_TICKS * TICK_MILLIS ? BUSY_PING_TIMEOUT_TICKS : PING_TIMEOUT_TICKS;
   }
 
   void closeConnections(String reason) {

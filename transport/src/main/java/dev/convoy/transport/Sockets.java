@@ -1,5 +1,9 @@
 package dev.convoy.transport;
 
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.Epoll;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -76,7 +80,7 @@ final class Sockets implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(controlLoops, dataLoops)
-            .channel(NioServerSocketChannel.class)
+            .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
@@ -99,7 +103,7 @@ final class Sockets implements AutoCloseable {
   void connect(InetSocketAddress address, Connection connection) {
     new Bootstrap()
         .group(connection.getTrafficClass() == TrafficClass.CONTROL ? controlLoops : dataLoops)
-        .channel(NioSocketChannel.class)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .option(ChannelOption.SO_KEEPALIVE, true)
         .handler(createInitializer(channel -> initializeChannel(channel, clientTls, connection)))
@@ -154,7 +158,7 @@ final class Sockets implements AutoCloseable {
             .eventLoop()
             .schedule(
                 () -> {
-                  if (!connection.isGreeted()) {
+                  if (!connection.isHandshakeComplete()) {
                     connection.close("no greeting within " + GREETING_TIMEOUT_SECONDS + " s");
                   }
                 },
@@ -175,7 +179,7 @@ final class Sockets implements AutoCloseable {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory("transport-" + name, true),
-        NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   private void stopLoops() {
