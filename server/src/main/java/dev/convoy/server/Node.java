@@ -2,6 +2,7 @@ package dev.convoy.server;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;
 import dev.convoy.server.protocol.SqlListener;
@@ -26,6 +27,8 @@ public final class Node implements AutoCloseable {
   private static final double QUERY_MEMORY_FRACTION = 0.4;
   private static final double SPILL_DISK_FRACTION = 0.5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  // A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
+  private static final int MIN_WARM_UP_NODE_COUNT = 32;
 
   private final SqlListener sqlListener;
   private final Transport transport;
@@ -69,10 +72,18 @@ public final class Node implements AutoCloseable {
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     AccessPolicy policy = new AccessPolicy(cluster, credentials);
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
+    int queryNodeCount =
+        Math.min(
+            configuration.cluster().shardCount(), configuration.cluster().initialNodes().size());
     httpEndpoint =
         new HttpEndpoint(
-            new InetSocketAddress(address, ports.getHttpPort()), services, policy, registry);
-    warmUp.start(cluster);
+            new InetSocketAddress(address, ports.getHttpPort()),
+            services,
+            policy,
+            registry,
+            () -> queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm());
+    ThreadPriorities.lowerCompilerThreads();
+    warmUp.start(cluster, queryNodeCount);
   }
 
   @Override

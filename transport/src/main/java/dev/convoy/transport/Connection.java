@@ -71,8 +71,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   long getPeerInstanceId() {
-return peerInstanceId;
-}
+    return peerInstanceId;
+  }
 
   boolean isOutbound() {
     return isOutbound;

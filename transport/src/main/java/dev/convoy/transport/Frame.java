@@ -25,12 +25,15 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
     PONG
   }
 
-  /** The first frame in each direction of a connection. {@code senderInstanceId} changes when the sender restarts. */
+  /**
+   * The first frame in each direction of a connection. {@code senderInstanceId} changes when the
+   * sender restarts.
+   */
   record Hello(
       int protocolVersion,
       String clusterName,
       int senderId,
- long senderInstanceId,
+      long senderInstanceId,
       int receiverId,
       TrafficClass trafficClass) {
     static final int PROTOCOL_VERSION = 2;

@@ -1,7 +1,5 @@
 package dev.convoy.transport;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.security.SecureRandom;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
@@ -10,6 +8,7 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.RecordCodec;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,6 +34,7 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   // From this size, a query sends so many frames that saving system calls is worth a millisecond.
   private static final int MIN_DEFERRING_PEER_COUNT = 16;
+  private static final int IDLE_SCAN_PERIOD_TICKS = 20;
 
   private final TransportConfiguration configuration;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
@@ -44,6 +45,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   private final Set<Deadline> deadlines = ConcurrentHashMap.newKeySet();
   private final long instanceId = new SecureRandom().nextLong();
   private final Sockets sockets;
+  private int connectionScanDelayTicks;
 
   private record Deadline(CompletableFuture<?> response, long nanos) {}
 
@@ -59,7 +61,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   /** Also expires requests: a timer per request would wake a thread twice for each. */
   private void tick() {
     peers.forEach(this::checkLiveness);
-openMissingConnection();
+    openMissingConnection();
     long now = System.nanoTime();
     for (Deadline deadline : deadlines) {
       if (now - deadline.nanos() >= 0) {
@@ -73,7 +75,12 @@ openMissingConnection();
    * nodes from connecting to the same peer at once.
    */
   private void openMissingConnection() {
-    List<Peer> candidates = peers.values().stream().filter(peer -> peer.findMissingClass().isPresent()).toList();
+    if (--connectionScanDelayTicks > 0) {
+      return;
+    }
+    List<Peer> candidates =
+        peers.values().stream().filter(peer -> peer.findMissingClass().isPresent()).toList();
+    connectionScanDelayTicks = candidates.isEmpty() ? IDLE_SCAN_PERIOD_TICKS : 0;
     if (!candidates.isEmpty()) {
       Peer peer = candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
       peer.findMissingClass().ifPresent(peer::getConnection);
@@ -245,11 +252,12 @@ openMissingConnection();
     }
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null) {
-      peer.markHeard(switch (frame.kind()) {
-case HELLO -> connection.isOutbound();
-case PONG, RESPONSE, FAILURE -> true;
-case PING, REQUEST, MESSAGE -> false;
-});
+      peer.markHeard(
+          switch (frame.kind()) {
+            case HELLO -> connection.isOutbound();
+            case PONG, RESPONSE, FAILURE -> true;
+            case PING, REQUEST, MESSAGE -> false;
+          });
     }
     switch (frame.kind()) {
       case HELLO, PONG -> {}
@@ -330,7 +338,8 @@ case PING, REQUEST, MESSAGE -> false;
         new Frame.Hello(
             Frame.Hello.PROTOCOL_VERSION,
             configuration.clusterName(),
-            getLocalNodeId(), instanceId,
+            getLocalNodeId(),
+            instanceId,
             connection.getPeerId(),
             connection.getTrafficClass()));
   }

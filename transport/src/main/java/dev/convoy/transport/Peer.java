@@ -1,12 +1,12 @@
 package dev.convoy.transport;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** The connections on which this node sends to one peer, and whether it answers. */
@@ -23,7 +23,8 @@ final class Peer {
   // Every node retries a dead peer, so the period grows with the number of refusals.
   private static final int MAX_RETRY_TICKS = 20;
   private static final long RECENT_NANOS = 300_000_000;
-  private static final List<TrafficClass> QUERY_CLASSES = List.of(TrafficClass.CONTROL, TrafficClass.INTERACTIVE);
+  private static final List<TrafficClass> QUERY_CLASSES =
+      List.of(TrafficClass.CONTROL, TrafficClass.INTERACTIVE);
 
   private final InetSocketAddress address;
   private final Function<TrafficClass, Connection> connector;
@@ -57,7 +58,9 @@ final class Peer {
     return connection;
   }
 
-  /** Returns a traffic class that queries need and that has no connection, if the peer is reachable. */
+  /**
+   * Returns a traffic class that queries need and that has no connection, if the peer is reachable.
+   */
   Optional<TrafficClass> findMissingClass() {
     for (TrafficClass trafficClass : QUERY_CLASSES) {
       if (isReachable && !isOpen(trafficClass)) {
@@ -68,8 +71,9 @@ final class Peer {
   }
 
   /**
-   * Sends on a connection that the peer opened, unless another is in use. With one connection for both
-   * directions, a reply and the rows before it share a packet, and packets carry each other's acknowledgements.
+   * Sends on a connection that the peer opened, unless another is in use. With one connection for
+   * both directions, a reply and the rows before it share a packet, and packets carry each other's
+   * acknowledgements.
    */
   synchronized void adoptConnection(Connection inbound) {
     if (!isOpen(inbound.getTrafficClass())) {
@@ -80,7 +84,9 @@ final class Peer {
   /** Closes the connections to an earlier process, which a machine that lost power leaves open. */
   void closeStaleConnections(long instanceId) {
     getConnections().stream()
-        .filter(connection -> connection.isHandshakeComplete() && connection.getPeerInstanceId() != instanceId)
+        .filter(
+            connection ->
+                connection.isHandshakeComplete() && connection.getPeerInstanceId() != instanceId)
         .forEach(connection -> connection.close("the node restarted"));
   }
 
@@ -89,16 +95,13 @@ final class Peer {
     return connection != null && !connection.isClosed();
   }
 
-  /**
-   * Records a frame from the peer. Only an answer shows that both
-   * directions work.
-   */
+  /** Records a frame from the peer. Only an answer shows that both directions work. */
   void markHeard(boolean isAnswer) {
     lastHeardNanos = System.nanoTime();
     if (isAnswer) {
       lastAnswerNanos = lastHeardNanos;
       isReachable = true;
-refusalCount.set(0);
+      refusalCount.set(0);
       isPingPending = false;
     } else if (!isReachable && !isPingPending) {
       sendPing();
@@ -107,7 +110,7 @@ refusalCount.set(0);
 
   /** Records that a connection attempt failed. */
   void markRefused() {
-refusalCount.incrementAndGet();
+    refusalCount.incrementAndGet();
     isReachable = false;
     isPingPending = false;
     silentTicks = 0;
@@ -141,7 +144,8 @@ refusalCount.incrementAndGet();
       "NonAtomicVolatileUpdate") // A lost reset or increment moves a timeout by ticks.
   boolean checkLiveness() {
     if (!isPingPending) {
-      if (!isReachable && ++silentTicks >= Math.clamp(refusalCount.get() / 4, RETRY_TICKS, MAX_RETRY_TICKS)) {
+      if (!isReachable
+          && ++silentTicks >= Math.clamp(refusalCount.get() / 4, RETRY_TICKS, MAX_RETRY_TICKS)) {
         sendPing();
       }
       return false;
@@ -163,7 +167,9 @@ refusalCount.incrementAndGet();
 
   private int getPingTimeoutTicks() {
     long silentMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastHeardNanos);
-    return silentMillis < PING_TIMEOUT_TICKS * TICK_MILLIS ? BUSY_PING_TIMEOUT_TICKS : PING_TIMEOUT_TICKS;
+    return silentMillis < PING_TIMEOUT_TICKS * TICK_MILLIS
+        ? BUSY_PING_TIMEOUT_TICKS
+        : PING_TIMEOUT_TICKS;
   }
 
   void closeConnections(String reason) {

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.node;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.types.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,14 +32,26 @@ final class BackgroundThreads implements AutoCloseable {
 
   /** Returns an executor for tasks that compute. */
   Executor createFixedPool(String name, int threadCount) {
+    return createFixedPool(threadCount, createFactory(name));
+  }
+
+  /** As {@link #createFixedPool(String, int)}, for tasks that should yield to queries. */
+  Executor createLowPriorityPool(String name, int threadCount) {
+    ThreadFactory factory = createFactory(name);
+    return createFixedPool(
+        threadCount,
+        worker ->
+            factory.newThread(
+                () -> {
+                  ThreadPriorities.lowerCurrentThread();
+                  worker.run();
+                }));
+  }
+
+  private Executor createFixedPool(int threadCount, ThreadFactory factory) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            createFactory(name));
+            threadCount, threadCount, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), factory);
     pool.allowCoreThreadTimeOut(true);
     pools.add(pool);
     return pool;

@@ -89,7 +89,7 @@ public final class ClusterNode implements Cluster {
     this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
     Executor compactionExecutor =
-        threads.createFixedPool("compaction", Math.max(1, resources.getCoreCount() / 4));
+        threads.createLowPriorityPool("compaction", Math.max(1, resources.getCoreCount() / 4));
     host =
         new RaftHost(
             transport,

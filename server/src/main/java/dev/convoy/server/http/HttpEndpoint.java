@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -69,17 +70,20 @@ public final class HttpEndpoint implements AutoCloseable {
   private final NodeServices node;
   private final AccessPolicy policy;
   private final PrometheusRegistry registry;
+  private final BooleanSupplier isWarm;
   private final HttpServer server;
 
   public HttpEndpoint(
       InetSocketAddress address,
       NodeServices node,
       AccessPolicy policy,
-      PrometheusRegistry registry)
+      PrometheusRegistry registry,
+      BooleanSupplier isWarm)
       throws IOException {
     this.node = node;
     this.policy = policy;
     this.registry = registry;
+    this.isWarm = isWarm;
     Credentials credentials = policy.credentials();
     server =
         credentials == null ? HttpServer.create(address, 0) : createTlsServer(address, credentials);
@@ -128,6 +132,9 @@ public final class HttpEndpoint implements AutoCloseable {
     String path = exchange.getRequestURI().getPath();
     if (path.equals("/health")) {
       NodeState state = node.cluster().getState();
+      if (state == NodeState.UP && !isWarm.getAsBoolean()) {
+        return new Response(HTTP_UNAVAILABLE, "warming up");
+      }
       return new Response(
           state == NodeState.UP ? HTTP_OK : HTTP_UNAVAILABLE,
           state.name().toLowerCase(Locale.ROOT));

@@ -27,6 +27,7 @@ public enum Setting {
   SNAPSHOT_ID("convoy.snapshot_id", "0", Units.COUNT::normalize),
   REPLAN_ROW_COUNT("convoy.replan_row_count", "250000", Units.COUNT::normalize),
   FALSE_DISTINCT_COUNT("convoy.false_distinct_count", "0", Units.COUNT::normalize),
+  FALSE_NODE_COUNT("convoy.false_node_count", "0", Units.COUNT::normalize),
   COST_NOISE_SEED("convoy.cost_noise_seed", "0", Units.COUNT::normalize),
   STATEMENT_TIMEOUT("statement_timeout", "0", Units.MILLISECONDS::normalize),
   LOCK_TIMEOUT("lock_timeout", "0", Units.MILLISECONDS::normalize),

@@ -28,7 +28,11 @@ public final class Settings {
           Units.COUNT);
 
   private static final Set<Setting> TESTING_SETTINGS =
-      Set.of(Setting.REPLAN_ROW_COUNT, Setting.FALSE_DISTINCT_COUNT, Setting.COST_NOISE_SEED);
+      Set.of(
+          Setting.REPLAN_ROW_COUNT,
+          Setting.FALSE_DISTINCT_COUNT,
+          Setting.FALSE_NODE_COUNT,
+          Setting.COST_NOISE_SEED);
 
   private final String[] values;
   private final Map<Setting, String> limits;

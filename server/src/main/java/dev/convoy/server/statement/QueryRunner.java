@@ -14,6 +14,7 @@ import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.optimizer.physical.AggregatedScans;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.settings.Setting;
@@ -39,6 +40,7 @@ public record QueryRunner(StatementContext context) {
   // The rows per shard from which aggregating them on a second replica costs more than waiting for
   // a busy one.
   private static final double LONG_SCAN_ROW_COUNT = 16e6;
+  private static final long ROW_FACTOR_PER_FALSE_NODE = 32;
 
   public StatementResult.Rows runSelect(BoundQuery query) {
     return new StatementResult.Rows(
@@ -151,9 +153,17 @@ public record QueryRunner(StatementContext context) {
 
   private Catalog getPlanningCatalog() {
     long distinctCount = context.settings().getCount(Setting.FALSE_DISTINCT_COUNT);
-    return distinctCount == 0
-        ? context.getCatalog()
-        : new FalsifiedCatalog(context.getCatalog(), distinctCount);
+    Catalog catalog =
+        getFalseNodeCount() == 0
+            ? context.getCatalog()
+            : new ScaledCatalog(
+                context.getCatalog(), ROW_FACTOR_PER_FALSE_NODE * getFalseNodeCount());
+    return distinctCount == 0 ? catalog : new FalsifiedCatalog(catalog, distinctCount);
+  }
+
+  private int getFalseNodeCount() {
+    return Math.clamp(
+        context.settings().getCount(Setting.FALSE_NODE_COUNT), 0, SessionRegistry.MAX_NODE_ID);
   }
 
   OptimizerSettings createOptimizerSettings() {
@@ -163,13 +173,14 @@ public record QueryRunner(StatementContext context) {
     for (int shardId = 0; shardId < shardCount; shardId++) {
       nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
     }
-    int nodeCount = Math.min(shardCount, nodeIds.size());
+    int nodeCount = Math.max(getFalseNodeCount(), Math.min(shardCount, nodeIds.size()));
     Settings settings = context.settings();
     return new OptimizerSettings(
         SubqueryStrategy.valueOf(
             settings.getValue(Setting.SUBQUERY_STRATEGY).toUpperCase(Locale.ROOT)),
         shardCount,
-        Math.min(shardCount, nodeCount * context.node().resources().getCoreCount()),
+        Math.min(
+            Math.max(shardCount, nodeCount), nodeCount * context.node().resources().getCoreCount()),
         nodeCount,
         snapshot.getReplicaNodeIds(0).size(),
         Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),

@@ -30,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a generic workload on a scratch cluster of two nodes within this process. It shares no data,
- * port or counter with the real node, and pauses while that one runs queries.
+ * Runs a workload of typical dashboard statements on a scratch cluster of two nodes within this
+ * process. It shares no data, port or counter with the real node, and pauses while that one runs
+ * queries.
  */
 public final class WarmUp implements AutoCloseable {
   /** The two ids above this one are those of the scratch nodes. */
@@ -41,7 +42,9 @@ public final class WarmUp implements AutoCloseable {
   private static final int SHARD_COUNT = 4;
   private static final long MAX_LOG_BYTES = 32 << 20;
   private static final int KEY_COUNT = 1500;
-  private static final int RANDOM_PLAN_PERIOD = 5;
+  private static final int RANDOM_PLAN_PERIOD = 7;
+  private static final int CACHE_PERIOD = 3;
+  private static final int WARM_ATTEMPT_COUNT = 200;
   // While the node is in use, each statement is followed by a pause of this many times its
   // duration.
   private static final int BUSY_PAUSE_FACTOR = 40;
@@ -71,8 +74,11 @@ public final class WarmUp implements AutoCloseable {
     remainingRoundCount = new AtomicInteger(roundCount);
   }
 
-  /** Starts the workload in the background, once {@code cluster} is up. */
-  public void start(Cluster cluster) {
+  /**
+   * Starts the workload in the background, once {@code cluster} is up. Its statements get the plans
+   * of large tables on {@code plannedNodeCount} nodes.
+   */
+  public void start(Cluster cluster, int plannedNodeCount) {
     Thread.ofVirtual()
         .name("warm-up")
         .start(
@@ -82,7 +88,7 @@ public final class WarmUp implements AutoCloseable {
                 if (getRemainingRoundCount() > 0) {
                   waitUntilUp(cluster);
                   long startNanos = System.nanoTime();
-                  runScratchCluster();
+                  runScratchCluster(plannedNodeCount);
                   deleteDirectory();
                   LOGGER.info(
                       "Warm-up finished after {} s",
@@ -100,12 +106,17 @@ public final class WarmUp implements AutoCloseable {
     return Math.max(0, remainingRoundCount.get());
   }
 
+  /** Returns whether the workload has ended, or real queries have taken its place. */
+  public boolean isWarm() {
+    return getRemainingRoundCount() == 0 || attemptCounter.getAsLong() >= WARM_ATTEMPT_COUNT;
+  }
+
   @Override
   public void close() {
     remainingRoundCount.set(0);
   }
 
-  private void runScratchCluster() throws IOException, InterruptedException {
+  private void runScratchCluster(int plannedNodeCount) throws IOException, InterruptedException {
     String clusterName = UUID.randomUUID().toString();
     try (Transport first = startTransport(MAX_REAL_NODE_ID + 1, clusterName);
         Transport second = startTransport(MAX_REAL_NODE_ID + 2, clusterName)) {
@@ -118,23 +129,27 @@ public final class WarmUp implements AutoCloseable {
           ScratchClient client = new ScratchClient(gateway)) {
         waitUntilUp(gateway.cluster());
         waitUntilUp(other.cluster());
-        runWorkload(client);
+        runWorkload(client, plannedNodeCount);
       }
     }
   }
 
-  private void runWorkload(ScratchClient client) throws InterruptedException {
+  private void runWorkload(ScratchClient client, int plannedNodeCount) throws InterruptedException {
     for (String sql : readStatements("schema.sql")) {
       runPaced(client, sql);
     }
+    client.runStatement("SET convoy.false_node_count = " + plannedNodeCount);
     List<String> workload = readStatements("workload.sql");
     for (int round = 1;
         remainingRoundCount.get() > 0;
         round++, remainingRoundCount.decrementAndGet()) {
-      // Random plans reach the operators and exchanges that only large tables get by cost.
+      // Random plans reach the operators and exchanges that these statements do not get by cost.
       client.runStatement(
-          "SET convoy.cost_noise_seed = %d; SET convoy.enable_cache = %b"
-              .formatted(round % RANDOM_PLAN_PERIOD == 0 ? round : 0, round % 2 == 0));
+          "SET convoy.cost_noise_seed = %d; SET convoy.enable_cache = %b; SET convoy.enable_indexes = %b"
+              .formatted(
+                  round % RANDOM_PLAN_PERIOD == 0 ? round : 0,
+                  round % CACHE_PERIOD == 0,
+                  round % 2 == 0));
       for (String template : workload) {
         runPaced(
             client,

@@ -6,6 +6,7 @@ CREATE TABLE events (id bigint PRIMARY KEY, source_id integer NOT NULL, kind_id 
   code text NOT NULL) WITH (sort_key = 'started_at');
 CREATE TABLE notes (event_id bigint, id bigint, source_id integer NOT NULL, day date NOT NULL, closed_on date,
   amount numeric(12, 2) NOT NULL, state text NOT NULL, PRIMARY KEY (event_id, id)) WITH (sort_key = 'day');
+CREATE INDEX events_by_source ON events (source_id, started_at) INCLUDE (id, kind_id, day, ended_at, state, amount);
 INSERT INTO kinds SELECT n, 'kind ' || n, 'f' || n % 8 FROM generate_series(1, 200) n;
 INSERT INTO sources SELECT n, 'source ' || n, 'z' || n % 6, nullif(n % 50, 0) * 100 FROM generate_series(1, 1500) n;
 INSERT INTO events
