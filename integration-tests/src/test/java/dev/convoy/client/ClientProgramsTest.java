@@ -112,10 +112,15 @@ class ClientProgramsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg_client.py", "sqlalchemy_client.py"})
+  @ValueSource(strings = {"psycopg_client.py", "sqlalchemy_client.py", "adbc_statements.py"})
   void servesPythonClients(String script) {
     run(LIBRARIES.resolve("python/bin/python").toString(), SCRIPTS.resolve(script).toString())
         .getCheckedOutput();
+  }
+
+  @Test
+  void servesAsyncpg() {
+    run("/usr/bin/python3", SCRIPTS.resolve("asyncpg_client.py").toString()).getCheckedOutput();
   }
 
   @Test

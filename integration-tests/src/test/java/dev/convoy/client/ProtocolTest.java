@@ -3,6 +3,7 @@ package dev.convoy.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,11 +17,15 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Message sequences that drivers rarely send. A transcript has one character per message of the
  * server.
  */
+@Timeout(60)
 class ProtocolTest {
   private static final int CANCEL_REQUEST = 80_877_102;
 
@@ -183,6 +188,76 @@ class ProtocolTest {
         .contains("\0nprotocol_keys_pkey\0", "\0tprotocol_keys\0", "\0spublic\0");
     assertThat(runQuery(create + "INSERT INTO protocol_keys VALUES (NULL)")).isEqualTo("CEZ");
     assertThat(getLastError()).contains("\0ca\0", "\0tprotocol_keys\0");
+  }
+
+  @Test
+  void endsAStatementWhoseClientDoesNotRead() throws Exception {
+    String sql = "SELECT repeat('unread', 100) FROM generate_series(1, 100000000)";
+    assertThat(runQuery("SET statement_timeout = '1s'")).isEqualTo("CZ");
+    sendMessage('Q', sql + "\0");
+    waitForRow(
+        "SELECT 1 FROM convoy.query_log WHERE sqlstate = '57014' AND pid = " + getProcessId());
+    assertThat(readTranscript()).matches("T?D*+EZ");
+    assertThat(getLastError()).contains("57014");
+    assertThat(runQuery("SELECT 1")).isEqualTo("TDCZ");
+  }
+
+  @Test
+  void endsACopyWhoseClientDoesNotSend() throws IOException {
+    assertThat(
+            runQuery(
+                "CREATE TABLE protocol_stalled (a integer); SET statement_timeout = 500; COPY protocol_stalled FROM STDIN"))
+        .matches("CCG?EZ");
+    assertThat(getLastError()).contains("57014");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PREPARE p AS %s; EXECUTE p",
+        "CREATE TABLE protocol_abandoned AS %s",
+        "BEGIN; DECLARE c CURSOR FOR %s; MOVE ALL IN c"
+      })
+  void endsAStatementWhoseClientHasGone(String template) throws Exception {
+    sendMessage(
+        'Q', template.formatted("SELECT count(*) FROM generate_series(1, 100000000000)") + "\0");
+    sendParse("SELECT 'a pending message does not hide the end of the input'");
+    socket.close();
+    waitForRow(
+        "SELECT 1 FROM convoy.query_log WHERE sqlstate = '08006' AND pid = " + getProcessId());
+  }
+
+  @Test
+  void tellsATerminatedClientWhy() throws Exception {
+    waitForRow("SELECT pg_terminate_backend(" + getProcessId() + ")");
+    assertThat(new String(input.readAllBytes(), UTF_8)).contains("FATAL", "57P01");
+  }
+
+  @Test
+  void limitsTheBytesOfPreparedStatements() throws IOException {
+    String body = "\0SELECT '" + "x".repeat(1 << 20) + "'\0\0\0";
+    String transcript = "1Z";
+    for (int count = 0; count < 200 && transcript.equals("1Z"); count++) {
+      sendMessage('P', "large" + count + body);
+      transcript = synchronize();
+    }
+    assertThat(transcript).isEqualTo("EZ");
+    assertThat(getLastError()).contains("53200");
+    assertThat(runQuery("DEALLOCATE ALL")).isEqualTo("CZ");
+    sendMessage('P', "large" + body);
+    assertThat(synchronize()).isEqualTo("1Z");
+  }
+
+  private int getProcessId() {
+    return ByteBuffer.wrap(lastBodies.get('K')).getInt();
+  }
+
+  private void waitForRow(String query) throws Exception {
+    try (SqlClient observer = new SqlClient(cluster.connect(1))) {
+      while (observer.queryRows(query).isEmpty()) {
+        Thread.sleep(100);
+      }
+    }
   }
 
   private void sendParse(String sql) throws IOException {

@@ -219,4 +219,26 @@ class SessionTest {
                 "SELECT query FROM convoy.query_log WHERE query LIKE 'CREATE USER session%'"))
         .containsOnly("CREATE USER session_analyst PASSWORD ...");
   }
+
+  @Test
+  void refusesWhatOnlyPostgresHasAsUnsupported() {
+    for (String sql :
+        List.of(
+            "SET work_mem = '1GB'",
+            "SHOW log_min_duration_statement",
+            "TABLE pg_locks",
+            "TABLE information_schema.triggers",
+            "SELECT a.ctid FROM session_accounts a",
+            "SELECT xmax FROM session_accounts",
+            "SELECT pg_catalog.txid_current()",
+            "SELECT pg_advisory_lock(1)",
+            "SELECT B'10'",
+            "SELECT U&'a'",
+            "DECLARE c BINARY CURSOR FOR SELECT 1",
+            "GRANT SELECT (id) ON session_accounts TO PUBLIC")) {
+      first.assertFails("0A000", sql);
+    }
+    first.assertFails("42704", "SET work_memory = '1GB'");
+    first.assertFails("42P01", "TABLE public.pg_locks");
+  }
 }

@@ -18,7 +18,7 @@ import org.antlr.v4.runtime.CommonToken;
  */
 public final class SqlParser {
   /** Bounds the memory of one call, at about 200 bytes a token. */
-  static final int MAX_TOKEN_COUNT = 2_000_000;
+  public static final int MAX_TOKEN_COUNT = 2_000_000;
 
   private SqlParser() {}
 

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -108,9 +109,22 @@ final class ComparisonBinder {
     if (!OPERATORS.containsKey(symbol)) {
       return context.factory.createCall(symbol, expressions.bindTerms(List.of(left, right)));
     }
+    if (right.equals(new Term.NumberLiteral("0")) && isFunctionNameColumn(left)) {
+      return bindInfix(symbol, left, new Term.StringLiteral("-"));
+    }
     return isWholeRow(left) || isWholeRow(right)
         ? compareRecords(OPERATORS.get(symbol), left, right)
         : compareRows(symbol, bindRow(left), bindRightRow(left, right));
+  }
+
+  /**
+   * PostgreSQL's type regproc is text here, in which the OID 0 is a hyphen. Drivers test two
+   * columns of pg_type for it.
+   */
+  private boolean isFunctionNameColumn(Term term) {
+    return term instanceof Term.Name(List<String> parts)
+        && Set.of("typreceive", "typsend").contains(parts.getLast())
+        && expressions.bindTerm(term).type().kind() == TypeKind.TEXT;
   }
 
   private boolean isWholeRow(Term term) {

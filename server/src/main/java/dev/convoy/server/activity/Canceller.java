@@ -6,8 +6,11 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Canceller {
   private static final java.util.concurrent.ScheduledThreadPoolExecutor TIMER = createTimer();
+
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private long commandNumber;
   private boolean isRunning;
@@ -83,6 +88,28 @@ public final class Canceller {
     transaction = writer;
   }
 
+  /** Returns null unless the running command is cancelled. */
+  public @Nullable SqlException getReason() {
+    return reason;
+  }
+
+  /**
+   * Runs {@code action} on another thread. A cancellation ends the wait for it, and interrupts that
+   * thread.
+   */
+  public void runInterruptibly(Runnable action) {
+    FutureTask<Boolean> task = new FutureTask<>(action, true);
+    Thread.startVirtualThread(task);
+    while (!task.isDone() && reason == null) {
+      LockSupport.parkNanos(POLL_PERIOD_NANOS);
+    }
+    task.cancel(true);
+    checkCancellation();
+    if (task.state() == Future.State.FAILED) {
+      throw SqlException.from(task.exceptionNow());
+    }
+  }
+
   /** Raises the reason if the command is cancelled. */
   public void checkCancellation() {
     SqlException cause = reason;
@@ -96,8 +123,14 @@ public final class Canceller {
     synchronized (this) {
       execution = source;
     }
-    checkCancellation();
-    return source.readBatch();
+    try {
+      checkCancellation();
+      return source.readBatch();
+    } finally {
+      synchronized (this) {
+        execution = null;
+      }
+    }
   }
 
   private synchronized void expireCommand(long number) {

@@ -92,6 +92,14 @@ public final class SessionActivity {
     return trace;
   }
 
+  /** Records {@code failure} for the statement whose rows are being sent, if there is one. */
+  public void failRunningTrace(SqlException failure) {
+    StatementTrace trace = currentTrace;
+    if (trace != null && trace.isRunning()) {
+      trace.setFailure(failure);
+    }
+  }
+
   public void finishTrace(StatementTrace trace) {
     queryLog.finishTrace(trace);
     if (!trace.readsLastQuery()) {
@@ -113,6 +121,10 @@ public final class SessionActivity {
   void terminate() {
     canceller.cancel(createTerminationFailure());
     disconnector.run();
+  }
+
+  public static SqlException createDisconnectionFailure() {
+    return new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost");
   }
 
   public static SqlException createTerminationFailure() {

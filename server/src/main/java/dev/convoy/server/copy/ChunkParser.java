@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
-import dev.convoy.plan.evaluation.CompiledExpression;
-import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
@@ -13,12 +11,9 @@ import dev.convoy.types.format.ValueParser;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.Vector;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +30,7 @@ final class ChunkParser {
   private final boolean hasColumnList;
   private final ValueParser[] parsers;
   private final FlatVector[] fieldVectors;
-  private final Vector[] tableVectors;
-  private final Map<Integer, CompiledExpression> defaults = new TreeMap<>();
+  private final RowAssembler rows;
   private boolean scansPlainRows;
 
   ChunkParser(BoundStatement.CopyFrom copy, CopyOptions options, EvaluationContext context) {
@@ -50,18 +44,8 @@ final class ChunkParser {
         fieldColumns.stream()
             .map(column -> TextFormat.createParser(column.type(), context))
             .toArray(ValueParser[]::new);
-    fieldVectors =
-        fieldColumns.stream()
-            .map(column -> FlatVector.create(column.type()))
-            .toArray(FlatVector[]::new);
-    tableVectors = new Vector[copy.table().columns().size()];
-    for (int field = 0; field < fieldVectors.length; field++) {
-      tableVectors[copy.ordinals().get(field)] = fieldVectors[field];
-    }
-    copy.defaults()
-        .forEach(
-            (ordinal, expression) ->
-                defaults.put(ordinal, ExpressionCompiler.compile(expression, List.of(), context)));
+    rows = new RowAssembler(copy, context);
+    fieldVectors = rows.getFieldVectors();
   }
 
   Chunk getChunk() {
@@ -83,9 +67,7 @@ final class ChunkParser {
    * Returns the next rows of the chunk, which are valid until the next call, or null at its end.
    */
   @Nullable Batch readBatch() {
-    for (FlatVector vector : fieldVectors) {
-      vector.clear();
-    }
+    rows.clearFields();
     int rowCount = 0;
     while (rowCount < Batch.MAX_ROW_COUNT) {
       int plainRowCount = scansPlainRows ? parsePlainRows(Batch.MAX_ROW_COUNT - rowCount) : 0;
@@ -104,13 +86,7 @@ final class ChunkParser {
       }
       rowCount++;
     }
-    if (rowCount == 0) {
-      return null;
-    }
-    Batch noColumns = new Batch(rowCount);
-    defaults.forEach(
-        (ordinal, expression) -> tableVectors[ordinal] = expression.evaluate(noColumns));
-    return new Batch(rowCount, tableVectors);
+    return rowCount == 0 ? null : rows.createBatch(rowCount);
   }
 
   int getLineCount() {

@@ -1,127 +1,41 @@
 package dev.convoy.server.copy;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.convoy.parser.syntax.Option;
-import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.FlatVector;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Formats the rows of COPY TO. */
-public final class CopyFormatter {
-  private final CopyOptions options;
-  private final List<String> columnNames;
-  private final ValueWriter[] writers;
-  private final byte[] nullBytes;
-  private final ByteSearch specials;
-  private final ByteWriter value = new ByteWriter();
+/**
+ * Formats the rows of COPY TO. Of the formatters of one statement, the one for the first row starts
+ * and finishes the output.
+ */
+public sealed interface CopyFormatter permits TextCopyFormatter, BinaryCopyFormatter {
+  /** Sends a CopyData message with the bytes that {@code contentWriter} writes. */
+  interface MessageSink {
+    void writeCopyData(Consumer<ByteWriter> contentWriter);
+  }
 
-  public CopyFormatter(
+  static CopyFormatter create(
       List<Option> copyOptions,
       List<String> columnNames,
       List<SqlType> types,
       EvaluationContext context) {
-    this.columnNames = columnNames;
-    options = CopyOptions.parse(copyOptions, columnNames);
-    if (!options.encoding().equals(UTF_8)) {
-      throw SqlException.createUnsupported("COPY TO in an encoding other than UTF8");
-    }
-    writers =
-        types.stream()
-            .map(type -> TextFormat.createWriter(type, context))
-            .toArray(ValueWriter[]::new);
-    nullBytes = options.nullText().getBytes(UTF_8);
-    specials =
-        new ByteSearch(options.delimiter(), '\n', '\r', options.isCsv() ? options.quote() : '\\');
+    CopyOptions options = CopyOptions.parse(copyOptions, columnNames);
+    return options.format() == CopyOptions.Format.BINARY
+        ? new BinaryCopyFormatter(types)
+        : new TextCopyFormatter(options, columnNames, types, context);
   }
 
-  public boolean hasHeader() {
-    return options.header() != CopyOptions.Header.ABSENT;
+  default boolean isBinary() {
+    return this instanceof BinaryCopyFormatter;
   }
 
-  public void writeHeader(ByteWriter output) {
-    for (int column = 0; column < writers.length; column++) {
-      byte[] name = columnNames.get(column).getBytes(UTF_8);
-      writeDelimiter(column, output);
-      value.clear();
-      value.writeBytes(name, 0, name.length);
-      writeValue(false, output);
-    }
-    output.writeByte('\n');
-  }
+  void startOutput(MessageSink sink);
 
-  public void writeRow(FlatVector[] vectors, int row, ByteWriter output) {
-    for (int column = 0; column < writers.length; column++) {
-      writeDelimiter(column, output);
-      if (vectors[column].isNull(row)) {
-        output.writeBytes(nullBytes, 0, nullBytes.length);
-      } else {
-        value.clear();
-        writers[column].writeValue(vectors[column], row, value);
-        writeValue(
-            !options.forceQuote().isEmpty()
-                && options.forceQuote().contains(columnNames.get(column)),
-            output);
-      }
-    }
-    output.writeByte('\n');
-  }
+  void writeRow(FlatVector[] vectors, int row, ByteWriter output);
 
-  private void writeDelimiter(int column, ByteWriter output) {
-    if (column > 0) {
-      output.writeByte(options.delimiter());
-    }
-  }
-
-  private void writeValue(boolean isQuoteForced, ByteWriter output) {
-    byte[] bytes = value.getBuffer();
-    int length = value.getSize();
-    boolean hasSpecial = specials.findNext(bytes, 0, length) < length;
-    if (options.isCsv() && (hasSpecial || isQuoteForced || isAmbiguous(bytes, length))) {
-      writeQuoted(bytes, length, output);
-    } else if (hasSpecial) {
-      writeEscaped(bytes, length, output);
-    } else {
-      output.writeBytes(bytes, 0, length);
-    }
-  }
-
-  /** Returns whether the unquoted value would be read as NULL or as the end-of-copy marker. */
-  private boolean isAmbiguous(byte[] bytes, int length) {
-    return Arrays.equals(bytes, 0, length, nullBytes, 0, nullBytes.length)
-        || (writers.length == 1 && length == 2 && bytes[0] == '\\' && bytes[1] == '.');
-  }
-
-  private void writeQuoted(byte[] bytes, int length, ByteWriter output) {
-    output.writeByte(options.quote());
-    for (int i = 0; i < length; i++) {
-      if (bytes[i] == options.quote() || bytes[i] == options.escape()) {
-        output.writeByte(options.escape());
-      }
-      output.writeByte(bytes[i]);
-    }
-    output.writeByte(options.quote());
-  }
-
-  private void writeEscaped(byte[] bytes, int length, ByteWriter output) {
-    for (int i = 0; i < length; i++) {
-      int escaped =
-          switch (bytes[i]) {
-            case '\n' -> 'n';
-            case '\r' -> 'r';
-            case '\t' -> 't';
-            default -> bytes[i];
-          };
-      if (escaped != bytes[i] || escaped == '\\' || escaped == options.delimiter()) {
-        output.writeByte('\\');
-      }
-      output.writeByte(escaped);
-    }
-  }
+  default void finishOutput(MessageSink sink) {}
 }

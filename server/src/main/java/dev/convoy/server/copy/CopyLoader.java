@@ -54,6 +54,9 @@ public final class CopyLoader {
    * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
    */
   public long loadRows(InputStream input) throws IOException {
+    if (isBinary()) {
+      return new BinaryCopyReader(copy, context, input).readRows(sink);
+    }
     ChunkReader reader = new ChunkReader(input, options);
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
     try (QueryResources query = resources.openQuery(0);
@@ -77,6 +80,10 @@ public final class CopyLoader {
     } catch (CopyException exception) {
       throw exception.toSqlException(copy.table().name(), lineCount);
     }
+  }
+
+  public boolean isBinary() {
+    return options.format() == CopyOptions.Format.BINARY;
   }
 
   private boolean readChunk(ChunkReader reader, Chunk chunk) throws IOException {

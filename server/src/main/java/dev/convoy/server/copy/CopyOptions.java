@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The options of a COPY statement. The column sets hold names, or {@code *} for all columns. */
 public record CopyOptions(
-    boolean isCsv,
+    Format format,
     byte delimiter,
     byte quote,
     byte escape,
@@ -26,6 +26,13 @@ public record CopyOptions(
     Set<String> forceQuote,
     Set<String> forceNotNull,
     Set<String> forceNull) {
+  /** The value of the option FORMAT. */
+  public enum Format {
+    TEXT,
+    CSV,
+    BINARY
+  }
+
   /** Whether the first line names the columns, and whether the names must equal the table's. */
   public enum Header {
     ABSENT,
@@ -51,7 +58,15 @@ public record CopyOptions(
             SqlState.SYNTAX_ERROR, "option \"" + option.name() + "\" is specified more than once");
       }
     }
-    boolean isCsv = parseFormat(getText(byName, "format", "text"));
+    Format format = parseFormat(getText(byName, "format", "text"));
+    boolean isCsv = format == Format.CSV;
+    if (format == Format.BINARY
+        && (byName.containsKey("delimiter")
+            || byName.containsKey("null")
+            || parseHeader(byName.get("header")) != Header.ABSENT)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot specify DELIMITER, NULL or HEADER in BINARY mode");
+    }
     for (String name : CSV_NAMES) {
       if (!isCsv && byName.containsKey(name)) {
         throw new SqlException(
@@ -76,7 +91,7 @@ public record CopyOptions(
           "COPY null representation cannot contain the delimiter or a line break");
     }
     return new CopyOptions(
-        isCsv,
+        format,
         delimiter,
         quote,
         getCharacter(byName, "escape", (char) quote),
@@ -88,11 +103,15 @@ public record CopyOptions(
         getColumns(byName.get("force_null"), columnNames));
   }
 
-  private static boolean parseFormat(String format) {
+  public boolean isCsv() {
+    return format == Format.CSV;
+  }
+
+  private static Format parseFormat(String format) {
     return switch (format.toLowerCase(Locale.ROOT)) {
-      case "csv" -> true;
-      case "text" -> false;
-      case "binary" -> throw SqlException.createUnsupported("COPY format binary");
+      case "csv" -> Format.CSV;
+      case "text" -> Format.TEXT;
+      case "binary" -> Format.BINARY;
       default ->
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE, "COPY format \"" + format + "\" not recognized");

@@ -10,6 +10,7 @@ import dev.convoy.server.security.ScramExchange;
 import dev.convoy.server.security.Securable;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.NodeServices;
+import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -118,7 +119,7 @@ final class ClientConnection {
   }
 
   private void runSession(StartupParameters parameters, int minorVersion) throws IOException {
-    MessageReader reader = new MessageReader(socket.getInputStream());
+    MessageReader reader = new MessageReader(socket);
     MessageWriter writer = new MessageWriter(new CoalescingOutput(socket));
     if (minorVersion > 0 || !parameters.getProtocolOptions().isEmpty()) {
       writer.writeProtocolNegotiation(parameters.getProtocolOptions());
@@ -143,7 +144,7 @@ final class ClientConnection {
                 plainSocket.getInetAddress().getHostAddress(),
                 terminator::terminateConnection);
     try (CommandProcessor processor =
-        new CommandProcessor(socket, reader, writer, node, activity, settings)) {
+        new CommandProcessor(reader, writer, node, activity, settings)) {
       checkConnectionLimit(role);
       startup.complete(true);
       writer.writeAuthentication(AUTHENTICATION_OK, "");
@@ -219,7 +220,7 @@ final class ClientConnection {
   private void sendFatalError(SqlException error) {
     try {
       MessageWriter writer = new MessageWriter(socket.getOutputStream());
-      writer.writeError("FATAL", error, null);
+      writer.writeError("FATAL", UnimplementedNames.classifyFailure(error), null);
       writer.flush();
     } catch (IOException failure) {
       LOGGER.debug(

@@ -1,7 +1,5 @@
 package dev.convoy.server.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -22,8 +20,6 @@ import dev.convoy.types.TypeKind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
-import java.net.Socket;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -40,12 +36,6 @@ import org.slf4j.LoggerFactory;
 final class CommandProcessor implements ClientChannel, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandProcessor.class);
 
-  private static final Duration COPY_IDLE_TIMEOUT = Duration.ofHours(1);
-
-  private interface Command {
-    void run() throws IOException;
-  }
-
   /**
    * A Parse message whose names are not resolved yet, because the execution that follows it does
    * that anyway.
@@ -55,9 +45,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
    */
   private record PendingParse(String name, PreparedQuery query, String sql, long replyPosition) {}
 
-  private final Socket socket;
   private final MessageReader reader;
-  private final DisconnectWatcher disconnectWatcher;
+  private final CommandWatcher watcher;
   private final MessageWriter writer;
   private final Session session;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
@@ -68,17 +57,17 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private @Nullable String currentSql;
 
   CommandProcessor(
-      Socket socket,
       MessageReader reader,
       MessageWriter writer,
       NodeServices node,
       SessionActivity activity,
       Settings settings) {
-    this.socket = socket;
+
     this.reader = reader;
-    disconnectWatcher = new DisconnectWatcher(socket, reader, activity.getCanceller());
+
     this.writer = writer;
     session = new Session(node, activity, settings, this);
+    watcher = new CommandWatcher(reader, session);
   }
 
   /** Returns when the client terminates the session. */
@@ -87,7 +76,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
         session.getActivity().getProcessId(), session.getActivity().getSecretKey());
     synchronize();
     while (true) {
-      prepareToRead(session.getIdleTimeoutMillis());
+      reader.setTimeout(session.getIdleTimeoutMillis());
       if (isReadyForQuery) {
         terminator.enterIdleState(session.getTransactionStatus());
         isReadyForQuery = false;
@@ -115,21 +104,25 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   @Override
-  public InputStream openCopyInput(int columnCount) throws IOException {
-    writer.writeCopyResponse('G', columnCount);
+  public InputStream openCopyInput(int columnCount, boolean isBinary) throws IOException {
+    writer.writeCopyResponse('G', columnCount, isBinary);
     writer.flush();
-    prepareToRead(COPY_IDLE_TIMEOUT.toMillis());
+    watcher.setInputInUse(true);
     return reader.openCopyData();
   }
 
   @Override
   public void close() {
+    watcher.close();
     session.close();
   }
 
-  private void prepareToRead(long timeoutMillis) throws IOException {
-    disconnectWatcher.awaitInput();
-    socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
+  /** A client awaits no reply before it has sent Sync or Flush, so the next message will come. */
+  private char peekNextType() throws IOException {
+    watcher.setInputInUse(true);
+    char type = reader.peekType();
+    watcher.setInputInUse(false);
+    return type;
   }
 
   private void processMessage(Message message) throws IOException {
@@ -158,9 +151,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   /** Runs {@code command}. If it fails, reports the error and returns false. */
-  private boolean tryCommand(Command command) throws IOException {
+  private boolean tryCommand(CommandWatcher.SocketAction command) throws IOException {
     try {
-      command.run();
+      watcher.watchCommand(command);
       return true;
     } catch (RuntimeException | VirtualMachineError failure) {
       if (!(failure instanceof SqlException)) {
@@ -168,7 +161,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       }
       SqlException error = SqlException.from(failure);
       failPendingParse(error);
-      session.handleFailure();
+      session.handleFailure(error);
       writer.writeError("ERROR", error, currentSql);
       writer.flush();
       reader.skipCopyRemainder();
@@ -258,7 +251,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
             oids.stream().map(ParameterDecoder::getType).toList(),
             oids);
     session.checkAllowed(query);
-    boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(reader.peekType()) >= 0;
+    boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;
     if (query.isAnalyzedAtParse() && !isAnalysisDeferred) {
       var _ = session.describeQuery(query);
     }
@@ -353,11 +346,11 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       writer.writeEmpty('I');
       return;
     }
-    // A client awaits no reply before it has sent Sync or Flush, so the next message will come.
+
     Successor successor =
         parsed.statement() instanceof Statement.CopyFrom
             ? Successor.UNKNOWN
-            : switch (reader.peekType()) {
+            : switch (peekNextType()) {
               case 'S' -> Successor.SYNC;
               case 'B', 'P' -> Successor.STATEMENT;
               default -> Successor.UNKNOWN;
@@ -370,20 +363,14 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
       throws IOException {
     session.startCommand();
-    Statement statement = requireNonNull(portal.getQuery().getParsed()).statement();
-    if (statement instanceof Statement.Select
-        || statement instanceof Statement.Explain
-        || statement instanceof Statement.CopyTo
-        || statement instanceof Statement.Fetch) {
-      disconnectWatcher.startQuery();
-    }
+
     try {
       switch (session.startPortal(portal, successor)) {
         case StatementResult.Command(String tag) -> writer.writeCommandComplete(tag);
         case StatementResult.Rows rows -> sendRows(portal, rows, maxRowCount, sendsDescription);
       }
     } finally {
-      disconnectWatcher.finishQuery();
+      watcher.setInputInUse(false);
       session.finishCommand();
     }
   }
@@ -391,7 +378,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private void sendRows(
       Portal portal, StatementResult.Rows rows, long maxRowCount, boolean sendsDescription)
       throws IOException {
-    ResultSender sender = new ResultSender(writer);
+    ResultSender sender = new ResultSender(writer, watcher);
     if (rows.copyFormatters() != null) {
       writer.writeCommandComplete(
           rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatters())));

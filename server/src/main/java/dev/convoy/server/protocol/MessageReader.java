@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.BufferedInputStream;
@@ -8,17 +9,38 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 
 /** Reads the messages of a client. A {@link ProtocolException} ends the connection. */
 final class MessageReader {
   static final int MAX_MESSAGE_BYTES = 32 << 20;
   static final int MAX_STARTUP_MESSAGE_BYTES = 10_000;
 
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final Duration COPY_IDLE_TIMEOUT = Duration.ofHours(1);
+  private static final Duration CANCELLATION_POLL_PERIOD = Duration.ofMillis(200);
+
+  private final Socket socket;
+  private final InputBuffer buffer;
   private final DataInputStream input;
   private int remainingCopyBytes;
 
-  MessageReader(InputStream source) {
-    input = new DataInputStream(new BufferedInputStream(source, 64 << 10));
+  private static final class InputBuffer extends BufferedInputStream {
+    InputBuffer(InputStream source) {
+      super(source, BUFFER_BYTES);
+    }
+
+    boolean isEmpty() {
+      return pos == count;
+    }
+  }
+
+  MessageReader(Socket socket) throws IOException {
+    this.socket = socket;
+    buffer = new InputBuffer(socket.getInputStream());
+    input = new DataInputStream(buffer);
   }
 
   /** Reads a message without a type. {@code source} is not read past it, because TLS may follow. */
@@ -40,20 +62,28 @@ final class MessageReader {
   }
 
   /**
-   * As {@link #peekType}, but looks past a Sync, which follows a query of the extended protocol.
+   * Returns whether the end of the input follows the pending messages. Consumes nothing, and waits
+   * 1 ms.
    */
-  char peekPastSync() throws IOException {
-    input.mark(2 + Integer.BYTES);
+  boolean isClosedByClient() {
     try {
-      char type = (char) input.readUnsignedByte();
-      if (type != 'S') {
-        return type;
+      int previousTimeout = socket.getSoTimeout();
+      socket.setSoTimeout(1);
+      input.mark(BUFFER_BYTES);
+      try {
+        return input.readNBytes(BUFFER_BYTES - 1).length < BUFFER_BYTES - 1;
+      } finally {
+        input.reset();
+        socket.setSoTimeout(previousTimeout);
       }
-      input.readInt();
-      return (char) input.readUnsignedByte();
-    } finally {
-      input.reset();
+    } catch (IOException failure) {
+      return !(failure instanceof SocketTimeoutException);
     }
+  }
+
+  /** Limits the time for which a read waits; 0 for no limit. */
+  void setTimeout(long timeoutMillis) throws IOException {
+    socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
   }
 
   /** Consumes the next message, of any size. */
@@ -62,8 +92,12 @@ final class MessageReader {
     input.skipNBytes(readLength(input, Integer.MAX_VALUE));
   }
 
-  /** Returns the contents of the CopyData messages up to CopyDone. */
-  InputStream openCopyData() {
+  /**
+   * Returns the contents of the CopyData messages up to CopyDone. Its reads poll {@link
+   * Cancellation}.
+   */
+  InputStream openCopyData() throws IOException {
+    setTimeout(COPY_IDLE_TIMEOUT.toMillis());
     return new CopyDataStream();
   }
 
@@ -108,6 +142,7 @@ final class MessageReader {
       if (isDone) {
         return -1;
       }
+      awaitInput();
       int count = input.read(target, offset, Math.min(length, remainingCopyBytes));
       if (count < 0) {
         throw new EOFException();
@@ -116,7 +151,26 @@ final class MessageReader {
       return count;
     }
 
+    private void awaitInput() throws IOException {
+      for (long waitedMillis = 0;
+          buffer.isEmpty();
+          waitedMillis += CANCELLATION_POLL_PERIOD.toMillis()) {
+        Cancellation.checkCancellation();
+        setTimeout(CANCELLATION_POLL_PERIOD.toMillis());
+        try {
+          var _ = peekType();
+        } catch (SocketTimeoutException timeout) {
+          if (waitedMillis >= COPY_IDLE_TIMEOUT.toMillis()) {
+            throw timeout;
+          }
+        } finally {
+          setTimeout(COPY_IDLE_TIMEOUT.toMillis());
+        }
+      }
+    }
+
     private void startMessage() throws IOException {
+      awaitInput();
       if (peekType() == 'd') {
         input.readUnsignedByte();
         remainingCopyBytes = readLength(input, Integer.MAX_VALUE);

@@ -2,6 +2,7 @@ package dev.convoy.server.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.server.copy.Tuples;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.TransactionStatus;
 import dev.convoy.server.statement.ResultColumns;
@@ -40,8 +41,12 @@ final class MessageWriter {
     }
   }
 
+  boolean isFull() {
+    return buffer.getSize() >= FLUSH_THRESHOLD_BYTES;
+  }
+
   void flushIfFull() throws IOException {
-    if (buffer.getSize() >= FLUSH_THRESHOLD_BYTES) {
+    if (isFull()) {
       sendBuffer(buffer);
     }
   }
@@ -155,17 +160,7 @@ final class MessageWriter {
   void writeDataRow(FlatVector[] vectors, ValueWriter[] writers, int row) {
     int start = startMessage('D');
     try {
-      writeShort(vectors.length);
-      for (int column = 0; column < vectors.length; column++) {
-        if (vectors[column].isNull(row)) {
-          writeInt(-1);
-        } else {
-          int lengthOffset = buffer.extend(Integer.BYTES);
-          writers[column].writeValue(vectors[column], row, buffer);
-          buffer.setInt(
-              lengthOffset, Integer.reverseBytes(buffer.getSize() - lengthOffset - Integer.BYTES));
-        }
-      }
+      Tuples.writeTuple(vectors, writers, row, buffer);
     } catch (RuntimeException failure) {
       throw discardMessage(start, failure);
     }
@@ -173,12 +168,12 @@ final class MessageWriter {
   }
 
   /** Writes CopyInResponse or CopyOutResponse. */
-  void writeCopyResponse(char type, int columnCount) {
+  void writeCopyResponse(char type, int columnCount, boolean isBinary) {
     int start = startMessage(type);
-    buffer.writeByte(0);
+    buffer.writeByte(isBinary ? 1 : 0);
     writeShort(columnCount);
     for (int column = 0; column < columnCount; column++) {
-      writeShort(0);
+      writeShort(isBinary ? 1 : 0);
     }
     endMessage(start);
   }
@@ -228,8 +223,7 @@ final class MessageWriter {
   }
 
   private void writeShort(int value) {
-    buffer.writeByte(value >> 8);
-    buffer.writeByte(value);
+    Tuples.writeShort(value, buffer);
   }
 
   private void writeInt(int value) {

@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 /**
  * Streams result sets to the client. After the first batch, several batches are encoded at once.
  */
-record ResultSender(MessageWriter writer) {
+record ResultSender(MessageWriter writer, CommandWatcher watcher) {
   private static final int PARALLELISM = Math.min(4, Runtime.getRuntime().availableProcessors());
   // Larger batches are encoded by the sender, so that a result needs little memory.
   private static final long MAX_PARALLEL_BATCH_BYTES = 2 << 20;
@@ -70,19 +70,18 @@ record ResultSender(MessageWriter writer) {
   /** Sends the output of COPY TO, and returns the row count. */
   long sendCopyData(StatementResult.Rows rows, Supplier<CopyFormatter> formatters)
       throws IOException {
-    CopyFormatter headerFormatter = formatters.get();
-    writer.writeCopyResponse('H', rows.columns().types().size());
-    if (headerFormatter.hasHeader()) {
-      writer.writeCopyData(headerFormatter::writeHeader);
-    }
+    CopyFormatter firstFormatter = formatters.get();
+    writer.writeCopyResponse('H', rows.columns().types().size(), firstFormatter.isBinary());
+    firstFormatter.startOutput(writer::writeCopyData);
     long rowCount =
         sendRows(
             rows.source(),
             target -> {
-              CopyFormatter formatter = formatters.get();
+              CopyFormatter formatter = target == writer ? firstFormatter : formatters.get();
               return (vectors, row) ->
                   target.writeCopyData(output -> formatter.writeRow(vectors, row, output));
             });
+    firstFormatter.finishOutput(writer::writeCopyData);
     writer.writeEmpty('c');
     return rowCount;
   }
@@ -115,7 +114,9 @@ record ResultSender(MessageWriter writer) {
     FlatVector[] vectors = flattenVectors(batch);
     for (int row = 0; row < batch.getRowCount(); row++) {
       encoder.writeRow(vectors, row);
-      writer.flushIfFull();
+      if (writer.isFull()) {
+        watcher.watchWrite(writer::flushIfFull);
+      }
     }
   }
 
@@ -133,7 +134,7 @@ record ResultSender(MessageWriter writer) {
     } catch (CompletionException failure) {
       throw SqlException.from(failure);
     }
-    writer.sendMessagesOf(task.messages());
+    watcher.watchWrite(() -> writer.sendMessagesOf(task.messages()));
     return task;
   }
 

@@ -157,6 +157,8 @@ final class DataStatementRunner {
         activity.getCanceller().checkCancellation();
         if (isAutocommit) {
           transactions.commitWrites().ifPresent(trace::setCommitVersion);
+          // A committed statement must not fail while it sends the rows of RETURNING.
+          activity.getCanceller().finishCommand();
         } else {
           transactions.markWrites();
           context.transaction().flush();
@@ -186,6 +188,7 @@ final class DataStatementRunner {
   void flushBatch() {
     if (isInBatch()) {
       batchContext = null;
+      activity.getCanceller().watchWrites(transactions.getTransaction());
       transactions.getTransaction().flush();
     }
   }
@@ -199,7 +202,7 @@ final class DataStatementRunner {
     return milliseconds == 0 ? DEFAULT_RETRY_TIMEOUT : Duration.ofMillis(milliseconds);
   }
 
-  private boolean isInBatch() {
+  boolean isInBatch() {
     return batchContext != null;
   }
 
@@ -257,7 +260,9 @@ final class DataStatementRunner {
     if (transactions.hasWrites()) {
       transactions.addCommitAction(() -> analyzeCommittedTables(analyze.tables()));
     } else {
-      node.cluster().analyzeTables(analyze.tables());
+      activity
+          .getCanceller()
+          .runInterruptibly(() -> node.cluster().analyzeTables(analyze.tables()));
     }
     return new StatementResult.Command(analyze.commandTag());
   }

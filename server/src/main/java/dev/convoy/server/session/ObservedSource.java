@@ -12,11 +12,11 @@ final class ObservedSource implements BatchSource {
     void handleEnd(long rowCount, @Nullable SqlException failure);
   }
 
-  private final BatchSource source;
+  // Null once it is closed, so that an exhausted cursor retains no plan and no buffers.
+  private @Nullable BatchSource source;
   private final Listener listener;
   private long rowCount;
   private @Nullable SqlException failure;
-  private boolean isClosed;
 
   ObservedSource(BatchSource source, Listener listener) {
     this.source = source;
@@ -30,7 +30,7 @@ final class ObservedSource implements BatchSource {
     }
     Batch batch;
     try {
-      batch = isClosed ? null : source.readBatch();
+      batch = source == null ? null : source.readBatch();
     } catch (RuntimeException | VirtualMachineError cause) {
       SqlException exception = SqlException.from(cause);
       failure = exception;
@@ -47,10 +47,11 @@ final class ObservedSource implements BatchSource {
 
   @Override
   public void close() {
-    if (!isClosed) {
-      isClosed = true;
+    BatchSource openSource = source;
+    if (openSource != null) {
+      source = null;
       try {
-        source.close();
+        openSource.close();
       } finally {
         listener.handleEnd(rowCount, failure);
       }

@@ -23,6 +23,7 @@ import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -49,6 +50,7 @@ public final class Session implements AutoCloseable {
 
   private final NodeServices node;
   private final SessionActivity activity;
+  private final SessionMemory memory;
   private final SessionObjects objects;
   private final TransactionState transactions;
   private final DataStatementRunner dataRunner;
@@ -58,7 +60,8 @@ public final class Session implements AutoCloseable {
       NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
     this.node = node;
     this.activity = activity;
-    objects = new SessionObjects(activity.getPortalNames());
+    memory = new SessionMemory(node.sessionMemory());
+    objects = new SessionObjects(activity.getPortalNames(), memory);
     transactions =
         new TransactionState(
             node.cluster(), settings, objects, new TemporaryTables(activity.getTemporarySchema()));
@@ -109,13 +112,17 @@ public final class Session implements AutoCloseable {
   }
 
   private <T> T callInCommand(Supplier<T> action) {
-    return activity
-        .getCanceller()
-        .callInCommand(getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT), action);
+    try {
+      return activity
+          .getCanceller()
+          .callInCommand(getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT), action);
+    } catch (SqlException failure) {
+      throw UnimplementedNames.classifyFailure(failure);
+    }
   }
 
   public List<ParsedStatement> parseStatements(String sql) {
-    try {
+    try (var _ = memory.reserveForParsing(sql)) {
       return callInCommand(() -> SqlParser.parseStatements(sql));
     } catch (RuntimeException | VirtualMachineError failure) {
       SqlException exception = SqlException.from(failure);
@@ -184,7 +191,9 @@ public final class Session implements AutoCloseable {
 
   /** Commits the implicit transaction, if there is one. */
   public void synchronize() {
-    dataRunner.flushBatch();
+    if (dataRunner.isInBatch()) {
+      var _ = callInCommand(() -> runCommand("INSERT", dataRunner::flushBatch));
+    }
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
       StatementTrace trace = activity.getPreviousTrace();
@@ -195,7 +204,8 @@ public final class Session implements AutoCloseable {
     publishIdleStatus();
   }
 
-  public void handleFailure() {
+  public void handleFailure(SqlException failure) {
+    activity.failRunningTrace(failure);
     dataRunner.discardBatch();
     objects.closePortal("");
     transactions.fail();
@@ -204,8 +214,10 @@ public final class Session implements AutoCloseable {
 
   @Override
   public void close() {
+    activity.failRunningTrace(SessionActivity.createDisconnectionFailure());
     node.sessions().unregister(activity);
     transactions.rollBack();
+    memory.close();
     if (transactions.getTemporaryTables().hasCreatedTable()) {
       node.temporaryTables().requestCleanup();
     }

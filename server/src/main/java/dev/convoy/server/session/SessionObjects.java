@@ -3,6 +3,7 @@ package dev.convoy.server.session;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -16,7 +17,10 @@ public final class SessionObjects {
 
   private final Set<String> publishedPortalNames;
 
-  SessionObjects(Set<String> publishedPortalNames) {
+  private final SessionMemory memory;
+
+  SessionObjects(Set<String> publishedPortalNames, SessionMemory memory) {
+    this.memory = memory;
     this.publishedPortalNames = publishedPortalNames;
   }
 
@@ -27,6 +31,11 @@ public final class SessionObjects {
           "prepared statement \"" + name + "\" already exists");
     }
     checkLimit(preparedQueries.size(), MAX_PREPARED_QUERY_COUNT, "prepared statements");
+    if (name.isEmpty()) {
+      memory.resizeUnnamed(SessionMemory.estimateBytes(query));
+    } else {
+      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(query));
+    }
     preparedQueries.put(name, query);
   }
 
@@ -41,11 +50,16 @@ public final class SessionObjects {
   }
 
   public void removePreparedQuery(String name) {
-    preparedQueries.remove(name);
+    PreparedQuery query = preparedQueries.remove(name);
+    if (name.isEmpty()) {
+      memory.resizeUnnamed(0);
+    } else if (query != null) {
+      memory.releaseNamed(name.length() + SessionMemory.estimateBytes(query));
+    }
   }
 
   void removeAllPreparedQueries() {
-    preparedQueries.clear();
+    List.copyOf(preparedQueries.keySet()).forEach(this::removePreparedQuery);
   }
 
   public void addPortal(String name, Portal portal) {
@@ -55,6 +69,9 @@ public final class SessionObjects {
       throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
     checkLimit(portals.size(), MAX_PORTAL_COUNT, "portals");
+    if (!name.isEmpty()) {
+      memory.reserveNamed(name.length() + SessionMemory.estimateBytes(portal));
+    }
     portals.put(name, portal);
     publishedPortalNames.add(name);
   }
@@ -72,6 +89,9 @@ public final class SessionObjects {
     publishedPortalNames.remove(name);
     Portal portal = portals.remove(name);
     if (portal != null) {
+      if (!name.isEmpty()) {
+        memory.releaseNamed(name.length() + SessionMemory.estimateBytes(portal));
+      }
       portal.close();
     }
   }

@@ -10,5 +10,5 @@ public interface ClientChannel {
   void sendNotice(SqlState state, String message);
 
   /** Asks for the data of COPY FROM STDIN. */
-  InputStream openCopyInput(int columnCount) throws IOException;
+  InputStream openCopyInput(int columnCount, boolean isBinary) throws IOException;
 }

@@ -5,6 +5,7 @@ import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
@@ -19,8 +20,11 @@ public record NodeServices(
     QueryCoordinator coordinator,
     QueryLog queryLog,
     SessionRegistry sessions,
-    TemporaryTableCleaner temporaryTables)
+    TemporaryTableCleaner temporaryTables,
+    QueryResources sessionMemory)
     implements AutoCloseable {
+  private static final double SESSION_HEAP_FRACTION = 0.1;
+
   /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
   public static NodeServices start(
       ClusterConfig config,
@@ -40,7 +44,8 @@ public record NodeServices(
         coordinator,
         queryLog,
         sessions,
-        new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions));
+        new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
+        resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)));
   }
 
   @Override

@@ -48,7 +48,7 @@ public record QueryRunner(StatementContext context) {
     BoundQuery query = copy.query();
     Supplier<CopyFormatter> formatters =
         () ->
-            new CopyFormatter(
+            CopyFormatter.create(
                 copy.options(), query.columnNames(), query.getColumnTypes(), context.evaluation());
     return new StatementResult.Rows(
         ResultColumns.of(query), openQuery(query), rowCount -> "COPY " + rowCount, formatters);

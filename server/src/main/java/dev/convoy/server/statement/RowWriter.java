@@ -73,7 +73,9 @@ public record RowWriter(StatementContext context) {
             context.node().resources(),
             batch -> insertRows(copy.table(), batch));
     try {
-      long rowCount = loader.loadRows(context.client().openCopyInput(copy.ordinals().size()));
+      long rowCount =
+          loader.loadRows(
+              context.client().openCopyInput(copy.ordinals().size(), loader.isBinary()));
       context.trace().setRowCount(rowCount);
       return new StatementResult.Command("COPY " + rowCount);
     } catch (IOException exception) {

@@ -55,6 +55,16 @@ final class PostgresTables {
           PostgresTypes.getSize(type),
           type);
     }
+
+    /**
+     * Returns the name of PostgreSQL's conversion function, by which drivers recognize the type.
+     */
+    String getFunctionName(String suffix) {
+      if (type.elementType() != null) {
+        return "array_" + suffix;
+      }
+      return name + (name.matches("numeric|date|time.*|interval|uuid") ? "_" : "") + suffix;
+    }
   }
 
   private PostgresTables() {}
@@ -223,6 +233,8 @@ final class PostgresTables {
             "typinput",
             TEXT,
             row -> row.type().elementType() == null ? row.name() + "in" : "array_in")
+        .addColumn("typreceive", TEXT, row -> row.getFunctionName("recv"))
+        .addColumn("typsend", TEXT, row -> row.getFunctionName("send"))
         .addColumn("typcollation", OID, row -> getCollationOid(row.type()))
         .addConstants("typnamespace", OID, SCHEMA_OIDS.get(SCHEMA))
         .addConstants("typowner", OID, AccessTables.ADMINISTRATOR_OID)

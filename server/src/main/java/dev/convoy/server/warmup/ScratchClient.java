@@ -52,7 +52,7 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
   public void sendNotice(SqlState state, String message) {}
 
   @Override
-  public InputStream openCopyInput(int columnCount) {
+  public InputStream openCopyInput(int columnCount, boolean isBinary) {
     return InputStream.nullInputStream();
   }
 

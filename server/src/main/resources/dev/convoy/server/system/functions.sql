@@ -9,6 +9,7 @@ CREATE FUNCTION current_setting(text, boolean) RETURN
 CREATE FUNCTION current_setting(text) RETURN
   convoy_require(current_setting($1, true), 'UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || $1 || '"');
 CREATE FUNCTION current_schemas(boolean) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION pg_reload_conf() RETURN true;
 CREATE FUNCTION pg_is_in_recovery() RETURN false;
 CREATE FUNCTION pg_my_temp_schema() RETURN 13002::oid;
 CREATE FUNCTION pg_is_other_temp_schema(oid) RETURN false;
@@ -17,7 +18,8 @@ CREATE FUNCTION pg_client_encoding() RETURN 'UTF8'::text;
 CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8'::text;
 
 -- Object names. An unquoted name is folded to lower case.
-CREATE FUNCTION convoy_fold_name(text) RETURN CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END;
+CREATE FUNCTION convoy_fold_name(text) RETURN
+  replace(CASE WHEN strpos($1, '"') > 0 THEN replace($1, '"', '') ELSE lower($1) END, ' . ', '.');
 CREATE FUNCTION to_regclass(text) RETURN
   (SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
    WHERE convoy_fold_name($1) IN (n.nspname || '.' || c.relname, CASE WHEN n.oid IN (11, 2200, 13002) THEN c.relname END)

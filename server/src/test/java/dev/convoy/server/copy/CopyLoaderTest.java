@@ -148,7 +148,7 @@ class CopyLoaderTest {
       rows.appendValues(expected.getLast());
     }
     CopyFormatter formatter =
-        new CopyFormatter(
+        CopyFormatter.create(
             List.of(option("format", format)),
             List.of("id", "note"),
             TABLE.getColumnTypes(),

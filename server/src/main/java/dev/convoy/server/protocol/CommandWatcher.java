@@ -1,0 +1,123 @@
+package dev.convoy.server.protocol;
+
+import dev.convoy.server.activity.Canceller;
+import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.session.Session;
+import dev.convoy.types.SqlException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Does for a long command what the session's thread cannot: it cancels the command if the client
+ * has gone, and releases a cancelled command's resources while the client does not read. The
+ * monitor hands the socket's input and the session between the two threads.
+ */
+final class CommandWatcher implements AutoCloseable {
+  private static final Duration SWEEP_PERIOD = Duration.ofMillis(250);
+  private static final Set<CommandWatcher> WATCHERS = ConcurrentHashMap.newKeySet();
+
+  static {
+    Thread.ofPlatform()
+        .daemon()
+        .name("command-watcher")
+        .start(
+            () -> {
+              while (true) {
+                LockSupport.parkNanos(SWEEP_PERIOD.toNanos());
+                WATCHERS.forEach(CommandWatcher::startInspection);
+              }
+            });
+  }
+
+  /** An action that uses the socket. */
+  interface SocketAction {
+    void run() throws IOException;
+  }
+
+  private final MessageReader reader;
+  private final Session session;
+  private final Canceller canceller;
+  private final AtomicBoolean isInspecting = new AtomicBoolean();
+  private volatile boolean isRunning;
+  private volatile long startNanos;
+  private boolean isInputInUse;
+  private boolean canUseSession;
+
+  CommandWatcher(MessageReader reader, Session session) {
+    this.reader = reader;
+    this.session = session;
+    canceller = session.getActivity().getCanceller();
+    WATCHERS.add(this);
+  }
+
+  /** Runs {@code command}, which must announce its reads with {@link #setInputInUse}. */
+  void watchCommand(SocketAction command) throws IOException {
+    startNanos = System.nanoTime();
+    isRunning = true;
+    try {
+      command.run();
+    } finally {
+      synchronized (this) {
+        isRunning = false;
+        isInputInUse = false;
+      }
+    }
+  }
+
+  synchronized void setInputInUse(boolean isInUse) {
+    isInputInUse = isInUse;
+  }
+
+  /**
+   * Runs {@code write}, which must not use the session. Raises the reason if the command is
+   * cancelled.
+   */
+  void watchWrite(SocketAction write) throws IOException {
+    setCanUseSession(true);
+    try {
+      write.run();
+    } finally {
+      setCanUseSession(false);
+    }
+    canceller.checkCancellation();
+  }
+
+  @Override
+  public void close() {
+    WATCHERS.remove(this);
+  }
+
+  private synchronized void setCanUseSession(boolean canUse) {
+    canUseSession = canUse;
+  }
+
+  private void startInspection() {
+    if (isRunning
+        && System.nanoTime() - startNanos > SWEEP_PERIOD.toNanos()
+        && !isInspecting.getAndSet(true)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              inspectCommand();
+            } finally {
+              isInspecting.set(false);
+            }
+          });
+    }
+  }
+
+  private synchronized void inspectCommand() {
+    if (isRunning && !isInputInUse && reader.isClosedByClient()) {
+      canceller.cancel(SessionActivity.createDisconnectionFailure());
+    }
+    SqlException reason = canceller.getReason();
+    if (canUseSession && reason != null) {
+      canUseSession = false;
+      session.handleFailure(reason);
+    }
+  }
+}

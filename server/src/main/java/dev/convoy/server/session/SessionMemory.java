@@ -1,0 +1,117 @@
+package dev.convoy.server.session;
+
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the heap of a session's syntax trees and parameters in the node's memory budget. The
+ * sizes are estimates.
+ */
+final class SessionMemory implements AutoCloseable {
+  /** What a session may retain without a reservation. */
+  private static final long FREE_BYTES = 128 << 10;
+
+  private static final int TREE_BYTES_PER_TOKEN = 48;
+  private static final int PARSER_BYTES_PER_TOKEN = 200;
+  private static final int BOXED_VALUE_BYTES = 32;
+
+  private final QueryResources pool;
+  private final MemoryReservation named;
+  private final MemoryReservation unnamed;
+  private long namedBytes;
+
+  /** {@code pool} is shared by the node's sessions. The named objects of one may use half of it. */
+  SessionMemory(QueryResources pool) {
+    this.pool = pool;
+    named = pool.createReservation();
+    unnamed = pool.createReservation();
+  }
+
+  static long estimateBytes(PreparedQuery query) {
+    ParsedStatement parsed = query.getParsed();
+    return (long) BOXED_VALUE_BYTES * query.getParameterCount()
+        + (parsed == null
+            ? 0
+            : 2L * parsed.sql().length() + (long) TREE_BYTES_PER_TOKEN * parsed.tokenCount());
+  }
+
+  /** Excludes the rows of a running query, which it reserves itself. */
+  static long estimateBytes(Portal portal) {
+    return estimateBytes(portal.getQuery())
+        + portal.getParameters().stream()
+            .mapToLong(parameter -> estimateValueBytes(parameter.value()))
+            .sum();
+  }
+
+  /** Accounts for a named statement or a cursor, or raises 53200. */
+  void reserveNamed(long byteCount) {
+    if (namedBytes + byteCount > pool.getMemoryLimitBytes() / 2
+        || !named.tryResize(getExcess(namedBytes + byteCount))) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory: the session's prepared statements and cursors need %d bytes; the node's sessions may use %d, and one of them half of that; use DEALLOCATE or CLOSE"
+              .formatted(namedBytes + byteCount, pool.getMemoryLimitBytes()));
+    }
+    namedBytes += byteCount;
+  }
+
+  void releaseNamed(long byteCount) {
+    namedBytes -= byteCount;
+    named.resize(getExcess(namedBytes));
+  }
+
+  /** Accounts for the unnamed statement, which only the node's whole budget limits. */
+  void resizeUnnamed(long byteCount) {
+    unnamed.resize(getExcess(byteCount));
+  }
+
+  /** Reserves what the parser needs for {@code sql}, or raises 53200. */
+  MemoryReservation reserveForParsing(String sql) {
+    MemoryReservation reservation = pool.createReservation();
+    reservation.resize(
+        getExcess(4L * sql.length() + PARSER_BYTES_PER_TOKEN * estimateTokenCount(sql)));
+    return reservation;
+  }
+
+  @Override
+  public void close() {
+    named.close();
+    unnamed.close();
+  }
+
+  private static long estimateTokenCount(String sql) {
+    long tokenCount = 0;
+    boolean isInString = false;
+    boolean isInWord = false;
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      boolean continuesWord = isInWord;
+      isInString ^= character == '\'';
+      isInWord = Character.isLetterOrDigit(character);
+      if (!isInString && character > ' ' && !(isInWord && continuesWord)) {
+        tokenCount++;
+      }
+    }
+    return Math.min(tokenCount, SqlParser.MAX_TOKEN_COUNT);
+  }
+
+  private static long estimateValueBytes(@Nullable Object value) {
+    return BOXED_VALUE_BYTES
+        + switch (value) {
+          case String text -> text.length();
+          case List<?> elements ->
+              elements.stream().mapToLong(SessionMemory::estimateValueBytes).sum();
+          case null, default -> 0;
+        };
+  }
+
+  private static long getExcess(long byteCount) {
+    return Math.max(0, byteCount - FREE_BYTES);
+  }
+}
