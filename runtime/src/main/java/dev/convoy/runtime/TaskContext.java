@@ -2,6 +2,7 @@ package dev.convoy.runtime;
 
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.ValueMemory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -58,9 +59,13 @@ public final class TaskContext {
     var _ = requestPermit().thenRun(thread::start);
   }
 
-  /** Calls {@code action}, in which {@link Cancellation#checkCancellation} is a checkpoint. */
+  /**
+   * Calls {@code action}, in which {@link Cancellation#checkCancellation} is a checkpoint and
+   * {@link ValueMemory} is the query's.
+   */
   public <T> T callWithCheckpoints(Supplier<T> action) {
-    return Cancellation.callWithCheck(this::checkpoint, action);
+    return Cancellation.callWithCheck(
+        this::checkpoint, () -> ValueMemory.callWithBudget(query::createReservation, action));
   }
 
   public void acquirePermit() {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL order of boxed values. */
 public final class BoxedValues {
+  private static final long OBJECT_BYTES = 48;
+
   private BoxedValues() {}
 
   /** Compares two boxed values of one type. NULL sorts last. */
@@ -50,5 +52,23 @@ public final class BoxedValues {
     return order != 0
         ? order
         : Long.compareUnsigned(left.getLeastSignificantBits(), right.getLeastSignificantBits());
+  }
+
+  /** Returns the approximate heap size of a boxed value. */
+  public static long estimateBytes(@Nullable Object value) {
+    return switch (value) {
+      case null -> Integer.BYTES;
+      case String text -> OBJECT_BYTES + text.length();
+      case PaddedText padded -> OBJECT_BYTES + estimateBytes(padded.text());
+      case BigDecimal decimal -> OBJECT_BYTES + decimal.precision() / 2;
+      case List<?> elements -> {
+        long byteCount = OBJECT_BYTES;
+        for (Object element : elements) {
+          byteCount += estimateBytes(element);
+        }
+        yield byteCount;
+      }
+      default -> OBJECT_BYTES;
+    };
   }
 }

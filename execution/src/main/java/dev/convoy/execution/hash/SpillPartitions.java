@@ -5,6 +5,7 @@ import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
@@ -53,6 +54,10 @@ public final class SpillPartitions implements AutoCloseable {
       }
       buffers[partition].appendSelected(
           batch, partitioner.getRows(), partitioner.getOffset(partition), count);
+      if (BatchSizes.measureRows(buffers[partition].toBatch(), 0, buffers[partition].getRowCount())
+          > BatchSizes.MAX_BYTES / PARTITION_COUNT) {
+        flushBuffer(partition);
+      }
     }
   }
 

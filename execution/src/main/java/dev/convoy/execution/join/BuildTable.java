@@ -8,6 +8,7 @@ import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.RowSelector;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * build rows. Rows with a NULL key are indexed too; the probe side never looks them up.
  */
 final class BuildTable {
+  private volatile long maxRowBytes;
   private final JoinLayout layout;
   private final int[] payloadIndexes;
   private final BuildIndex keyIndex;
@@ -179,5 +181,13 @@ final class BuildTable {
         + (layout.hasHashedTest() ? keyIndex.getRetainedBytes() + 4L * rowCount : 0)
         + payload.getRetainedBytes()
         + rowCount;
+  }
+
+  /** Returns an upper bound of the size of one row of the payload. */
+  long getMaxRowBytes() {
+    if (maxRowBytes == 0) {
+      maxRowBytes = BatchSizes.measureWidestRow(getPayload());
+    }
+    return maxRowBytes;
   }
 }

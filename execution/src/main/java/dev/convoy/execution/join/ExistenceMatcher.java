@@ -104,7 +104,7 @@ final class ExistenceMatcher {
     if (layout.node().buildsLeft()) {
       scanner.startBatch(chains, groupIds, rowCount);
       while ((chains.isIdentity() && !hasCondition)
-          ? scanner.readPairs(pairs)
+          ? scanner.readPairs(pairs, Batch.MAX_ROW_COUNT)
           : scanner.readUndecidedPairs(pairs, states, finalState)) {
         evaluatePairs(probe, pairs.buildRows, states, finalState, evaluatesTest);
       }

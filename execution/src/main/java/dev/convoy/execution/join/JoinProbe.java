@@ -5,6 +5,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class JoinProbe implements BatchSource {
   private boolean isProbeFinished;
   private int carriedOffset;
   private int nextBuildRow;
+  private int maxPairCount;
 
   JoinProbe(
       JoinLayout layout,
@@ -56,7 +58,10 @@ final class JoinProbe implements BatchSource {
     this.lookup = new ProbeLookup(layout, table.getKeyTable(), layout.probe().getKeyIndexes());
     this.buildStates = new byte[layout.tracksBuildRows() ? table.getRowCount() : 0];
     boolean isStateless =
-        table.getKeyChains().isIdentity() && !layout.tracksBuildRows() && carried == null;
+        table.getKeyChains().isIdentity()
+            && !layout.tracksBuildRows()
+            && carried == null
+            && BatchSizes.getMaxRowCount(table.getMaxRowBytes()) == Batch.MAX_ROW_COUNT;
     this.extendsProbeRows =
         isStateless && layout.returnsPairs() && layout.tracksProbeRows() && !layout.hasResidual();
     this.filtersProbeRows = isStateless && !layout.returnsUnmatchedProbeRows();
@@ -112,6 +117,8 @@ final class JoinProbe implements BatchSource {
       return finishBatch(batch);
     }
     scanner.startBatch(table.getKeyChains(), lookup.findGroups(batch), rowCount);
+    maxPairCount =
+        BatchSizes.getMaxRowCount(table.getMaxRowBytes() + BatchSizes.measureWidestRow(batch));
     probe = batch;
     return null;
   }
@@ -130,7 +137,7 @@ final class JoinProbe implements BatchSource {
   }
 
   private @Nullable Batch continueBatch(Batch batch) {
-    if (!scanner.readPairs(pairs)) {
+    if (!scanner.readPairs(pairs, maxPairCount)) {
       probe = null;
       return finishBatch(batch);
     }

@@ -26,18 +26,18 @@ final class PairScanner {
     matchedCount = count;
   }
 
-  /** Writes the next pairs. Returns false after the last. */
-  boolean readPairs(RowPairs pairs) {
+  /** Writes the next pairs, at most {@code maxCount}. Returns false after the last. */
+  boolean readPairs(RowPairs pairs, int maxCount) {
     int count = 0;
     if (chains.isIdentity()) {
-      count = matchedCount - position;
-      position = matchedCount;
-      System.arraycopy(matchedRows, 0, pairs.probeRows, 0, count);
+      count = Math.min(maxCount, matchedCount - position);
+      System.arraycopy(matchedRows, position, pairs.probeRows, 0, count);
+      position += count;
       for (int i = 0; i < count; i++) {
-        pairs.buildRows[i] = groupIds[matchedRows[i]];
+        pairs.buildRows[i] = groupIds[pairs.probeRows[i]];
       }
     }
-    while (count < Batch.MAX_ROW_COUNT && advanceProbeRow()) {
+    while (count < maxCount && advanceProbeRow()) {
       pairs.probeRows[count] = probeRow;
       pairs.buildRows[count++] = buildRow;
       buildRow = chains.getNextRow(buildRow);

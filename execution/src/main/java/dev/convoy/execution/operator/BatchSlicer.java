@@ -2,6 +2,7 @@ package dev.convoy.execution.operator;
 
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.RowSelector;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class BatchSlicer implements BatchSource {
   private final RowSelector selector;
   private int[] selectedRows = new int[0];
   private int position;
+  private final long maxRowBytes;
 
   public BatchSlicer(Batch batch) {
     this(batch, null, batch.getRowCount());
@@ -25,13 +27,14 @@ public final class BatchSlicer implements BatchSource {
     this.batch = batch;
     this.rows = rows;
     this.rowCount = rowCount;
+    this.maxRowBytes = BatchSizes.measureWidestRow(batch);
     this.output = new BatchBuilder(batch.getTypes());
     this.selector = new RowSelector(batch.getTypes());
   }
 
   @Override
   public @Nullable Batch readBatch() {
-    int count = Math.min(Batch.MAX_ROW_COUNT, rowCount - position);
+    int count = countNextRows();
     if (count == 0) {
       return null;
     }
@@ -47,6 +50,19 @@ public final class BatchSlicer implements BatchSource {
     }
     System.arraycopy(rows, start, selectedRows, 0, count);
     return selector.selectRows(batch, selectedRows, count);
+  }
+
+  private int countNextRows() {
+    int maxCount = Math.min(Batch.MAX_ROW_COUNT, rowCount - position);
+    if (maxCount * maxRowBytes <= BatchSizes.TARGET_BYTES) {
+      return maxCount;
+    }
+    int count = 0;
+    for (long byteCount = 0; count < maxCount && byteCount < BatchSizes.TARGET_BYTES; count++) {
+      int row = rows == null ? position + count : rows[position + count];
+      byteCount += BatchSizes.measureRows(batch, row, row + 1);
+    }
+    return count;
   }
 
   @Override

@@ -6,10 +6,12 @@ import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Expand;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.SetFunctions;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
@@ -55,9 +57,14 @@ public final class ExpandOperator extends UnaryOperatorBase {
   @Override
   public @Nullable Batch readBatch() {
     output.clear();
-    while (output.getRowCount() < Batch.MAX_ROW_COUNT) {
+    Cancellation.checkCancellation();
+    long byteCount = 0;
+    while (output.getRowCount() < Batch.MAX_ROW_COUNT && byteCount < BatchSizes.TARGET_BYTES) {
       if (iterators.stream().anyMatch(Iterator::hasNext)) {
         appendRow();
+        byteCount +=
+            BatchSizes.measureRows(
+                output.toBatch(), output.getRowCount() - 1, output.getRowCount());
       } else if (row + 1 < batch.getRowCount()) {
         startRow(row + 1);
       } else if (output.getRowCount() > 0) {
@@ -90,6 +97,7 @@ public final class ExpandOperator extends UnaryOperatorBase {
   }
 
   private void startRow(int nextRow) {
+    Cancellation.checkCancellation();
     row = nextRow;
     ordinal = 0;
     iterators.clear();

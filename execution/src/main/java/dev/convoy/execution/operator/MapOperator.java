@@ -1,6 +1,7 @@
 package dev.convoy.execution.operator;
 
 import dev.convoy.execution.ColumnLayout;
+import dev.convoy.plan.evaluation.BatchSplitter;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -17,9 +18,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Transforms each batch into at most one. */
+/** Transforms each batch, in several parts if the values become wide. */
 public final class MapOperator extends UnaryOperatorBase {
   private final UnaryOperator<Batch> function;
+  private final BatchSplitter splitter = new BatchSplitter();
 
   /** {@code function} may return a batch without rows, which is skipped. */
   public MapOperator(BatchSource input, UnaryOperator<Batch> function) {
@@ -62,7 +64,9 @@ public final class MapOperator extends UnaryOperatorBase {
       EvaluationContext context) {
     List<CompiledExpression> expressions =
         assignments.stream()
-            .map(assignment -> ExpressionCompiler.compile(assignment.expression(), layout, context))
+            .map(
+                assignment ->
+                    ExpressionCompiler.compileSplittable(assignment.expression(), layout, context))
             .toList();
     return new MapOperator(
         input,
@@ -75,12 +79,18 @@ public final class MapOperator extends UnaryOperatorBase {
 
   @Override
   public @Nullable Batch readBatch() {
-    for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
-      Batch result = function.apply(batch);
-      if (result.getRowCount() > 0) {
-        return result;
+    while (true) {
+      while (splitter.hasNextPart()) {
+        Batch result = splitter.applyToNextPart(function);
+        if (result.getRowCount() > 0) {
+          return result;
+        }
       }
+      Batch batch = input.readBatch();
+      if (batch == null) {
+        return null;
+      }
+      splitter.startBatch(batch);
     }
-    return null;
   }
 }

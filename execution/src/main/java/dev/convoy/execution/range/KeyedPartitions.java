@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,7 @@ public final class KeyedPartitions {
             long byteCount =
                 2 * rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
             boolean isDivisible = depth < MAX_DEPTH && !build.keys().isEmpty();
-            if (rows.getRowCount() <= Batch.MAX_ROW_COUNT
+            if ((rows.getRowCount() <= Batch.MAX_ROW_COUNT && byteCount <= BatchSizes.MAX_BYTES)
                 || (!isDivisible && externalProcessor == null)) {
               reservation.resize(byteCount);
             } else if (!reservation.tryResize(byteCount)) {

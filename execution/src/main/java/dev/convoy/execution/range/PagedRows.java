@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.runtime.SpillFile;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayList;
@@ -54,11 +56,18 @@ public final class PagedRows implements AutoCloseable {
     lastPage = new Batch(0);
     lastPageIndex = -1;
     BatchBuilder page = new BatchBuilder(types);
+    MemoryReservation reservation = context.createReservation();
+    long maxPageBytes = 0;
     try (input) {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
         context.checkpoint();
         int count = Math.min(batch.getRowCount(), Batch.MAX_ROW_COUNT - page.getRowCount());
         page.appendRange(batch, 0, count);
+        if (page.getRetainedBytes() > Math.max(BatchSizes.MAX_BYTES, maxPageBytes)) {
+          // A page has a fixed row count. It is encoded, decoded, copied and cached.
+          maxPageBytes = page.getRetainedBytes();
+          reservation.resize(8 * maxPageBytes);
+        }
         if (page.getRowCount() == Batch.MAX_ROW_COUNT) {
           writePage(page);
           page.appendRange(batch, count, batch.getRowCount() - count);

@@ -3,6 +3,7 @@ package dev.convoy.execution.sort;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class MergeOperator implements BatchSource {
   // follow the inner nodes.
   private final int[] losers;
   private int winner = -1;
+  private long outputBytes;
 
   public MergeOperator(List<BatchSource> inputs, List<SqlType> types, RowOrder order) {
     this.cursors = inputs.stream().map(Cursor::new).toArray(Cursor[]::new);
@@ -34,8 +36,14 @@ public final class MergeOperator implements BatchSource {
       winner = buildTree(1);
     }
     output.clear();
-    while (!cursors[winner].isEnded && output.getRowCount() < Batch.MAX_ROW_COUNT) {
+    outputBytes = 0;
+    while (!cursors[winner].isEnded
+        && output.getRowCount() < Batch.MAX_ROW_COUNT
+        && outputBytes < BatchSizes.TARGET_BYTES) {
+      long rowBytes = cursors[winner].meanRowBytes;
+      int start = output.getRowCount();
       appendRun();
+      outputBytes += rowBytes * (output.getRowCount() - start);
     }
     return output.getRowCount() == 0 ? null : output.toBatch();
   }
@@ -102,6 +110,8 @@ public final class MergeOperator implements BatchSource {
         cursor.isEnded = true;
       } else {
         cursor.batch = next;
+        cursor.meanRowBytes =
+            BatchSizes.measureRows(next, 0, next.getRowCount()) / Math.max(1, next.getRowCount());
         cursor.keys = order.getKeyVectors(next);
         cursor.row = 0;
       }
@@ -113,6 +123,7 @@ public final class MergeOperator implements BatchSource {
     Batch batch = new Batch(0);
     FlatVector[] keys = new FlatVector[0];
     int row;
+    long meanRowBytes;
     boolean isEnded;
 
     Cursor(BatchSource input) {

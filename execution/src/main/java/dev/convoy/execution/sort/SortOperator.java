@@ -11,6 +11,7 @@ import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,12 +22,14 @@ import java.util.stream.Stream;
 /** An external merge sort. */
 public final class SortOperator {
   private static final int MAX_MERGE_WIDTH = 32;
+  private static final int MIN_MERGE_WIDTH = 4;
 
   private final List<SqlType> types;
   private final RowOrder order;
   private final OperatorContext context;
   private final MemoryReservation reservation;
   private final Deque<SpillFile> runs = new ArrayDeque<>();
+  private long maxBatchBytes;
 
   private SortOperator(List<Column> layout, List<SortKey> order, OperatorContext context) {
     this.types = ColumnLayout.getTypes(layout);
@@ -52,7 +55,9 @@ public final class SortOperator {
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
       buffer.appendAll(batch);
       if (!reservation.tryResize(
-          buffer.getRetainedBytes() + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
+          buffer.getRetainedBytes()
+              + buffer.getGrowthBytes()
+              + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
         writeRun(sortBuffer(buffer));
         buffer = new BatchBuilder(types);
       }
@@ -61,9 +66,14 @@ public final class SortOperator {
       return sortBuffer(buffer);
     }
     writeRun(sortBuffer(buffer));
-    reservation.resize(0);
-    while (runs.size() > MAX_MERGE_WIDTH) {
-      List<SpillFile> merged = Stream.generate(runs::remove).limit(MAX_MERGE_WIDTH).toList();
+    // Each merged run holds one batch, encoded and decoded.
+    int mergeWidth = Math.min(MAX_MERGE_WIDTH, runs.size());
+    while (mergeWidth > MIN_MERGE_WIDTH && !reservation.tryResize(2 * maxBatchBytes * mergeWidth)) {
+      mergeWidth--;
+    }
+    reservation.resize(2 * maxBatchBytes * mergeWidth);
+    while (runs.size() > mergeWidth) {
+      List<SpillFile> merged = Stream.generate(runs::remove).limit(mergeWidth).toList();
       writeRun(mergeRuns(merged));
       merged.forEach(SpillFile::close);
     }
@@ -86,6 +96,8 @@ public final class SortOperator {
     runs.add(run);
     for (Batch batch = sorted.readBatch(); batch != null; batch = sorted.readBatch()) {
       context.checkpoint();
+      maxBatchBytes =
+          Math.max(maxBatchBytes, BatchSizes.measureRows(batch, 0, batch.getRowCount()));
       run.writeBatch(batch);
     }
   }

@@ -55,9 +55,10 @@ final class SortedPartitions {
    * Moves to the next chunk and returns its size, which is 0 after the last. A chunk lies within
    * one page.
    */
-  int advanceChunk() {
+  int advanceChunk(int maxRowCount) {
     chunkStart = chunkEnd;
-    chunkEnd += Math.min(Batch.MAX_ROW_COUNT, rows.getRowCount() - chunkStart);
+    int pageRowCount = Batch.MAX_ROW_COUNT - chunkStart % Batch.MAX_ROW_COUNT;
+    chunkEnd += Math.min(Math.min(maxRowCount, pageRowCount), rows.getRowCount() - chunkStart);
     while (chunkStart < chunkEnd
         && partitionStarts.applyAsInt(firstPartitionId + 1) <= chunkStart) {
       firstPartitionId++;

@@ -7,6 +7,7 @@ import dev.convoy.execution.range.PagedRows;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
@@ -18,10 +19,17 @@ public final class WindowOperator implements BatchSource {
   private final List<WindowFunctions> functions;
   private final BatchBuilder chunk;
   private final OperatorContext context;
+  private int chunkRowCount;
 
   private WindowOperator(Window node, SortedPartitions partitions, OperatorContext context) {
     this.partitions = partitions;
     this.context = context;
+    // Chunks of values that may be wide start small, and double while they fit.
+    chunkRowCount =
+        node.getOutputColumns().stream()
+                .anyMatch(column -> BatchSizes.hasVariableWidth(column.type()))
+            ? 1
+            : Batch.MAX_ROW_COUNT;
     functions =
         node.calls().stream().map(call -> new WindowFunctions(call, partitions, context)).toList();
     chunk = new BatchBuilder(ColumnLayout.getTypes(partitions.getLayout()));
@@ -44,7 +52,7 @@ public final class WindowOperator implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    int rowCount = partitions.advanceChunk();
+    int rowCount = partitions.advanceChunk(chunkRowCount);
     if (rowCount == 0) {
       return null;
     }
@@ -55,12 +63,21 @@ public final class WindowOperator implements BatchSource {
         rows.getPage(partitions.getChunkStart()),
         rows.getOffset(partitions.getChunkStart()),
         rowCount);
-    return chunk
-        .toBatch()
-        .appendColumns(
-            new Batch(
-                rowCount,
-                functions.stream().map(WindowFunctions::evaluateChunk).toArray(FlatVector[]::new)));
+    Batch result =
+        chunk
+            .toBatch()
+            .appendColumns(
+                new Batch(
+                    rowCount,
+                    functions.stream()
+                        .map(WindowFunctions::evaluateChunk)
+                        .toArray(FlatVector[]::new)));
+    chunkRowCount =
+        Math.clamp(
+            BatchSizes.TARGET_BYTES / (1 + BatchSizes.measureRows(result, 0, rowCount) / rowCount),
+            1,
+            Math.min(Batch.MAX_ROW_COUNT, 2 * chunkRowCount));
+    return result;
   }
 
   @Override

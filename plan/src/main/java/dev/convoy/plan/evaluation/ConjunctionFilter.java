@@ -19,6 +19,7 @@ final class ConjunctionFilter implements CompiledFilter {
   private record Conjunct(RowSubset subset, PredicateFlags predicate) {}
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
+  private final BatchSplitter splitter = new BatchSplitter();
 
   ConjunctionFilter(Expression predicate, ExpressionCompiler compiler) {
     Map<Column, LongRange> ranges = new LinkedHashMap<>();
@@ -45,6 +46,20 @@ final class ConjunctionFilter implements CompiledFilter {
 
   @Override
   public int selectRows(Batch batch, int[] rows) {
+    int count = 0;
+    for (splitter.startBatch(batch); splitter.hasNextPart(); ) {
+      int start = splitter.getPosition();
+      int[] partRows = start == 0 ? rows : new int[batch.getRowCount() - start];
+      int partCount = splitter.applyToNextPart(part -> applyConjuncts(part, partRows));
+      for (int i = 0; start > 0 && i < partCount; i++) {
+        rows[count + i] = start + partRows[i];
+      }
+      count += partCount;
+    }
+    return count;
+  }
+
+  private int applyConjuncts(Batch batch, int[] rows) {
     int count = batch.getRowCount();
     for (int i = 0; i < conjuncts.size() && count > 0; i++) {
       Conjunct conjunct = conjuncts.get(i);

@@ -7,7 +7,9 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.FunctionRegistry;
 import dev.convoy.types.function.FunctionSignature;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates expressions that read no column. */
 public final class ConstantEvaluator {
+  // A value that needs more memory than this, plus a multiple of its operands, is left to the
+  // query.
+  private static final long MAX_FOLDING_BYTES = 4 << 20;
+  private static final long MAX_FOLDING_GROWTH = 100;
+
   private ConstantEvaluator() {}
 
   /** Returns the boxed value of an expression that reads no column. */
@@ -53,13 +60,17 @@ public final class ConstantEvaluator {
         || (node instanceof Call call && call.function().isVolatile())) {
       return node;
     }
+    long maxByteCount = MAX_FOLDING_BYTES;
     for (Expression operand : node.getOperands()) {
-      if (!(operand instanceof Constant)) {
+      if (!(operand instanceof Constant constant)) {
         return node;
       }
+      maxByteCount += MAX_FOLDING_GROWTH * BoxedValues.estimateBytes(constant.value());
     }
     try {
-      return new Constant(node.type(), evaluate(node, context));
+      return ValueMemory.callWithLimit(
+          Math.min(maxByteCount, ValueMemory.DEFAULT_LIMIT_BYTES),
+          () -> new Constant(node.type(), evaluate(node, context)));
     } catch (SqlException deferred) {
       return node;
     }

@@ -4,6 +4,7 @@ import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -102,6 +103,11 @@ public final class DeferredErrors {
         Vector value = subset.evaluate(batch, rows, 1);
         result.appendValue(returnsValue ? value.getValue(0) : null);
       } catch (SqlException failure) {
+        // An error that the row's values do not cause must not become a value.
+        Cancellation.checkCancellation();
+        if (failure.getState() == SqlState.OUT_OF_MEMORY) {
+          throw failure;
+        }
         result.appendValue(
             returnsValue ? null : encodeError(failure.getState(), failure.getMessage()));
       }

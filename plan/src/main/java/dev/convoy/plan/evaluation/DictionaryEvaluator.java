@@ -4,6 +4,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.function.BatchTooLargeException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
@@ -58,9 +59,14 @@ final class DictionaryEvaluator implements CompiledExpression {
       seenRowCount += batch.getRowCount();
       // Waiting until the rows outnumber the entries at most doubles the work.
       if (results == null && seenRowCount >= entries.getRowCount()) {
-        Vector values = expression.evaluate(new Batch(entries.getRowCount(), entries));
-        results = FlatVector.create(values.getType());
-        results.appendAll(values);
+        try {
+          Vector values = expression.evaluate(new Batch(entries.getRowCount(), entries));
+          results = FlatVector.create(values.getType());
+          results.appendAll(values);
+        } catch (BatchTooLargeException _) {
+          // The results are too wide to keep.
+          seenRowCount = Long.MIN_VALUE;
+        }
       }
       if (results != null) {
         return new DictionaryVector(results, encoded.getIndexes(), batch.getRowCount());

@@ -34,9 +34,14 @@ public final class ExpressionCompiler {
   private final List<Column> input;
   private final EvaluationContext context;
   private final boolean usesDictionaries;
+  private final boolean refusesLargeBatches;
 
   private ExpressionCompiler(
-      List<Column> input, EvaluationContext context, boolean usesDictionaries) {
+      List<Column> input,
+      EvaluationContext context,
+      boolean usesDictionaries,
+      boolean refusesLargeBatches) {
+    this.refusesLargeBatches = refusesLargeBatches;
     this.input = input;
     this.context = context;
     this.usesDictionaries = usesDictionaries;
@@ -44,13 +49,19 @@ public final class ExpressionCompiler {
 
   public static CompiledExpression compile(
       Expression expression, List<Column> input, EvaluationContext context) {
-    return new ExpressionCompiler(input, context, true).compileValue(expression);
+    return new ExpressionCompiler(input, context, true, false).compileValue(expression);
+  }
+
+  /** As {@link #compile}, for a caller that evaluates through a {@link BatchSplitter}. */
+  public static CompiledExpression compileSplittable(
+      Expression expression, List<Column> input, EvaluationContext context) {
+    return new ExpressionCompiler(input, context, true, true).compileValue(expression);
   }
 
   /** A conjunct is evaluated only on the rows for which all earlier ones are true. */
   public static CompiledFilter compileFilter(
       Expression predicate, List<Column> input, EvaluationContext context) {
-    return new ConjunctionFilter(predicate, new ExpressionCompiler(input, context, true));
+    return new ConjunctionFilter(predicate, new ExpressionCompiler(input, context, true, true));
   }
 
   CompiledExpression compileValue(Expression expression) {
@@ -58,7 +69,7 @@ public final class ExpressionCompiler {
     if (dictionaryColumn != null) {
       return new DictionaryEvaluator(
           getColumnIndex(dictionaryColumn),
-          new ExpressionCompiler(List.of(dictionaryColumn), context, false)
+          new ExpressionCompiler(List.of(dictionaryColumn), context, false, refusesLargeBatches)
               .compileValue(expression));
     }
     return switch (expression) {
@@ -109,7 +120,7 @@ public final class ExpressionCompiler {
   }
 
   ExpressionCompiler withInput(List<Column> columns) {
-    return new ExpressionCompiler(columns, context, usesDictionaries);
+    return new ExpressionCompiler(columns, context, usesDictionaries, refusesLargeBatches);
   }
 
   int getColumnIndex(Column column) {
@@ -125,6 +136,9 @@ public final class ExpressionCompiler {
     CompiledExpression[] operands =
         arguments.stream().map(this::compileValue).toArray(CompiledExpression[]::new);
     Vector[] vectors = new Vector[operands.length];
+    if (refusesLargeBatches) {
+      kernel.refuseLargeBatches();
+    }
     return batch -> {
       boolean isUniform = !isVolatile && batch.getRowCount() > 1;
       for (int i = 0; i < operands.length; i++) {

@@ -1,5 +1,6 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -109,6 +110,7 @@ final class CollectingAccumulator implements Accumulator {
   @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
+      Cancellation.checkCancellation();
       int[] groupRows = getRows(groupId);
       if (order.length > 0) {
         sortRows(groupRows.clone(), groupRows, 0, groupRows.length);
@@ -122,6 +124,9 @@ final class CollectingAccumulator implements Accumulator {
   private void sortRows(int[] source, int[] target, int start, int end) {
     if (end - start < 2) {
       return;
+    }
+    if (end - start > Batch.MAX_ROW_COUNT) {
+      Cancellation.checkCancellation();
     }
     int middle = (start + end) >>> 1;
     sortRows(/* source= */ target, /* target= */ source, start, middle);

@@ -2,9 +2,12 @@ package dev.convoy.types.function;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.Interval;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
@@ -21,6 +24,8 @@ final class Arguments {
   private final EvaluationContext context;
   private final @Nullable Object[] values;
   private @Nullable ZoneId zone;
+  private @Nullable MemoryReservation reservation;
+  private long reservedBytes = ValueMemory.MIN_RESERVED_BYTES;
   private @Nullable Object cacheKey;
   private @Nullable Object cachedValue;
 
@@ -118,6 +123,27 @@ final class Arguments {
 
   EvaluationContext getContext() {
     return context;
+  }
+
+  /**
+   * Reserves memory before a result of {@code byteCount} bytes is built. The reservation only
+   * grows, as the result vector does. Raises 53200.
+   */
+  void reserveResult(long byteCount) {
+    if (byteCount > reservedBytes) {
+      Cancellation.checkCancellation();
+      if (reservation == null) {
+        reservation = ValueMemory.createReservation();
+      }
+      // The boxed value, its encoding and its copy in the vector.
+      reservation.resize(3 * byteCount);
+      reservedBytes = byteCount + byteCount / 16;
+    }
+  }
+
+  /** As {@link #reserveResult}, for an array of {@code count} short strings. */
+  void reserveElements(long count) {
+    reserveResult(24 * count);
   }
 
   /** Returns {@code compiler.apply(key)}, reusing the previous row's result for an equal key. */

@@ -361,9 +361,10 @@ final class ArrayFunctions {
       return null;
     }
     String text = call.getText(0);
+    call.reserveElements(call.hasValue(1) ? 0 : text.length());
     Stream<String> parts =
         call.hasValue(1) && !text.isEmpty()
-            ? StringFunctions.split(text, call.getText(1)).stream()
+            ? StringFunctions.split(call).stream()
             : text.codePoints().mapToObj(Character::toString);
     return parts
         .map(part -> call.hasValue(2) && part.equals(call.getText(2)) ? null : part)

@@ -1,7 +1,11 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.FlatOperand;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;
@@ -9,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates one call or cast on vectors, reusing its result. Belongs to one thread. */
 public final class FunctionKernel {
+  private static final int MAX_ROWS_PER_CHECKPOINT = 64;
+  private static final long CHECKPOINT_INTERVAL_NANOS = 200_000;
+
   private final Arguments rowArguments;
   private final boolean isStrict;
   private final Overload.Body body;
   private final @Nullable FastPath fastPath;
   private final FlatVector result;
+  private final boolean hasWideResult;
+  private boolean refusesLargeBatches;
+  private int rowsPerCheckpoint = 1;
 
   FunctionKernel(
       Arguments rowArguments, boolean isStrict, Overload.Body body, @Nullable FastPath fastPath) {
@@ -22,11 +32,19 @@ public final class FunctionKernel {
     this.body = body;
     this.fastPath = fastPath;
     result = FlatVector.create(rowArguments.getResultType());
+    hasWideResult = BatchSizes.hasVariableWidth(result.getType());
+  }
+
+  /**
+   * Makes {@link #evaluate} raise {@link BatchTooLargeException} past {@link BatchSizes#MAX_BYTES}.
+   */
+  public void refuseLargeBatches() {
+    refusesLargeBatches = true;
   }
 
   /** Returns one result per row, borrowed until the next call. */
   public FlatVector evaluate(Vector[] arguments, int rowCount) {
-    if (fastPath != null) {
+    if (fastPath != null && hasSmallArguments(arguments, rowCount)) {
       result.reset(rowCount);
       for (Vector argument : arguments) {
         FlatOperand.mergeNulls(argument, result);
@@ -36,16 +54,43 @@ public final class FunctionKernel {
       }
     }
     result.clear();
-    for (int row = 0; row < rowCount; row++) {
-      boolean hasNull = false;
-      for (int i = 0; i < arguments.length; i++) {
-        if (row == 0 || !(arguments[i] instanceof ConstantVector)) {
-          rowArguments.setValue(i, arguments[i].getValue(row));
+    long byteCount = 0;
+    for (int row = 0; row < rowCount; ) {
+      Cancellation.checkCancellation();
+      long startNanos = System.nanoTime();
+      for (int end = Math.min(rowCount, row + rowsPerCheckpoint); row < end; row++) {
+        Object value = evaluateRow(arguments, row);
+        if (hasWideResult) {
+          byteCount += BoxedValues.estimateBytes(value);
+          if (refusesLargeBatches && byteCount > BatchSizes.MAX_BYTES && rowCount > 1) {
+            throw new BatchTooLargeException(Math.max(1, row / 2));
+          }
+          rowArguments.reserveResult(byteCount);
         }
-        hasNull |= !rowArguments.hasValue(i);
+        result.appendValue(value);
       }
-      result.appendValue(hasNull && isStrict ? null : body.apply(rowArguments));
+      rowsPerCheckpoint =
+          System.nanoTime() - startNanos > CHECKPOINT_INTERVAL_NANOS
+              ? 1
+              : Math.min(MAX_ROWS_PER_CHECKPOINT, 2 * rowsPerCheckpoint);
     }
     return result;
+  }
+
+  /** A fast path expands encoded arguments, and reserves no memory. */
+  private static boolean hasSmallArguments(Vector[] arguments, int rowCount) {
+    return BatchSizes.measureRows(new Batch(rowCount, arguments), 0, rowCount)
+        <= BatchSizes.MAX_BYTES;
+  }
+
+  private @Nullable Object evaluateRow(Vector[] arguments, int row) {
+    boolean hasNull = false;
+    for (int i = 0; i < arguments.length; i++) {
+      if (row == 0 || !(arguments[i] instanceof ConstantVector)) {
+        rowArguments.setValue(i, arguments[i].getValue(row));
+      }
+      hasNull |= !rowArguments.hasValue(i);
+    }
+    return hasNull && isStrict ? null : body.apply(rowArguments);
   }
 }

@@ -142,7 +142,7 @@ final class PatternFunctions {
               }
               LikePattern pattern = new LikePattern(foldCase(call.getText(1), ignoresCase));
               FastPath path =
-                  TextPaths.createCancellableMapping(
+                  TextPaths.createMapping(
                       (bytes, start, end) ->
                           pattern.matches(bytes, start, end) != isNegated ? 1 : 0);
               return ignoresCase ? TextPaths.ignoreCase(path) : path;
@@ -238,6 +238,7 @@ final class PatternFunctions {
         match = flags.contains("g") ? matches.get() : null) {
       result.writeBytes(text, start, match.getStart(0) - start);
       writeReplacement(replacement, text, match, result);
+      call.reserveResult(result.getSize());
       start = match.getEnd(0);
     }
     result.writeBytes(text, start, text.length - start);
@@ -278,6 +279,7 @@ final class PatternFunctions {
     for (RegexMatch match = matches.get(); match != null; match = matches.get()) {
       if (match.getEnd(0) > start && match.getStart(0) < text.length) {
         parts.add(new String(text, start, match.getStart(0) - start, UTF_8));
+        call.reserveElements(parts.size());
         start = match.getEnd(0);
       }
     }

@@ -7,6 +7,7 @@ import static dev.convoy.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -30,6 +31,7 @@ import java.util.stream.IntStream;
  */
 final class StringFunctions {
   private static final int MAX_LENGTH = 1 << 28;
+  private static final int COMPARISONS_PER_CHECKPOINT = 1 << 26;
   private static final List<SqlType> ONE_TEXT = List.of(TEXT);
   private static final List<SqlType> TWO_TEXTS = List.of(TEXT, TEXT);
   private static final Pattern FORMAT_SPECIFIER =
@@ -86,7 +88,7 @@ final class StringFunctions {
         INTEGER,
         TWO_TEXTS,
         call -> {
-          int index = call.getText(0).indexOf(call.getText(1));
+          int index = findText(call.getText(0), call.getText(1), 0);
           return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
         });
   }
@@ -148,7 +150,7 @@ final class StringFunctions {
             "split_part",
             TEXT,
             List.of(TEXT, TEXT, INTEGER),
-            call -> getPart(split(call.getText(0), call.getText(1)), call.getLong(2)))
+            call -> getPart(split(call), call.getLong(2)))
         .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0);
   }
 
@@ -162,14 +164,7 @@ final class StringFunctions {
     table.define("initcap", TEXT, ONE_TEXT, call -> capitalizeWords(call.getText(0)));
     table.define(
         "reverse", TEXT, ONE_TEXT, call -> new StringBuilder(call.getText(0)).reverse().toString());
-    table.define(
-        "replace",
-        TEXT,
-        List.of(TEXT, TEXT, TEXT),
-        call ->
-            call.getText(1).isEmpty()
-                ? call.getText(0)
-                : call.getText(0).replace(call.getText(1), call.getText(2)));
+    table.define("replace", TEXT, List.of(TEXT, TEXT, TEXT), StringFunctions::replaceText);
     table.define(
         "translate",
         TEXT,
@@ -180,7 +175,7 @@ final class StringFunctions {
             "repeat",
             TEXT,
             List.of(TEXT, INTEGER),
-            call -> repeat(call.getText(0), call.getLong(1)))
+            call -> repeat(call, call.getText(0), call.getLong(1)))
         .markFailing();
     table
         .define(
@@ -270,14 +265,18 @@ final class StringFunctions {
     return shiftLetters(text, 'A', 'a');
   }
 
-  static List<String> split(String text, String separator) {
+  /** Splits the first argument at the second. */
+  static List<String> split(Arguments call) {
+    String text = call.getText(0);
+    String separator = call.getText(1);
     if (separator.isEmpty()) {
       return List.of(text);
     }
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, start)) {
+    for (int end = findText(text, separator, 0); end >= 0; end = findText(text, separator, start)) {
       parts.add(text.substring(start, end));
+      call.reserveElements(parts.size());
       start = end + separator.length();
     }
     parts.add(text.substring(start));
@@ -312,7 +311,7 @@ final class StringFunctions {
         index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
         text = formatArgument(call, index, specifier.group(4));
         String padding =
-            repeat(" ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
+            repeat(call, " ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
         text = specifier.group(2).isEmpty() ? padding + text : text + padding;
       }
       specifier.appendReplacement(result, Matcher.quoteReplacement(text));
@@ -435,15 +434,16 @@ final class StringFunctions {
     long width = call.getLong(1) - Strings.getLength(call.getText(0));
     return fill.isEmpty()
         ? ""
-        : Strings.slice(repeat(fill, width / Strings.getLength(fill) + 1), 0, width);
+        : Strings.slice(repeat(call, fill, width / Strings.getLength(fill) + 1), 0, width);
   }
 
-  private static String repeat(String text, long count) {
+  private static String repeat(Arguments call, String text, long count) {
     if (text.length() * count > MAX_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "requested length exceeds " + MAX_LENGTH + " characters");
     }
+    call.reserveResult(text.length() * count);
     return text.repeat((int) Math.max(count, 0));
   }
 
@@ -464,6 +464,39 @@ final class StringFunctions {
           .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(UTF_8)));
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
+    }
+  }
+
+  private static String replaceText(Arguments call) {
+    String text = call.getText(0);
+    String target = call.getText(1);
+    if (target.isEmpty()) {
+      return text;
+    }
+    int growth = call.getText(2).length() - target.length();
+    long length = text.length();
+    for (int index = growth > 0 ? findText(text, target, 0) : -1;
+        index >= 0;
+        index = findText(text, target, index + target.length())) {
+      length += growth;
+    }
+    call.reserveResult(length);
+    return text.replace(target, call.getText(2));
+  }
+
+  /**
+   * As {@link String#indexOf(String, int)}, whose time is the product of the lengths at worst, but
+   * cancellable.
+   */
+  private static int findText(String text, String target, int start) {
+    int stepLength = Math.max(1, COMPARISONS_PER_CHECKPOINT / Math.max(1, target.length()));
+    for (int from = start; ; from += stepLength) {
+      int end = (int) Math.min(text.length(), (long) from + stepLength + target.length());
+      int index = text.indexOf(target, from, end);
+      if (index >= 0 || end == text.length()) {
+        return index;
+      }
+      Cancellation.checkCancellation();
     }
   }
 }

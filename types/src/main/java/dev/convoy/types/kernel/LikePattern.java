@@ -2,6 +2,7 @@ package dev.convoy.types.kernel;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.lang.invoke.MethodHandles;
@@ -21,7 +22,10 @@ public final class LikePattern {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final int CHECKPOINT_BYTES = 1 << 18;
+
   private final int[] tokens;
+  private long repeatedByteCount;
 
   /** The count of literal bytes from each token on. */
   private final int[] literalLengths;
@@ -83,6 +87,11 @@ public final class LikePattern {
       } else if (retryTokenIndex < 0) {
         return false;
       } else {
+        repeatedByteCount += index - retryIndex;
+        if (repeatedByteCount > CHECKPOINT_BYTES) {
+          repeatedByteCount = 0;
+          Cancellation.checkCancellation();
+        }
         tokenIndex = retryTokenIndex;
         retryIndex =
             findCandidate(

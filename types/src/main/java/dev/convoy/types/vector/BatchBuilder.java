@@ -84,4 +84,13 @@ public final class BatchBuilder {
   public long getRetainedBytes() {
     return toBatch().getRetainedBytes();
   }
+
+  /** Returns the further memory that is needed while the largest vector is copied to grow. */
+  public long getGrowthBytes() {
+    long byteCount = 0;
+    for (FlatVector vector : vectors) {
+      byteCount = Math.max(byteCount, vector.getRetainedBytes());
+    }
+    return byteCount + byteCount / 2;
+  }
 }

@@ -3,15 +3,13 @@ package dev.convoy.types.vector;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import java.util.Arrays;
-import java.util.List;
 
 /** Intervals, UUIDs and arrays, as boxed values. */
 public final class ObjectVector extends FlatVector {
-  private static final int ESTIMATED_VALUE_BYTES = 48;
 
   private Object[] values = new Object[0];
-  // The total length of the arrays in the first measuredRowCount rows.
-  private long elementCount;
+  // The size of the values in the first measuredRowCount rows.
+  private long measuredBytes;
   private int measuredRowCount;
 
   public ObjectVector(SqlType type) {
@@ -57,20 +55,15 @@ public final class ObjectVector extends FlatVector {
 
   @Override
   long getValueBytes() {
-    if (type.elementType() != null) {
-      for (; measuredRowCount < rowCount; measuredRowCount++) {
-        elementCount +=
-            !isNull(measuredRowCount) && values[measuredRowCount] instanceof List<?> elements
-                ? elements.size()
-                : 0;
-      }
+    for (; measuredRowCount < rowCount; measuredRowCount++) {
+      measuredBytes += BoxedValues.estimateBytes(getValue(measuredRowCount));
     }
-    return ESTIMATED_VALUE_BYTES * (values.length + elementCount);
+    return 4L * values.length + measuredBytes;
   }
 
   @Override
   void releaseValues() {
-    elementCount = 0;
+    measuredBytes = 0;
     measuredRowCount = 0;
   }
 }

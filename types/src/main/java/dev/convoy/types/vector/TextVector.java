@@ -3,6 +3,7 @@ package dev.convoy.types.vector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.SqlType;
+import dev.convoy.types.ValueMemory;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -35,6 +36,7 @@ public final class TextVector extends FlatVector {
   /** Returns the byte array for the owner to write, grown to at least {@code byteCount}. */
   public byte[] reserveBytes(int byteCount) {
     if (byteCount > bytes.length) {
+      ValueMemory.checkAllocation(Math.max(byteCount - bytes.length, bytes.length >> 1));
       bytes =
           Arrays.copyOf(
               bytes, Math.max(byteCount, SHORT_LENGTH + bytes.length + (bytes.length >> 1)));

@@ -1,0 +1,72 @@
+package dev.convoy.types.vector;
+
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+
+/** The sizes that rows have without an encoding, by which operators limit their batches. */
+public final class BatchSizes {
+  /** An operator that builds a batch ends it at this size. */
+  public static final int TARGET_BYTES = 2 << 20;
+
+  /** A batch of several rows is divided past this size. */
+  public static final int MAX_BYTES = 4 * TARGET_BYTES;
+
+  private BatchSizes() {}
+
+  /** Returns the size of the rows {@code [start, end)}. */
+  public static long measureRows(Batch batch, int start, int end) {
+    long byteCount = 0;
+    for (int column = 0; column < batch.getColumnCount(); column++) {
+      byteCount += measureRows(batch.getVector(column), start, end);
+    }
+    return byteCount;
+  }
+
+  public static long measureRows(Vector vector, int start, int end) {
+    long byteCount = (long) Long.BYTES * (end - start);
+    if (vector instanceof TextVector text) {
+      return byteCount + text.getOffsets()[end] - text.getOffsets()[start];
+    }
+    if (!hasVariableWidth(vector.getType())) {
+      return byteCount;
+    }
+    if (vector instanceof ConstantVector constant) {
+      return (end - start) * measureRows(constant.getSingleRow(), 0, 1);
+    }
+    for (int row = start; row < end; row++) {
+      byteCount +=
+          vector instanceof DictionaryVector encoded
+              ? measureRows(
+                  encoded.getDictionary(), encoded.getIndexes()[row], encoded.getIndexes()[row] + 1)
+              : BoxedValues.estimateBytes(vector.getValue(row));
+    }
+    return byteCount;
+  }
+
+  /** Returns a positive upper bound of the size of one row. */
+  public static long measureWidestRow(Batch batch) {
+    long byteCount = 1;
+    for (int column = 0; column < batch.getColumnCount(); column++) {
+      Vector vector = batch.getVector(column);
+      long widest = Long.BYTES;
+      for (int row = hasVariableWidth(vector.getType()) ? batch.getRowCount() : 0; row > 0; row--) {
+        widest = Math.max(widest, measureRows(vector, row - 1, row));
+      }
+      byteCount += widest;
+    }
+    return byteCount;
+  }
+
+  /** Returns how many rows of {@code rowBytes} one batch may hold; at least 1. */
+  public static int getMaxRowCount(long rowBytes) {
+    return Math.clamp(MAX_BYTES / rowBytes, 1, Batch.MAX_ROW_COUNT);
+  }
+
+  public static boolean hasVariableWidth(SqlType type) {
+    return type.getPhysicalType() == PhysicalType.TEXT
+        || type.kind() == TypeKind.ARRAY
+        || type.kind() == TypeKind.CHAR;
+  }
+}
