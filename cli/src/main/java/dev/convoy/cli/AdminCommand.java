@@ -1,33 +1,15 @@
 package dev.convoy.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.convoy.bench.ConnectionOptions;
 import dev.convoy.bench.Sql;
 import dev.convoy.cli.transfer.Client;
-import dev.convoy.server.NodePorts;
-import dev.convoy.server.http.HttpEndpoint;
-import dev.convoy.server.security.Role;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -37,11 +19,12 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       AdminCommand.Nodes.class,
       AdminCommand.RemoveNode.class,
-      AdminCommand.AbandonNode.class
+      AdminCommand.AbandonNode.class,
+      AdminCommand.ConfirmDisks.class,
+      AdminCommand.AcceptDataLoss.class
     })
 final class AdminCommand {
   private static final Duration POLL_PERIOD = Duration.ofMillis(500);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
 
   @Command(name = "nodes", description = "List the nodes with their states and replica counts.")
   static final class Nodes implements Callable<Integer> {
@@ -109,62 +92,45 @@ final class AdminCommand {
     @Parameters(paramLabel = "NODE_ID")
     private int nodeId;
 
-    @Option(
-        names = "--url",
-        description = "The HTTP port of a running node; https if it has credentials.")
-    private URI url =
-        URI.create(
-            "http://"
-                + LocalNode.HOST
-                + ":"
-                + new NodePorts(NodePorts.DEFAULT_SQL_PORT).getHttpPort());
-
-    @Option(
-        names = "--password-file",
-        description = "The password file that 'convoy credentials' created.")
-    private @Nullable Path passwordFile;
-
-    @Option(names = "--ssl-root-cert", description = "The certificate of the cluster's authority.")
-    private @Nullable Path rootCertificate;
+    @Mixin private AdminEndpoint endpoint = new AdminEndpoint();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      HttpRequest.Builder request =
-          HttpRequest.newBuilder(url.resolve(HttpEndpoint.ABANDON_PATH + nodeId))
-              .timeout(REQUEST_TIMEOUT)
-              .header(HttpEndpoint.COMMAND_HEADER, "1")
-              .POST(HttpRequest.BodyPublishers.noBody());
-      if (passwordFile != null) {
-        String login = Role.ADMINISTRATOR.name() + ":" + Files.readString(passwordFile).strip();
-        request.header(
-            "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(UTF_8)));
-      }
-      HttpClient.Builder builder = HttpClient.newBuilder();
-      if (rootCertificate != null) {
-        builder.sslContext(
-            ((JdkSslContext)
-                    SslContextBuilder.forClient()
-                        .sslProvider(SslProvider.JDK)
-                        .trustManager(rootCertificate.toFile())
-                        .build())
-                .context());
-      }
-      try (HttpClient client = builder.build()) {
-        HttpResponse<String> response =
-            client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-          throw new IOException(
-              url
-                  + " answered with status "
-                  + response.statusCode()
-                  + ": "
-                  + response.body().strip());
-        }
-      } catch (java.net.ConnectException failure) {
-        throw new IOException("cannot connect to " + url, failure);
-      }
+      var _ = endpoint.sendCommand("abandon-node/" + nodeId);
+      System.out.println("Node " + nodeId + " is abandoned. Its id cannot be used again.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "confirm-disks",
+      description =
+          "Declare that no running node was restored from a backup, so that a majority of the metadata group stops waiting for the other members. They can return later.")
+  static final class ConfirmDisks implements Callable<Integer> {
+    @Mixin private AdminEndpoint endpoint = new AdminEndpoint();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      var _ = endpoint.sendCommand("confirm-disks");
       System.out.println(
-          "Node " + nodeId + " is abandoned. Never start it again with its old data directory.");
+          "The disks are confirmed. A replica keeps waiting if its disk is empty, or lacks entries that a node has seen.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "accept-data-loss",
+      description =
+          "Continue without the committed writes that no remaining disk holds, after statements have failed with XX001. This cannot be undone.")
+  static final class AcceptDataLoss implements Callable<Integer> {
+    @Mixin private AdminEndpoint endpoint = new AdminEndpoint();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      System.out.println(
+          "These groups continue without their lost writes: "
+              + endpoint.sendCommand("accept-data-loss")
+              + ".");
       return 0;
     }
   }

@@ -31,10 +31,25 @@ public interface Cluster extends AutoCloseable {
   void removeNode(int nodeId);
 
   /**
-   * Declares the disk of {@code nodeId} lost for good, so that restarted replicas stop waiting for
-   * it. Writes that only it and a restored disk held are lost.
+   * Declares the disk of {@code nodeId} lost for good, so that replicas stop waiting for it. It is
+   * refused while any node reaches {@code nodeId}.
    */
   void abandonNode(int nodeId);
+
+  /**
+   * Declares that no running node was restored from a backup, so that a majority of the metadata
+   * group stops waiting for the other members. Those can return later.
+   */
+  void confirmDisks();
+
+  /** Lets the groups that have lost committed entries continue. Returns their names. */
+  List<String> acceptDataLoss();
+
+  /**
+   * Begins a clean shutdown: other nodes take over the groups that this one leads. Statements keep
+   * working until {@link #close}.
+   */
+  void handOverLeadership();
 
   /** Returns the current value of each counter and gauge, by Prometheus metric name. */
   Map<String, Long> getMetrics();

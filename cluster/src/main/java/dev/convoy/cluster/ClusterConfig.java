@@ -8,8 +8,8 @@ import java.util.List;
  * The settings of one node.
  *
  * @param initialNodes the founding nodes, identical on every node. The first 3 with the role
- *     METADATA (5 if the cluster has 10 nodes or more) form the metadata group. A node that is not
- *     listed joins the running cluster.
+ *     METADATA (5 if 5 have that role, or the cluster has 10 nodes) form the metadata group. A node
+ *     that is not listed joins the running cluster.
  * @param electionTimeout how long a follower waits for its leader before it starts an election
  * @param maxLogBytes the size that the Raft logs of this node, together, are truncated to
  */

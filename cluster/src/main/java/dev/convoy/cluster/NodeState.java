@@ -2,7 +2,7 @@ package dev.convoy.cluster;
 
 /** Whether a node serves queries. */
 public enum NodeState {
-  /** The metadata group answers, and every local replica has caught up. */
+  /** The metadata group answers, every local replica has caught up, and no shard lacks data. */
   UP,
   /** Running, but a local replica waits for its peers or is catching up. */
   RECOVERING,

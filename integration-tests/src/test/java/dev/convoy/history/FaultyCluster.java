@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +46,11 @@ final class FaultyCluster implements AutoCloseable {
   private static final int HEALTH_TIMEOUT_MILLISECONDS = 2000;
 
   private final Path directory;
-  private final int nodeCount;
+  private final Layout layout;
+
+  /** The founders and the nodes that were added since. */
+  private final Map<Integer, String> roles = new ConcurrentSkipListMap<>();
+
   private final int firstPort;
   private final List<String> nodeOptions;
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
@@ -57,27 +62,57 @@ final class FaultyCluster implements AutoCloseable {
   private final Thread shutdownHook =
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
+  /** {@code founderRoles} has the roles of the nodes from 1 on. */
+  record Layout(List<String> founderRoles, int shardCount, Duration replacementDelay) {}
+
   FaultyCluster(
       Path directory, int nodeCount, int firstPort, boolean usesTls, String... nodeOptions)
       throws IOException, InterruptedException, GeneralSecurityException {
+    this(
+        directory,
+        new Layout(Collections.nCopies(nodeCount, "all"), SHARD_COUNT, REPLACEMENT_DELAY),
+        firstPort,
+        usesTls,
+        nodeOptions);
+  }
+
+  FaultyCluster(
+      Path directory, Layout layout, int firstPort, boolean usesTls, String... nodeOptions)
+      throws IOException, InterruptedException, GeneralSecurityException {
     this.nodeOptions = List.of(nodeOptions);
     this.directory = Files.createDirectories(directory);
-    this.nodeCount = nodeCount;
+    this.layout = layout;
     this.firstPort = firstPort;
     credentials = usesTls ? new CredentialsGenerator(directory.resolve("credentials")) : null;
     if (credentials != null) {
       credentials.createCredentials(List.of("127.0.0.1", PartitionProxy.ADDRESS.getHostAddress()));
     }
     Runtime.getRuntime().addShutdownHook(shutdownHook);
-    for (int nodeId : getNodeIds()) {
-      setClockOffset(nodeId, Duration.ZERO);
-      proxy.addNode(nodeId, getPorts(nodeId).getClusterPort());
-      startNode(nodeId);
+    for (String role : layout.founderRoles()) {
+      var _ = addNode(role);
     }
   }
 
+  /** Starts a node with the next id, and returns that id. */
+  int addNode(String role) throws IOException {
+    int nodeId = roles.size() + 1;
+    roles.put(nodeId, role);
+    setClockOffset(nodeId, Duration.ZERO);
+    proxy.addNode(nodeId, getPorts(nodeId).getClusterPort());
+    startNode(nodeId);
+    return nodeId;
+  }
+
   List<Integer> getNodeIds() {
-    return IntStream.rangeClosed(1, nodeCount).boxed().toList();
+    return List.copyOf(roles.keySet());
+  }
+
+  /** Runs a {@code convoy admin} command that uses the HTTP port of {@code nodeId}, without TLS. */
+  CommandResult runAdminCommand(int nodeId, String... arguments) {
+    List<String> command = new ArrayList<>(List.of(TestCluster.LAUNCHER.toString(), "admin"));
+    command.addAll(List.of(arguments));
+    command.addAll(List.of("--url", "http://127.0.0.1:" + getPorts(nodeId).getHttpPort()));
+    return CommandResult.run(TestCluster.getLauncherEnvironment(), command);
   }
 
   PartitionProxy getProxy() {
@@ -117,14 +152,16 @@ final class FaultyCluster implements AutoCloseable {
 
   void startNode(int nodeId) throws IOException {
     String peers =
-        getNodeIds().stream()
-            .map(
+        IntStream.rangeClosed(1, layout.founderRoles().size())
+            .mapToObj(
                 id ->
                     id
                         + "="
                         + PartitionProxy.ADDRESS.getHostAddress()
                         + ":"
-                        + getPorts(id).sqlPort())
+                        + getPorts(id).sqlPort()
+                        + "/"
+                        + layout.founderRoles().get(id - 1))
             .collect(Collectors.joining(","));
     ProcessBuilder builder =
         new ProcessBuilder(
@@ -137,9 +174,15 @@ final class FaultyCluster implements AutoCloseable {
             "--peers",
             peers,
             "--shards",
-            Integer.toString(SHARD_COUNT),
+            Integer.toString(layout.shardCount()),
             "--replacement-delay-s",
-            Long.toString(REPLACEMENT_DELAY.toSeconds()),
+            Long.toString(layout.replacementDelay().toSeconds()),
+            "--role",
+            roles.get(nodeId),
+            "--advertise",
+            PartitionProxy.ADDRESS.getHostAddress(),
+            "--port",
+            Integer.toString(getPorts(nodeId).sqlPort()),
             "--memory",
             "768m",
             "--cores",
@@ -184,6 +227,12 @@ final class FaultyCluster implements AutoCloseable {
         nodeIds.stream().map(nodeId -> processes.get(nodeId).destroyForcibly()).toList()) {
       process.waitFor();
     }
+  }
+
+  /** Sends SIGTERM to all the nodes, and then waits for them. */
+  void stopNodes(List<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> processes.get(nodeId).destroy());
+    nodeIds.forEach(nodeId -> processes.get(nodeId).onExit().join());
   }
 
   void signalNode(int nodeId, String signal) {
@@ -298,9 +347,13 @@ final class FaultyCluster implements AutoCloseable {
    * exited.
    */
   List<Integer> waitUntilUp(Duration timeout) throws InterruptedException {
+    return waitUntilUp(getNodeIds(), timeout);
+  }
+
+  List<Integer> waitUntilUp(List<Integer> nodeIds, Duration timeout) throws InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (true) {
-      List<Integer> missing = getNodeIds().stream().filter(nodeId -> !isUp(nodeId)).toList();
+      List<Integer> missing = nodeIds.stream().filter(nodeId -> !isUp(nodeId)).toList();
       if (missing.isEmpty()
           || System.nanoTime() > deadline
           || missing.stream().anyMatch(nodeId -> !processes.get(nodeId).isAlive())) {

@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    services.cluster().handOverLeadership();
     httpEndpoint.close();
     warmUp.close();
     sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);

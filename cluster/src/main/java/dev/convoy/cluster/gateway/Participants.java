@@ -50,11 +50,15 @@ final class Participants {
     int lastSentStatement;
     long resolvedVersion;
 
+    /** Whether the shard entered a new era between two writes, and may have dropped the first. */
+    boolean hasChangedEra;
+
     long getFingerprint() {
       return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
     }
 
     void advanceTo(ShardReply.Applied entry) {
+      hasChangedEra |= position.index() > 0 && position.getEra() != entry.position().getEra();
       position = position.max(entry.position());
       resolvedVersion = Math.max(resolvedVersion, entry.resolvedVersion());
     }
@@ -115,6 +119,7 @@ final class Participants {
 
   /** Returns the shards that hold writes. Call after {@link #drain}. */
   synchronized List<CommitRequest.Participant> listPrepared() {
+    requireUnchangedEras();
     return shards.entrySet().stream()
         .filter(entry -> !entry.getValue().fingerprints.isEmpty())
         .map(
@@ -124,11 +129,21 @@ final class Participants {
         .toList();
   }
 
+  private void requireUnchangedEras() {
+    shards.forEach(
+        (shardId, shard) -> {
+          if (shard.hasChangedEra) {
+            throw CommitRequest.Participant.createFenceFailure(shardId);
+          }
+        });
+  }
+
   /** The writes on one shard, as a reader must find them. */
   record PreparedWrites(LogPosition position, long fingerprint) {}
 
   /** Returns the writes by shard id. Call after {@link #drain}. */
   synchronized Map<Integer, PreparedWrites> describePrepared() {
+    requireUnchangedEras();
     Map<Integer, PreparedWrites> writes = new HashMap<>();
     shards.forEach(
         (shardId, shard) -> {

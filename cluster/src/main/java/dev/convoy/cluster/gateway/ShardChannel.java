@@ -7,6 +7,8 @@ import dev.convoy.cluster.shard.ShardReply;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,10 +51,17 @@ final class ShardChannel {
   }
 
   private CompletableFuture<List<Result>> append(List<ShardCommand> commands) {
-    Resolution resolution =
-        views.getLatestView().getResolution(shardId).removeThrough(resolvedVersion);
+    Resolution resolution = views.getLatestView().getResolution(shardId);
     return shards
-        .append(shardId, new ShardEntry(resolution, List.of(), commands))
+        .append(
+            shardId, new ShardEntry(resolution.removeThrough(resolvedVersion), List.of(), commands))
+        // A fence can drop the entry of the last reply. The shard then refuses, and changes
+        // nothing.
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).getState() == SqlState.DATA_CORRUPTED
+                    ? shards.append(shardId, new ShardEntry(resolution, List.of(), commands))
+                    : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (reply, failure) -> resolvedVersion = failure == null ? reply.resolvedVersion() : 0)
         .thenApply(

@@ -1,19 +1,18 @@
 package dev.convoy.cluster.gateway;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.membership.TopologyHolder;
 import dev.convoy.cluster.placement.Topology;
-import dev.convoy.cluster.raft.Membership;
 import dev.convoy.transport.Transport;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The newest topology that this node has seen. It keeps the transport's addresses in step. */
-public final class TopologyCache implements Membership {
+public final class TopologyCache implements TopologyHolder {
   private final Transport transport;
-  private final Set<Integer> abandonedNodeIds = ConcurrentHashMap.newKeySet();
+
   private volatile Topology topology;
 
   /** The addresses in {@code configuredNodes} override those in {@code topology}. */
@@ -25,11 +24,12 @@ public final class TopologyCache implements Membership {
     configuredNodes.forEach(this::setAddress);
   }
 
+  @Override
   public Topology getTopology() {
     return topology;
   }
 
-  /** Ignores null, and a topology that is not newer. */
+  @Override
   public synchronized void offer(@Nullable Topology candidate) {
     if (candidate != null && candidate.version() > topology.version()) {
       Set<NodeDescriptor> knownNodes = Set.copyOf(topology.nodes());
@@ -41,24 +41,6 @@ public final class TopologyCache implements Membership {
           .forEach(transport::removePeer);
       topology = candidate;
     }
-  }
-
-  /**
-   * Treats {@code nodeId} as retired before the metadata group, which may be waiting for it, does.
-   */
-  public void markAbandoned(int nodeId) {
-    abandonedNodeIds.add(nodeId);
-  }
-
-  @Override
-  public List<Integer> listMemberIds(int groupId) {
-    Topology current = topology;
-    return groupId < current.getShardCount() ? current.getGroup(groupId).nodeIds() : List.of();
-  }
-
-  @Override
-  public boolean isRetired(int nodeId) {
-    return abandonedNodeIds.contains(nodeId) || topology.retiredNodeIds().contains(nodeId);
   }
 
   private void setAddress(NodeDescriptor node) {

@@ -4,8 +4,6 @@ import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.ViewUpdate;
 import dev.convoy.cluster.raft.Futures;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +22,9 @@ final class ViewReader {
   private final AtomicLong knownVersion = new AtomicLong();
 
   private volatile ClusterView view = ClusterView.EMPTY;
+
+  /** The era of the metadata group in which {@link #view} was read. */
+  private volatile long viewEra;
 
   /** Keeps the horizon at or below a version. */
   final class Pin implements AutoCloseable {
@@ -87,21 +88,22 @@ final class ViewReader {
   }
 
   private CompletableFuture<List<ClusterView>> readFor(List<Boolean> readers) {
-    ClusterView base = view;
+    long era = metadata.getEra();
+    // A new era may have dropped entries that the view has.
+    ClusterView base = era == viewEra ? view : ClusterView.EMPTY;
     return metadata
         .read(
             new ViewUpdate.Request(base.index(), base.version(), topology.getTopology().version()))
-        .thenApply(
+        .thenCompose(
             update -> {
-              if (update.index() < base.index()) {
-                throw new SqlException(
-                    SqlState.DATA_CORRUPTED,
-                    "the metadata group has lost committed entries; restart this node to continue without them");
+              if (metadata.getEra() != era) {
+                return readFor(readers);
               }
               topology.offer(update.topology());
               view = base.applyUpdate(update);
+              viewEra = era;
               observeVersion(update.version());
-              return Collections.nCopies(readers.size(), view);
+              return CompletableFuture.completedFuture(Collections.nCopies(readers.size(), view));
             });
   }
 }

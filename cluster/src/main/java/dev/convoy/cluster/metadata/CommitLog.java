@@ -48,7 +48,7 @@ final class CommitLog {
     /** The version of the last entry from the metadata leader; only those carry drops. */
     long pushedVersion;
 
-    /** The version at which an operator last abandoned a replica of the shard. */
+    /** The version at which an operator last accepted a loss of the shard's writes. */
     long lossVersion;
 
     /** The metadata entry that last changed what a snapshot gets for this shard. */
@@ -91,6 +91,15 @@ final class CommitLog {
       drops.add(new ShardCommand.DropTable(tableId, version));
       shards.forEach(shard -> shard.changedVersion = version);
     }
+  }
+
+  LogPosition getPosition(int shardId) {
+    return shards.get(shardId).position;
+  }
+
+  /** Returns whether the shard has yet to log an accepted loss. */
+  boolean isLossPending(int shardId) {
+    return shards.get(shardId).lossVersion > shards.get(shardId).pushedVersion;
   }
 
   void skipVersions(long count) {
@@ -146,7 +155,7 @@ final class CommitLog {
     Shard shard = shards.get(shardId);
     List<ShardCommand> commands =
         List.copyOf(drops.stream().filter(drop -> drop.version() > shard.pushedVersion).toList());
-    boolean isLossAccepted = shard.lossVersion > shard.pushedVersion;
+    boolean isLossAccepted = isLossPending(shardId);
     boolean isOverdue =
         !shard.outcomes.isEmpty() && shard.outcomes.getFirst().version() <= overdueVersion;
     boolean isHorizonBehind =

@@ -3,6 +3,8 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 
 /** A transaction whose writes are all prepared. */
@@ -12,7 +14,16 @@ public record CommitRequest(
     List<TableChange> tableChanges,
     List<SchemaChange> schemaChanges) {
   /** A shard whose log has, at {@code position}, all the writes and {@code resolvedVersion}. */
-  public record Participant(int shardId, LogPosition position, long resolvedVersion) {}
+  public record Participant(int shardId, LogPosition position, long resolvedVersion) {
+    /** Returns the failure of a transaction that wrote to {@code shardId} before a fence. */
+    public static SqlException createFenceFailure(int shardId) {
+      return new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "shard "
+              + shardId
+              + " recovered without one of its replicas during the transaction, and may have dropped its writes");
+    }
+  }
 
   /** The rows that the transaction wrote to one table. */
   public record TableChange(long tableId, long insertedRowCount, long deletedRowCount) {

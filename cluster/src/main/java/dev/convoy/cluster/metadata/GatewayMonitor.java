@@ -40,6 +40,7 @@ final class GatewayMonitor {
   private volatile long startNanos;
   private volatile List<Integer> suspectNodeIds = List.of();
   private volatile List<Integer> fullNodeIds = List.of();
+  private volatile boolean hasIncompleteShard;
 
   private volatile Map<Integer, Integer> loadPercents = Map.of();
 
@@ -65,6 +66,7 @@ final class GatewayMonitor {
         state.findNewerTopology(heartbeat.knownTopologyVersion()),
         suspectNodeIds,
         fullNodeIds,
+        hasIncompleteShard,
         loadPercents);
   }
 
@@ -82,6 +84,7 @@ final class GatewayMonitor {
             .filter(entry -> entry.getValue().heartbeat().health().disk().spareBytes() < 0)
             .map(Map.Entry::getKey)
             .toList();
+    hasIncompleteShard = findIncompleteShard();
     Topology topology = state.getTopology();
     Duration timeout = Heartbeat.getInterval(topology).plus(SUSPICION_DELAY);
     suspectNodeIds =
@@ -90,6 +93,34 @@ final class GatewayMonitor {
             .filter(
                 nodeId -> isSilent(nodeId, timeout) || getNodeState(nodeId) == NodeState.RECOVERING)
             .toList();
+  }
+
+  /** A leader contradicts the report of a node that is only cut off from it. */
+  private boolean findIncompleteShard() {
+    Topology topology = state.getTopology();
+    return reports.entrySet().stream()
+        .flatMap(
+            entry ->
+                entry.getValue().heartbeat().health().incompleteGroupIds().stream()
+                    .filter(_ -> !isDown(entry.getKey())))
+        .anyMatch(
+            groupId ->
+                topology.getGroup(groupId).nodeIds().stream()
+                    .noneMatch(nodeId -> isLeading(nodeId, groupId)));
+  }
+
+  private boolean isLeading(int nodeId, int groupId) {
+    Report report = reports.get(nodeId);
+    return report != null
+        && !isDown(nodeId)
+        && report.heartbeat().health().ledGroupIds().contains(groupId);
+  }
+
+  List<Integer> listDownNodeIds() {
+    return state.getTopology().nodes().stream()
+        .map(NodeDescriptor::nodeId)
+        .filter(this::isDown)
+        .toList();
   }
 
   /** Counts a registration as a sign of life, so that the new epoch gets a whole lease. */

@@ -27,6 +27,7 @@ public record Heartbeat(
    *
    * @param suspectNodeIds the nodes that are recovering or have missed a heartbeat
    * @param fullNodeIds the nodes whose disks have no room for inserts
+   * @param hasIncompleteShard whether the committed writes of some shard are on no running node
    */
   public record Reply(
       boolean hasEpochEnded,
@@ -34,6 +35,7 @@ public record Heartbeat(
       @Nullable Topology topology,
       List<Integer> suspectNodeIds,
       List<Integer> fullNodeIds,
+      boolean hasIncompleteShard,
       Map<Integer, Integer> loadPercents) {}
 
   /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */

@@ -1,14 +1,20 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
+import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.storage.TransactionId;
-import dev.convoy.transport.Endpoint;
+import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Sends requests to the leader of the metadata group. */
 public final class MetadataClient {
@@ -18,15 +24,25 @@ public final class MetadataClient {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
 
   private final LeaderClient leaders;
+  private final int localNodeId;
+  private final Witness witness;
 
-  public MetadataClient(LeaderClient leaders) {
+  public MetadataClient(LeaderClient leaders, int localNodeId, Witness witness) {
     this.leaders = leaders;
+    this.localNodeId = localNodeId;
+    this.witness = witness;
     leaders.relayEndpoints(
-        MetadataProtocol.EXECUTE,
-        MetadataProtocol.READ,
-        MetadataProtocol.HEARTBEAT,
-        MetadataProtocol.FIND_FINISHED,
-        MetadataProtocol.STATUS);
+        MetadataProtocol.EXECUTE.endpoint(),
+        MetadataProtocol.READ.endpoint(),
+        MetadataProtocol.READ_FLOOR.endpoint(),
+        MetadataProtocol.HEARTBEAT.endpoint(),
+        MetadataProtocol.FIND_FINISHED.endpoint(),
+        MetadataProtocol.STATUS.endpoint());
+  }
+
+  /** Returns the latest era of the metadata group from which this node has had a reply. */
+  public long getEra() {
+    return witness.getMark().position().getEra();
   }
 
   /** Logs {@code command}. The future fails if the state machine rejects it. */
@@ -48,14 +64,19 @@ public final class MetadataClient {
 
   /** Makes a linearizable read. */
   public CompletableFuture<ViewUpdate> read(ViewUpdate.Request request) {
-    return leaders
-        .read(
-            Topology.METADATA_GROUP_ID,
-            MetadataProtocol.READ,
-            request,
-            TIMEOUT,
-            MetadataProtocol.ClaimedUpdate::claim)
+    return readConfirmed(
+            MetadataProtocol.READ, request, TIMEOUT, MetadataProtocol.ClaimedUpdate::claim)
         .thenApply(MetadataProtocol.ClaimedUpdate::update);
+  }
+
+  /** Makes a linearizable read of what the commit log knows about a shard. */
+  public CompletableFuture<CommitFloor> readFloor(int shardId, Duration timeout) {
+    return readConfirmed(
+            MetadataProtocol.READ_FLOOR,
+            new MetadataProtocol.FloorRequest(shardId),
+            timeout,
+            MetadataProtocol.ClaimedFloor::claim)
+        .thenApply(MetadataProtocol.ClaimedFloor::floor);
   }
 
   public CompletableFuture<Heartbeat.Reply> sendHeartbeat(Heartbeat heartbeat) {
@@ -79,7 +100,32 @@ public final class MetadataClient {
     return call(MetadataProtocol.STATUS, new MetadataProtocol.StatusRequest(), TIMEOUT);
   }
 
-  private <Q, R> CompletableFuture<R> call(Endpoint<Q, R> endpoint, Q request, Duration timeout) {
-    return leaders.call(Topology.METADATA_GROUP_ID, endpoint, request, timeout);
+  private <Q, R> CompletableFuture<R> call(Operation<Q, R> operation, Q request, Duration timeout) {
+    return leaders
+        .call(Topology.METADATA_GROUP_ID, operation.endpoint(), markRequest(request), timeout)
+        .thenApply(reply -> decodeReply(operation, reply));
+  }
+
+  private <Q, R> CompletableFuture<R> readConfirmed(
+      Operation<Q, R> operation,
+      Q request,
+      Duration timeout,
+      Function<R, LeaderClaim> claimOfReply) {
+    return leaders.read(
+        Topology.METADATA_GROUP_ID,
+        operation.endpoint(),
+        markRequest(request),
+        timeout,
+        reply -> decodeReply(operation, reply),
+        claimOfReply);
+  }
+
+  private Marked markRequest(Object request) {
+    return new Marked(localNodeId, witness.getMark(), RecordCodec.encode(request));
+  }
+
+  private <R> R decodeReply(Operation<?, R> operation, Marked reply) {
+    witness.observeMark(reply.mark());
+    return RecordCodec.decode(reply.body(), operation.replyType());
   }
 }

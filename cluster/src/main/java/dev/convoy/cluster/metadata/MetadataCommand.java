@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
 import java.util.List;
@@ -39,5 +40,29 @@ public sealed interface MetadataCommand {
   /** The group has committed the configuration that {@code targetNodeIds} asked for. */
   record CompleteMove(int groupId, List<Integer> targetNodeIds) implements MetadataCommand {}
 
+  /** Only logs of release 0.1.0 have {@code isAbandoned}; {@link AbandonNode} replaces it. */
   record RemoveNode(int nodeId, boolean isAbandoned) implements MetadataCommand {}
+
+  record AbandonNode(int nodeId) implements MetadataCommand {}
+
+  /**
+   * Precedes every answer of a leader. The first one names the cluster.
+   *
+   * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
+   */
+  record BeginTerm(long clusterId, long termId, long acceptedEra) implements MetadataCommand {}
+
+  /**
+   * Stops all service if this history lacks the {@code mark} or {@code version} that {@code nodeId}
+   * has seen. A deposed leader can lack them without any loss, but it cannot commit this entry.
+   */
+  record CheckEvidence(int nodeId, HistoryMark mark, long version) implements MetadataCommand {}
+
+  record AllocateEra() implements MetadataCommand {}
+
+  /** Refuses the shard's positions before {@code era} from now on. */
+  record FenceShard(int shardId, long era) implements MetadataCommand {}
+
+  /** Makes the shards continue from whatever their replicas hold. */
+  record AcceptShardLoss(List<Integer> shardIds) implements MetadataCommand {}
 }

@@ -1,8 +1,10 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.cluster.shard.ShardEntry;
@@ -63,6 +65,34 @@ final class MetadataLeader {
     return monitor;
   }
 
+  HistoryMark getMark() {
+    return state.getMark();
+  }
+
+  /**
+   * Throws unless this history has the {@code mark} and {@code version} that {@code nodeId} saw.
+   */
+  void requireEvidence(int nodeId, HistoryMark mark, long version) {
+    if (!state.verifyMark(mark) || version > state.getVersion()) {
+      var _ = execute(new MetadataCommand.CheckEvidence(nodeId, mark, version));
+      throw Futures.createUnavailable(
+          "node " + nodeId + " has seen a later state of the metadata than its leader");
+    }
+  }
+
+  Heartbeat.Reply recordHeartbeat(Heartbeat heartbeat) {
+    requireEvidence(
+        Epochs.getNodeId(heartbeat.epoch()),
+        HistoryMark.NONE,
+        heartbeat.health().resolvedVersion());
+    return monitor.recordHeartbeat(heartbeat);
+  }
+
+  MetadataProtocol.ClaimedFloor readFloor(MetadataProtocol.FloorRequest request) {
+    return new MetadataProtocol.ClaimedFloor(
+        replica.claimLeadership(), state.getFloor(request.shardId()));
+  }
+
   CompletableFuture<MetadataReply> execute(MetadataCommand command) {
     if (command instanceof MetadataCommand.RegisterGateway registration) {
       monitor.recordRegistration(registration.node().nodeId());
@@ -85,6 +115,10 @@ final class MetadataLeader {
 
   /** Call from one thread, every {@link MetadataService#TICK}. */
   void tick() {
+    if (state.hasLostEntries()) {
+      // Resolving or moving shards would destroy what remains of the lost history.
+      return;
+    }
     long now = System.nanoTime();
     if (now - lastTickNanos > PAUSE_NANOS) {
       monitor.extendLeases();

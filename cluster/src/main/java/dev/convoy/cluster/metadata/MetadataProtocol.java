@@ -1,6 +1,8 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.ClusterStatus;
+import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LeaderClaim;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
@@ -10,22 +12,34 @@ import java.util.Set;
 
 /** The requests that the metadata leader serves. */
 final class MetadataProtocol {
-  static final Endpoint<MetadataCommand, MetadataReply> EXECUTE =
-      new Endpoint<>(
-          "metadata.execute", TrafficClass.CONTROL, MetadataCommand.class, MetadataReply.class);
-  static final Endpoint<ViewUpdate.Request, ClaimedUpdate> READ =
-      new Endpoint<>(
-          "metadata.read", TrafficClass.CONTROL, ViewUpdate.Request.class, ClaimedUpdate.class);
-  static final Endpoint<Heartbeat, Heartbeat.Reply> HEARTBEAT =
-      new Endpoint<>(
-          "metadata.heartbeat", TrafficClass.CONTROL, Heartbeat.class, Heartbeat.Reply.class);
-  static final Endpoint<Pending, Finished> FIND_FINISHED =
-      new Endpoint<>("metadata.findFinished", TrafficClass.CONTROL, Pending.class, Finished.class);
-  static final Endpoint<StatusRequest, ClusterStatus> STATUS =
-      new Endpoint<>(
-          "metadata.status", TrafficClass.CONTROL, StatusRequest.class, ClusterStatus.class);
+  static final Operation<MetadataCommand, MetadataReply> EXECUTE =
+      new Operation<>("metadata.execute", MetadataCommand.class, MetadataReply.class);
+  static final Operation<ViewUpdate.Request, ClaimedUpdate> READ =
+      new Operation<>("metadata.read", ViewUpdate.Request.class, ClaimedUpdate.class);
+  static final Operation<FloorRequest, ClaimedFloor> READ_FLOOR =
+      new Operation<>("metadata.readFloor", FloorRequest.class, ClaimedFloor.class);
+  static final Operation<Heartbeat, Heartbeat.Reply> HEARTBEAT =
+      new Operation<>("metadata.heartbeat", Heartbeat.class, Heartbeat.Reply.class);
+  static final Operation<Pending, Finished> FIND_FINISHED =
+      new Operation<>("metadata.findFinished", Pending.class, Finished.class);
+  static final Operation<StatusRequest, ClusterStatus> STATUS =
+      new Operation<>("metadata.status", StatusRequest.class, ClusterStatus.class);
 
   private MetadataProtocol() {}
+
+  /** A kind of request. The request and its reply each travel as a {@link Marked}. */
+  record Operation<Q, R>(
+      Endpoint<Marked, Marked> endpoint, Class<Q> requestType, Class<R> replyType) {
+    Operation(String name, Class<Q> requestType, Class<R> replyType) {
+      this(
+          new Endpoint<>(name, TrafficClass.CONTROL, Marked.class, Marked.class),
+          requestType,
+          replyType);
+    }
+  }
+
+  /** An encoded message, with the last mark that its sender {@code nodeId} has seen. */
+  record Marked(int nodeId, HistoryMark mark, byte[] body) {}
 
   /** Old pending transactions of a shard; {@code contended} are those that block others. */
   record Pending(Set<TransactionId> transactions, Set<TransactionId> contended) {}
@@ -35,4 +49,8 @@ final class MetadataProtocol {
   record StatusRequest() {}
 
   record ClaimedUpdate(LeaderClaim claim, ViewUpdate update) {}
+
+  record FloorRequest(int shardId) {}
+
+  record ClaimedFloor(LeaderClaim claim, CommitFloor floor) {}
 }

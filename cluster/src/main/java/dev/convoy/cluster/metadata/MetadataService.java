@@ -1,5 +1,8 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
+import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
@@ -7,9 +10,12 @@ import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.io.RecordCodec;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +27,57 @@ public final class MetadataService {
   private final Transport transport;
   private final int localNodeId;
   private final ShardClient shards;
+  private final Witness witness;
+  private final SecureRandom random = new SecureRandom();
   private final Duration replacementDelay;
   private final Supplier<Topology> initialTopology;
   private volatile @Nullable Replica<MetadataState> replica;
   private @Nullable MetadataLeader leader;
+  private CompletableFuture<?> opening = CompletableFuture.allOf();
 
   public MetadataService(
       Transport transport,
       ShardClient shards,
+      Witness witness,
       Duration replacementDelay,
       Supplier<Topology> initialTopology) {
     this.transport = transport;
     this.localNodeId = transport.getLocalNodeId();
     this.shards = shards;
+    this.witness = witness;
     this.replacementDelay = replacementDelay;
     this.initialTopology = initialTopology;
+    register(MetadataProtocol.EXECUTE, MetadataLeader::execute);
+    register(MetadataProtocol.FIND_FINISHED, MetadataLeader::findFinished);
+    registerImmediate(MetadataProtocol.READ, MetadataLeader::read);
+    registerImmediate(MetadataProtocol.READ_FLOOR, MetadataLeader::readFloor);
+    registerImmediate(MetadataProtocol.HEARTBEAT, MetadataLeader::recordHeartbeat);
+    registerImmediate(
+        MetadataProtocol.STATUS, (current, _) -> current.getMonitor().createStatus(localNodeId));
+  }
+
+  private <Q, R> void registerImmediate(
+      Operation<Q, R> operation, BiFunction<MetadataLeader, Q, R> handler) {
+    register(operation, handler.andThen(CompletableFuture::completedFuture));
+  }
+
+  private <Q, R> void register(
+      Operation<Q, R> operation, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
     transport.registerHandler(
-        MetadataProtocol.EXECUTE, (_, command) -> getLeader().execute(command));
-    transport.registerHandler(
-        MetadataProtocol.READ,
-        (_, request) -> CompletableFuture.completedFuture(getLeader().read(request)));
-    transport.registerHandler(
-        MetadataProtocol.FIND_FINISHED, (_, pending) -> getLeader().findFinished(pending));
-    transport.registerHandler(
-        MetadataProtocol.HEARTBEAT,
-        (_, heartbeat) ->
-            CompletableFuture.completedFuture(getLeader().getMonitor().recordHeartbeat(heartbeat)));
-    transport.registerHandler(
-        MetadataProtocol.STATUS,
-        (_, _) ->
-            CompletableFuture.completedFuture(getLeader().getMonitor().createStatus(localNodeId)));
+        operation.endpoint(),
+        (_, request) -> {
+          MetadataLeader current = getLeader();
+          current.requireEvidence(request.nodeId(), request.mark(), 0);
+          return handler
+              .apply(current, RecordCodec.decode(request.body(), operation.requestType()))
+              .thenApply(
+                  reply -> new Marked(localNodeId, current.getMark(), RecordCodec.encode(reply)));
+        });
+  }
+
+  /** Returns the nodes that have missed their heartbeats, if this node leads the group. */
+  public List<Integer> listSilentNodeIds() {
+    return findLeader().map(current -> current.getMonitor().listDownNodeIds()).orElse(List.of());
   }
 
   public void setReplica(@Nullable Replica<MetadataState> replica) {
@@ -66,19 +93,35 @@ public final class MetadataService {
 
   /** Call from one thread. */
   public void tick() {
-    findLeadingReplica()
-        .filter(running -> !running.getState().isInitialized())
-        .ifPresent(
-            running -> {
-              var _ =
-                  running.propose(
-                      RecordCodec.encode(new MetadataCommand.Initialize(initialTopology.get())),
-                      MetadataReply.class);
-            });
+    long acceptedEra = witness.getKnowledge().metadataFloor().acceptedEra();
+    Optional.ofNullable(replica)
+        .flatMap(Replica::findRunning)
+        .ifPresent(running -> running.requireEra(acceptedEra));
+    findLeadingReplica().ifPresent(this::proposeOpeningCommands);
     findLeader().ifPresent(MetadataLeader::tick);
   }
 
+  private synchronized void proposeOpeningCommands(RunningReplica<MetadataState> running) {
+    if (opening.isDone()) {
+      List<MetadataCommand> commands =
+          running
+              .getState()
+              .listOpeningCommands(
+                  running.getLeaderTerm(),
+                  witness,
+                  initialTopology,
+                  () -> random.nextLong(1, Long.MAX_VALUE));
+      opening =
+          Futures.collectAll(
+              commands.stream()
+                  .map(command -> running.propose(RecordCodec.encode(command), MetadataReply.class))
+                  .toList());
+    }
+  }
+
   private MetadataLeader getLeader() {
+    // A replica in its recovery gate throws what it waits for.
+    Optional.ofNullable(replica).ifPresent(Replica::getRunning);
     return findLeader()
         .orElseThrow(
             () ->
@@ -88,8 +131,11 @@ public final class MetadataService {
 
   private synchronized Optional<MetadataLeader> findLeader() {
     RunningReplica<MetadataState> running = findLeadingReplica().orElse(null);
-    if (running == null || !running.getState().isInitialized()) {
+    if (running == null) {
       leader = null;
+    } else if (!running.getState().hasBegunTerm(running.getLeaderTerm())) {
+      leader = null;
+      proposeOpeningCommands(running);
     } else if (leader == null || !leader.isFor(running, running.getLeaderTerm())) {
       leader =
           new MetadataLeader(

@@ -3,10 +3,15 @@ package dev.convoy.cluster.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.membership.ClusterKnowledge;
+import dev.convoy.cluster.membership.HistoryMark;
+import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.RepairPlanner;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
 import dev.convoy.cluster.shard.ShardEntry;
@@ -14,16 +19,21 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of the metadata group. Readers and the apply thread share one lock. */
 public final class MetadataState implements ReplicatedState {
   private static final String FILE_NAME = "metadata";
+  private static final String LINEAGE_FILE_NAME = "lineage";
   private static final long SKIPPED_VERSION_COUNT = 1_000_000_000;
   private static final long SKIPPED_ID_COUNT = 10_000;
   private static final MetadataReply DONE = new MetadataReply.Done();
@@ -48,6 +58,7 @@ public final class MetadataState implements ReplicatedState {
   private final EpochTable epochs = new EpochTable();
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
+  private final Lineage lineage = new Lineage();
   private @Nullable Topology topology;
   private long index;
 
@@ -59,10 +70,14 @@ public final class MetadataState implements ReplicatedState {
       CatalogState.Image catalog) {}
 
   @Override
-  public synchronized MetadataReply apply(byte[] command, LogPosition position) {
+  public MetadataReply apply(byte[] command, LogPosition position) {
+    return apply(RecordCodec.decode(command, MetadataCommand.class), position);
+  }
+
+  synchronized MetadataReply apply(MetadataCommand command, LogPosition position) {
     index = position.index();
-    MetadataCommand decoded = RecordCodec.decode(command, MetadataCommand.class);
-    return rejectOnFailure(() -> execute(decoded));
+    lineage.advanceTo(position);
+    return rejectOnFailure(() -> execute(command));
   }
 
   private MetadataReply execute(MetadataCommand command) {
@@ -83,7 +98,7 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }
       case MetadataCommand.ExpireEpochs(List<Long> expired) -> expired.forEach(epochs::expire);
-      case MetadataCommand.RecordProgress progress -> commitLog.recordProgress(progress, index);
+      case MetadataCommand.RecordProgress progress -> recordProgress(progress);
       case MetadataCommand.SetStatistics statistics -> catalog.setStatistics(statistics, index);
       case MetadataCommand.ReplaceTopology(long expectedVersion, Topology replacement) -> {
         if (getTopology().version() == expectedVersion) {
@@ -97,8 +112,73 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.RemoveNode(int nodeId, boolean isAbandoned) ->
           removeNode(nodeId, isAbandoned);
+      case MetadataCommand.AbandonNode(int nodeId) -> {
+        if (!getTopology().retiredNodeIds().contains(nodeId)) {
+          setTopology(getTopology().withLeavingNode(nodeId, true));
+        }
+      }
+      case MetadataCommand.BeginTerm term -> beginTerm(term);
+      case MetadataCommand.CheckEvidence evidence -> checkEvidence(evidence);
+      case MetadataCommand.AllocateEra _ -> {
+        return new MetadataReply.AllocatedId(lineage.allocateShardEra());
+      }
+      case MetadataCommand.FenceShard(int shardId, long era) -> lineage.fenceShard(shardId, era);
+      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) ->
+          commitLog.acceptLoss(shardIds);
     }
     return DONE;
+  }
+
+  private void beginTerm(MetadataCommand.BeginTerm command) {
+    long previousEra = Eras.getEra(lineage.getTerm());
+    boolean isLossAccepted = lineage.beginTerm(command);
+    long eraCount = Eras.getEra(lineage.getTerm()) - previousEra;
+    if (eraCount > 0) {
+      skipNumbers(eraCount);
+      lineage.skipShardEras(eraCount * SKIPPED_ID_COUNT);
+      topology =
+          getTopology().withVersion(getTopology().version() + eraCount * SKIPPED_VERSION_COUNT);
+    }
+    if (isLossAccepted) {
+      commitLog.acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList());
+    }
+  }
+
+  /**
+   * The end of an earlier era may be lost, and with it numbers that shards and clients have seen.
+   */
+  private void skipNumbers(long eraCount) {
+    commitLog.skipVersions(eraCount * SKIPPED_VERSION_COUNT);
+    epochs.skipRegistrations(eraCount * SKIPPED_ID_COUNT);
+    catalog.skipTableIds(eraCount * SKIPPED_ID_COUNT);
+  }
+
+  private void checkEvidence(MetadataCommand.CheckEvidence evidence) {
+    if (!lineage.covers(evidence.mark())) {
+      lineage.recordLoss(
+          "node "
+              + evidence.nodeId()
+              + " has seen an entry "
+              + evidence.mark().position().index()
+              + " that its log lacks");
+    } else if (evidence.version() > commitLog.getVersion()) {
+      lineage.recordLoss(
+          "a shard on node "
+              + evidence.nodeId()
+              + " has version "
+              + evidence.version()
+              + ", and its log ends at version "
+              + commitLog.getVersion());
+    }
+  }
+
+  private void recordProgress(MetadataCommand.RecordProgress progress) {
+    List<MetadataCommand.ShardProgress> reports =
+        progress.shards().stream()
+            .filter(report -> !lineage.isFenced(report.shardId(), report.position()))
+            .toList();
+    commitLog.recordProgress(
+        new MetadataCommand.RecordProgress(progress.horizon(), reports), index);
   }
 
   private static MetadataReply rejectOnFailure(Supplier<MetadataReply> action) {
@@ -129,6 +209,11 @@ public final class MetadataState implements ReplicatedState {
           SqlState.DATA_CORRUPTED,
           "the shards are ahead of the commit log: a majority of the metadata group lost its data");
     }
+    for (CommitRequest.Participant participant : request.participants()) {
+      if (lineage.isFenced(participant.shardId(), participant.position())) {
+        throw CommitRequest.Participant.createFenceFailure(participant.shardId());
+      }
+    }
     List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
     return new MetadataReply.Committed(commitLog.getVersion());
@@ -142,10 +227,7 @@ public final class MetadataState implements ReplicatedState {
     current.requireNode(nodeId);
     if (isAbandoned) {
       if (current.metadataGroup().nodeIds().contains(nodeId)) {
-        // The end of this log may be lost, and with it numbers that shards have already seen.
-        commitLog.skipVersions(SKIPPED_VERSION_COUNT);
-        epochs.skipRegistrations(SKIPPED_ID_COUNT);
-        catalog.skipTableIds(SKIPPED_ID_COUNT);
+        skipNumbers(1);
       }
       commitLog.acceptLoss(
           current.listHostedGroupIds(nodeId).stream()
@@ -162,8 +244,72 @@ public final class MetadataState implements ReplicatedState {
     replacement.retiredNodeIds().forEach(epochs::expireNode);
   }
 
-  synchronized boolean isInitialized() {
-    return topology != null;
+  /**
+   * Returns the entries that the leader of {@code term} must apply before it answers, given what
+   * its node knows.
+   *
+   * @param randomIds returns nonzero random numbers
+   */
+  synchronized List<MetadataCommand> listOpeningCommands(
+      long term, Witness witness, Supplier<Topology> initialTopology, LongSupplier randomIds) {
+    ClusterKnowledge knowledge = witness.getKnowledge();
+    List<MetadataCommand> commands = new ArrayList<>();
+    if (topology == null) {
+      // After an accepted loss of the whole log, the shards stay where they are.
+      Topology known = witness.getTopology();
+      commands.add(
+          new MetadataCommand.Initialize(known.version() > 0 ? known : initialTopology.get()));
+    }
+    if (!hasBegunTerm(term)) {
+      commands.add(
+          new MetadataCommand.BeginTerm(
+              knowledge.clusterId() == 0 ? randomIds.getAsLong() : knowledge.clusterId(),
+              randomIds.getAsLong(),
+              knowledge.metadataFloor().acceptedEra()));
+    }
+    List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
+    knowledge.retiredIds().stream()
+        .filter(nodeId -> !loggedIds.contains(nodeId))
+        .sorted()
+        .forEach(nodeId -> commands.add(new MetadataCommand.AbandonNode(nodeId)));
+    return commands;
+  }
+
+  synchronized boolean hasBegunTerm(long term) {
+    return term > 0 && lineage.getTerm() == term;
+  }
+
+  synchronized HistoryMark getMark() {
+    return lineage.getMark();
+  }
+
+  /**
+   * Returns whether this history has {@code mark}. Throws XX001 if the mark is of another cluster,
+   * or if the history is known to lack committed entries.
+   */
+  synchronized boolean verifyMark(HistoryMark mark) {
+    ClusterKnowledge.requireSameCluster(lineage.getMark().clusterId(), mark.clusterId());
+    Optional<String> loss = lineage.findLoss();
+    if (loss.isPresent()) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "the metadata group has lost committed entries: "
+              + loss.get()
+              + ". Restore a backup, or run 'convoy admin accept-data-loss'");
+    }
+    return lineage.covers(mark);
+  }
+
+  public synchronized boolean hasLostEntries() {
+    return lineage.findLoss().isPresent();
+  }
+
+  synchronized CommitFloor getFloor(int shardId) {
+    LogPosition position = commitLog.getPosition(shardId);
+    return new CommitFloor(
+        position,
+        lineage.getShardEra(shardId),
+        commitLog.isLossPending(shardId) ? Long.MAX_VALUE : 0);
   }
 
   synchronized Topology getTopology() {
@@ -218,12 +364,16 @@ public final class MetadataState implements ReplicatedState {
   public synchronized Capture capture() {
     Image image =
         new Image(index, topology, epochs.capture(), commitLog.capture(), catalog.capture());
+    Lineage.Image lineageImage = lineage.capture();
+    // The mark identifies the content; each file has a checksum of its own.
+    String checksum = index + "-" + Long.toHexString(lineage.getMark().termId());
     return new Capture() {
       @Override
       public Map<String, String> writeTo(Path directory) throws IOException {
         DurableFiles.writeFile(directory.resolve(FILE_NAME), RecordCodec.encode(image));
-        // The index identifies the content; the file has a checksum of its own.
-        return Map.of(FILE_NAME, Long.toString(image.index()));
+        DurableFiles.writeFile(
+            directory.resolve(LINEAGE_FILE_NAME), RecordCodec.encode(lineageImage));
+        return Map.of(FILE_NAME, checksum, LINEAGE_FILE_NAME, checksum);
       }
 
       @Override
@@ -234,15 +384,22 @@ public final class MetadataState implements ReplicatedState {
   @Override
   public synchronized void restore(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
-    Image image =
-        RecordCodec.decode(
-            DurableFiles.readFile(file).orElseThrow(() -> new IOException(file + " is corrupt")),
-            Image.class);
+    Image image = RecordCodec.decode(readIntactFile(file), Image.class);
+    Path lineageFile = directory.resolve(LINEAGE_FILE_NAME);
+    // A snapshot of release 0.1.0 has no lineage.
+    lineage.restore(
+        Files.exists(lineageFile)
+            ? RecordCodec.decode(readIntactFile(lineageFile), Lineage.Image.class)
+            : Lineage.Image.EMPTY);
     index = image.index();
     topology = image.topology();
     epochs.restore(image.epochs());
     commitLog.restore(image.commitLog());
     catalog.restore(image.catalog());
+  }
+
+  private static byte[] readIntactFile(Path file) throws IOException {
+    return DurableFiles.readFile(file).orElseThrow(() -> new IOException(file + " is corrupt"));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
@@ -32,11 +33,14 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -44,6 +48,7 @@ import java.util.function.IntConsumer;
 public final class ClusterNode implements Cluster {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration RECONCILE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration EVIDENCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(500);
 
@@ -63,7 +68,12 @@ public final class ClusterNode implements Cluster {
   private final NodeResources resources;
   private final Gateway gateway;
   private final PeerDirectory peers;
+  private final Witness witness;
+  private final RecoveryCommands commands;
+  private final HeartbeatSender heartbeats;
+  private final GroupReconciler groups;
   private final StatisticsCollector statistics;
+  private volatile boolean hasIncompleteShard;
 
   private ClusterNode(ClusterConfig config, Transport transport, NodeResources resources)
       throws IOException {
@@ -75,22 +85,31 @@ public final class ClusterNode implements Cluster {
     leaders =
         new LeaderClient(
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
-    metadata = new MetadataClient(leaders);
+    witness =
+        new Witness(
+            new SecureRandom().nextLong(1, Long.MAX_VALUE), directory.readEvidence(), topology);
+    metadata = new MetadataClient(leaders, nodeId, witness);
+    peers = new PeerDirectory(transport, witness, directory, metadata);
     shards = new ShardClient(leaders);
     this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
     Executor compactionExecutor =
         threads.createFixedPool("compaction", Math.max(1, resources.getCoreCount() / 4));
+    Executor raftExecutor = threads.createCachedPool("raft");
     host =
         new RaftHost(
             transport,
-            topology,
+            peers,
             directory.getReplicaDirectory(),
             config.electionTimeout(),
-            threads.createCachedPool("raft"));
+            raftExecutor);
     metadataService =
         new MetadataService(
-            transport, shards, config.replacementDelay(), () -> createInitialTopology(config));
+            transport,
+            shards,
+            witness,
+            config.replacementDelay(),
+            () -> createInitialTopology(config));
     shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor);
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
     gateway =
@@ -104,7 +123,12 @@ public final class ClusterNode implements Cluster {
             Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
-    peers = new PeerDirectory(transport, topology);
+    gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
+    heartbeats = new HeartbeatSender(gateway, topology);
+    groups = new GroupReconciler(nodeId, host, topology, gateway, metadata);
+    commands = new RecoveryCommands(transport, witness, peers, metadata);
+    peers.startAnswering(host, raftExecutor);
+    commands.startAnswering(replicas, directory, raftExecutor);
     statistics = new StatisticsCollector(gateway, topology, metadata, shards);
   }
 
@@ -122,7 +146,7 @@ public final class ClusterNode implements Cluster {
     }
     try {
       ClusterNode node = new ClusterNode(config, transport, resources);
-      node.startBackgroundWork(config);
+      node.startBackgroundWork(config, transport);
       return node;
     } catch (IOException e) {
       throw new SqlException(
@@ -137,10 +161,12 @@ public final class ClusterNode implements Cluster {
         config.initialNodes(), config.shardCount(), config.replicaCount());
   }
 
-  private void startBackgroundWork(ClusterConfig config) {
-    HeartbeatSender heartbeats = new HeartbeatSender(gateway, topology, peers);
-    GroupReconciler groups =
-        new GroupReconciler(config.localNode().nodeId(), host, topology, gateway, metadata);
+  private void startBackgroundWork(ClusterConfig config, Transport transport) {
+    threads.repeat(
+        "discovery",
+        Discovery.INTERVAL,
+        new Discovery(transport, topology, peers, heartbeats, metadataService)::tick);
+    threads.repeat("evidence", EVIDENCE_INTERVAL, () -> directory.saveEvidence(witness));
     threads.repeat(
         "heartbeat",
         TICK,
@@ -160,14 +186,16 @@ public final class ClusterNode implements Cluster {
         "placement",
         TICK,
         () -> {
-          if (gateway.hasRegistered()) {
+          boolean hasRegistered = gateway.hasRegistered();
+          Topology current = topology.getTopology();
+          if (current.version() > directory.getSavedTopologyVersion()) {
             // Saved first, as a second record of the successors of a deleted replica.
-            Topology current = topology.getTopology();
-            directory.saveTopology(current);
+            directory.saveEvidence(witness);
+          }
+          if (hasRegistered) {
             replicas.reconcile(current);
           } else {
-            replicas.openMetadataReplica(topology.getTopology());
-            directory.saveTopology(topology.getTopology());
+            replicas.openMetadataReplica(current);
           }
         });
     threads.repeat(
@@ -216,17 +244,26 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public NodeState getState() {
-    return gateway.isInContact() && replicas.isCurrent(topology.getTopology())
+    return hasIncompleteShard ? NodeState.RECOVERING : getLocalState();
+  }
+
+  /** Leaves out the shards of other nodes, so that this one can still receive replicas. */
+  private NodeState getLocalState() {
+    return gateway.isInContact()
+            && !heartbeats.isRefused()
+            && replicas.isCurrent(topology.getTopology())
         ? NodeState.UP
         : NodeState.RECOVERING;
   }
 
   private NodeHealth describeHealth() {
     return new NodeHealth(
-        getState(),
+        getLocalState(),
         List.copyOf(replicas.getLeaders().keySet()),
         shardService.measureDiskUsage(host::measureSnapshotBytes),
-        resources.measureLoadPercent());
+        resources.measureLoadPercent(),
+        replicas.getResolvedVersion(),
+        replicas.listIncompleteGroupIds());
   }
 
   @Override
@@ -261,8 +298,28 @@ public final class ClusterNode implements Cluster {
 
   @Override
   public void abandonNode(int nodeId) {
-    peers.announceAbandonment(nodeId);
-    Futures.await(metadata.execute(new MetadataCommand.RemoveNode(nodeId, true)));
+    commands.abandonNode(nodeId);
+  }
+
+  @Override
+  public void confirmDisks() {
+    commands.confirmDisks();
+  }
+
+  @Override
+  public List<String> acceptDataLoss() {
+    return commands.acceptDataLoss();
+  }
+
+  @Override
+  public void handOverLeadership() {
+    host.prepareShutdown();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      replicas
+          .getLeaders()
+          .forEach(
+              (groupId, leader) -> executor.execute(() -> groups.handOverGroup(groupId, leader)));
+    }
   }
 
   @Override
@@ -297,8 +354,8 @@ public final class ClusterNode implements Cluster {
     threads.stopLoops();
     host.close();
     threads.close();
-    try {
-      directory.close();
+    try (directory) {
+      directory.saveEvidence(witness);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

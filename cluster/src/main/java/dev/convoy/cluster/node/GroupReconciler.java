@@ -10,9 +10,15 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.cluster.raft.Voters;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +30,7 @@ final class GroupReconciler {
   private static final int TRANSFER_ROUND_COUNT = 10;
 
   private static final long MAX_TRANSFER_LAG = 16;
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofMillis(1500);
 
   private final int localNodeId;
   private final RaftHost host;
@@ -55,7 +62,11 @@ final class GroupReconciler {
             return;
           }
           ReplicaSet group = topology.getTopology().getGroup(groupId);
-          if (group.isMoving() || !listTargetIds(group).equals(leader.listMemberIds())) {
+          if (group.isMoving()
+              || !topology
+                  .getTopology()
+                  .listLiveTargetIds(groupId)
+                  .equals(leader.listMemberIds())) {
             advanceMove(groupId, leader);
           } else {
             restorePreferredLeader(groupId, leader, group.nodeIds().getFirst());
@@ -63,18 +74,12 @@ final class GroupReconciler {
         });
   }
 
-  private List<Integer> listTargetIds(ReplicaSet group) {
-    return group.targetNodeIds().stream()
-        .filter(nodeId -> !topology.isRetired(nodeId))
-        .sorted()
-        .toList();
-  }
-
   private void advanceMove(int groupId, RunningReplica<?> leader) {
     // A stale topology would undo the move that another leader has made.
     Futures.await(gateway.readView());
-    ReplicaSet group = topology.getTopology().getGroup(groupId);
-    List<Integer> targetIds = listTargetIds(group);
+    Topology current = topology.getTopology();
+    ReplicaSet group = current.getGroup(groupId);
+    List<Integer> targetIds = current.listLiveTargetIds(groupId);
     List<Integer> memberIds = leader.listMemberIds();
     if (targetIds.equals(memberIds)) {
       if (group.isMoving() && leader.isStableLeader()) {
@@ -83,21 +88,30 @@ final class GroupReconciler {
       }
       return;
     }
-    // New members copy the log in their recovery gate. The new configuration must have a quorum.
-    Map<Integer, ReplicaStatus> replies = host.pollReplicas(groupId, targetIds);
-    List<Integer> runningIds =
-        targetIds.stream()
-            .filter(nodeId -> replies.containsKey(nodeId) && replies.get(nodeId).isRunning())
-            .toList();
-    if (runningIds.size() > targetIds.size() / 2
-        && targetIds.stream()
-            .allMatch(nodeId -> memberIds.contains(nodeId) || runningIds.contains(nodeId))) {
+    if (new Voters(List.of(memberIds))
+        .mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))) {
       LOG.info(
           "Moving {} from the nodes {} to {}",
           RaftHost.getGroupName(groupId),
           memberIds,
           targetIds);
       leader.changeMembers(targetIds);
+    }
+  }
+
+  /** Passes the leadership to the most current follower, if any, and waits until that one leads. */
+  void handOverGroup(int groupId, RunningReplica<?> leader) {
+    long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+    Optional<Integer> successorId =
+        host.pollReplicas(groupId, leader.listReachablePeerIds()).entrySet().stream()
+            .filter(reply -> reply.getValue().phase() == ReplicaStatus.Phase.CURRENT)
+            .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::lastPosition)))
+            .map(Map.Entry::getKey);
+    successorId.ifPresent(leader::transferLeadership);
+    while (successorId.isPresent()
+        && !leader.isFollowing()
+        && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
   }
 

@@ -4,38 +4,48 @@ import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.NodeHealth;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps this node registered with the metadata group, with one heartbeat in flight at a time. */
 final class HeartbeatSender {
   private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
-  private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Gateway gateway;
   private final TopologyCache topology;
-  private final PeerDirectory peers;
+
   private CompletableFuture<Void> heartbeat = CompletableFuture.allOf();
   private long heartbeatNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(1);
-  private long discoveryNanos = heartbeatNanos;
+  private volatile long replyNanos = heartbeatNanos;
   private boolean isFailing;
+  private volatile boolean isRefused;
 
-  HeartbeatSender(Gateway gateway, TopologyCache topology, PeerDirectory peers) {
+  HeartbeatSender(Gateway gateway, TopologyCache topology) {
     this.gateway = gateway;
     this.topology = topology;
-    this.peers = peers;
+  }
+
+  /** Returns whether the last two heartbeats have had no reply. */
+  boolean isOverdue() {
+    return System.nanoTime() - replyNanos
+        > 2 * Heartbeat.getInterval(topology.getTopology()).toNanos();
+  }
+
+  /** Returns whether the last heartbeat failed for another cause than a missing leader. */
+  boolean isRefused() {
+    return isRefused;
   }
 
   /** Call from one thread, more often than heartbeats are due. Does not block. */
   void tick(Supplier<NodeHealth> health) {
     long now = System.nanoTime();
-    if (!gateway.isInContact() && now - discoveryNanos >= DISCOVERY_INTERVAL_NANOS) {
-      discoveryNanos = now;
-      peers.refreshTopology();
-    }
+
     if (heartbeat.isDone()
         && now - heartbeatNanos >= Heartbeat.getInterval(topology.getTopology()).toNanos()) {
       if (heartbeat.isCompletedExceptionally() && !isFailing) {
@@ -45,7 +55,16 @@ final class HeartbeatSender {
       }
       isFailing = heartbeat.isCompletedExceptionally();
       heartbeatNanos = now;
-      heartbeat = gateway.sendHeartbeat(health.get());
+      heartbeat =
+          gateway.sendHeartbeat(health.get()).whenComplete((_, failure) -> recordResult(failure));
+    }
+  }
+
+  private void recordResult(@Nullable Throwable failure) {
+    isRefused =
+        failure != null && SqlException.from(failure).getState() != SqlState.CANNOT_CONNECT_NOW;
+    if (failure == null) {
+      replyNanos = System.nanoTime();
     }
   }
 }

@@ -1,9 +1,11 @@
 package dev.convoy.cluster.node;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.RunningReplica;
@@ -70,7 +72,7 @@ final class LocalReplicas {
       }
       Optional<ReplicaStatus> leader = findLeaderWithoutThisNode(groupId, topology);
       if (leader.isPresent()) {
-        deleteReplica(groupId, leader.get().getVoters());
+        deleteReplica(groupId, leader.get().toSuccessors());
       } else {
         openReplica(groupId);
         isReconciled = false;
@@ -99,6 +101,41 @@ final class LocalReplicas {
     return leaders;
   }
 
+  /** Returns why groups do not serve on this node, by group id. */
+  Map<Integer, RecoveryDecision.Wait> describeWaits() {
+    Map<Integer, RecoveryDecision.Wait> waits = host.describeWaits();
+    if (metadataService
+        .findLeadingReplica()
+        .filter(leader -> leader.getState().hasLostEntries())
+        .isPresent()) {
+      waits.put(
+          Topology.METADATA_GROUP_ID,
+          new RecoveryDecision.Wait(
+              RecoveryDecision.Severity.LOST, "a node has seen entries that the log lacks"));
+    }
+    return waits;
+  }
+
+  /** Returns the groups whose committed entries are on no node that this one reaches. */
+  List<Integer> listIncompleteGroupIds() {
+    return List.copyOf(
+        Maps.filterValues(
+                host.describeWaits(), wait -> wait.severity() != RecoveryDecision.Severity.UNPROVEN)
+            .keySet());
+  }
+
+  /** Returns the highest version that a shard replica has resolved. */
+  long getResolvedVersion() {
+    return shardService.getRunningReplicas().values().stream()
+        .mapToLong(replica -> replica.getState().getStore().getResolvedVersion())
+        .max()
+        .orElse(0);
+  }
+
+  void confirmDisk() {
+    host.confirmDisk();
+  }
+
   int getReplicaCount() {
     return replicas.size();
   }
@@ -107,13 +144,9 @@ final class LocalReplicas {
     return Optional.ofNullable(replicas.get(groupId)).flatMap(Replica::findRunning);
   }
 
-  /** The topology can be ahead of the group, so only the group's leader can confirm a removal. */
   private Optional<ReplicaStatus> findLeaderWithoutThisNode(int groupId, Topology topology) {
     return host.pollReplicas(groupId, topology.getGroup(groupId).listHostIds()).values().stream()
-        .filter(
-            status ->
-                status.phase() == ReplicaStatus.Phase.STABLE_LEADER
-                    && !status.memberIds().contains(localNodeId))
+        .filter(status -> status.confirmsRemovalOf(localNodeId))
         .findFirst();
   }
 
@@ -133,7 +166,7 @@ final class LocalReplicas {
     }
   }
 
-  private void deleteReplica(int groupId, ReplicaStatus.Voters successors) {
+  private void deleteReplica(int groupId, ReplicaStatus.Successors successors) {
     LOG.info(
         "Deleting the replica of {}, which has moved to another node",
         RaftHost.getGroupName(groupId));

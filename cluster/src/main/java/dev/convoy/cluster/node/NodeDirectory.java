@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.types.SqlException;
@@ -10,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -19,7 +21,8 @@ final class NodeDirectory implements AutoCloseable {
 
   private final Path directory;
   private final FileChannel lockChannel;
-  private long savedTopologyVersion;
+  private volatile long savedTopologyVersion;
+  private volatile Witness.Evidence savedEvidence = Witness.Evidence.NONE;
 
   private record Identity(int formatVersion, int nodeId) {}
 
@@ -68,22 +71,44 @@ final class NodeDirectory implements AutoCloseable {
         .map(bytes -> RecordCodec.decode(bytes, Topology.class));
   }
 
-  void saveTopology(Topology topology) {
-    if (topology.version() > savedTopologyVersion) {
-      try {
+  Witness.Evidence readEvidence() throws IOException {
+    return DurableFiles.readFile(directory.resolve("evidence"))
+        .map(bytes -> RecordCodec.decode(bytes, Witness.Evidence.class))
+        .orElse(Witness.Evidence.NONE);
+  }
+
+  boolean hasSavedIncarnation(int peerId, long incarnation) {
+    return savedEvidence.incarnations().getOrDefault(peerId, List.of()).contains(incarnation);
+  }
+
+  long getSavedTopologyVersion() {
+    return savedTopologyVersion;
+  }
+
+  /** Saves the evidence and the topology of {@code witness}, if they have changed. */
+  synchronized void saveEvidence(Witness witness) {
+    Topology topology = witness.getTopology();
+    Witness.Evidence evidence = witness.captureEvidence();
+    try {
+      if (!lockChannel.isOpen()) {
+        throw new IOException("the node has stopped");
+      }
+      if (!evidence.equals(savedEvidence)) {
+        DurableFiles.writeFile(directory.resolve("evidence"), RecordCodec.encode(evidence));
+        savedEvidence = evidence;
+      }
+      if (topology.version() > savedTopologyVersion) {
         DurableFiles.writeFile(directory.resolve("topology"), RecordCodec.encode(topology));
         savedTopologyVersion = topology.version();
-      } catch (IOException e) {
-        throw new SqlException(
-            SqlState.IO_ERROR,
-            "cannot save the topology in " + directory + ": " + e.getMessage(),
-            e);
       }
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR, "cannot save the evidence in " + directory + ": " + e.getMessage(), e);
     }
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     lockChannel.close();
   }
 }

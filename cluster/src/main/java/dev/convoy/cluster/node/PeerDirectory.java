@@ -1,85 +1,142 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.NodeDescriptor;
-import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.membership.Greeting;
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.WitnessedMembership;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.Poll;
+import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.Executor;
 
-/** The requests between nodes that must work without a metadata leader. */
-final class PeerDirectory {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerDirectory.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Endpoint<TopologyRequest, Topology> GET_TOPOLOGY =
-      new Endpoint<>(
-          "node.getTopology", TrafficClass.CONTROL, TopologyRequest.class, Topology.class);
-  private static final Endpoint<Abandon, Abandon> ABANDON =
-      new Endpoint<>("node.abandon", TrafficClass.CONTROL, Abandon.class, Abandon.class);
+/** The requests by which nodes find each other and share evidence. They need no metadata leader. */
+final class PeerDirectory extends WitnessedMembership {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Endpoint<Greeting, Greeting> GREET =
+      new Endpoint<>("node.greet", TrafficClass.CONTROL, Greeting.class, Greeting.class);
+  private static final Endpoint<PollRequest, PollReply> POLL =
+      new Endpoint<>("node.poll", TrafficClass.CONTROL, PollRequest.class, PollReply.class);
 
   private final Transport transport;
-  private final TopologyCache topology;
+  private final Witness witness;
+  private final NodeDirectory directory;
+  private final MetadataClient metadata;
+  private volatile long startNanos = System.nanoTime();
 
-  private record TopologyRequest() {}
+  private record PollRequest(Greeting greeting, Poll poll) {}
 
-  private record Abandon(int nodeId) {}
+  private record PollReply(Greeting greeting, ReplicaStatus status) {}
 
-  PeerDirectory(Transport transport, TopologyCache topology) {
+  PeerDirectory(
+      Transport transport, Witness witness, NodeDirectory directory, MetadataClient metadata) {
+    super(transport.getLocalNodeId(), witness);
     this.transport = transport;
-    this.topology = topology;
+    this.witness = witness;
+    this.directory = directory;
+    this.metadata = metadata;
+  }
+
+  /** Starts to answer peers. Tasks on {@code executor} may block. */
+  void startAnswering(RaftHost host, Executor executor) {
+    startNanos = System.nanoTime();
     transport.registerHandler(
-        GET_TOPOLOGY, (_, _) -> CompletableFuture.completedFuture(topology.getTopology()));
-    transport.registerHandler(
-        ABANDON,
-        (senderId, request) -> {
-          LOG.warn(
-              "An operator on node {} has declared node {} lost for good",
-              senderId,
-              request.nodeId());
-          topology.markAbandoned(request.nodeId());
-          return CompletableFuture.completedFuture(request);
+        GREET,
+        (senderId, greeting) -> {
+          witness.acceptGreeting(senderId, greeting);
+          return CompletableFuture.completedFuture(witness.createGreeting(senderId));
         });
+    transport.registerHandler(
+        POLL,
+        (senderId, request) ->
+            CompletableFuture.supplyAsync(() -> answerPoll(host, senderId, request), executor));
   }
 
-  /** Asks a random node for its topology, in case the metadata group has moved. */
-  void refreshTopology() {
-    List<NodeDescriptor> nodes = topology.getTopology().nodes();
-    int nodeId = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())).nodeId();
-    var _ =
-        transport
-            .call(nodeId, GET_TOPOLOGY, new TopologyRequest(), TIMEOUT)
-            .thenAccept(topology::offer);
-  }
-
-  /** Tells every reachable node to stop waiting for {@code lostNodeId}, which must not answer. */
-  void announceAbandonment(int lostNodeId) {
-    topology.getTopology().requireNode(lostNodeId);
-    if (transport
-        .call(lostNodeId, GET_TOPOLOGY, new TopologyRequest(), TIMEOUT)
-        .handle((_, failure) -> failure == null)
-        .join()) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "node " + lostNodeId + " is running; remove it instead of abandoning it");
+  private PollReply answerPoll(RaftHost host, int senderId, PollRequest request) {
+    acceptPollGreeting(senderId, request.greeting());
+    if (!directory.hasSavedIncarnation(senderId, request.greeting().incarnation())) {
+      directory.saveEvidence(witness);
     }
-    List<CompletableFuture<Boolean>> replies =
-        topology.getTopology().nodes().stream()
-            .filter(node -> node.nodeId() != lostNodeId)
-            .map(
-                node ->
-                    transport
-                        .call(node.nodeId(), ABANDON, new Abandon(lostNodeId), TIMEOUT)
-                        .handle((_, failure) -> failure == null))
-            .toList();
-    Futures.await(Futures.collectAll(replies));
+    return new PollReply(
+        witness.createGreeting(senderId), host.answerPoll(senderId, request.poll()));
+  }
+
+  private void acceptPollGreeting(int peerId, Greeting greeting) {
+    witness.acceptGreeting(peerId, greeting);
+    witness.recordIncarnation(peerId, greeting.incarnation());
+  }
+
+  /** Exchanges greetings with {@code nodeIds}. The result has the nodes that answered. */
+  CompletableFuture<Set<Integer>> greetNodes(Collection<Integer> nodeIds) {
+    return Futures.collectSuccesses(
+            nodeIds,
+            nodeId ->
+                transport
+                    .call(nodeId, GREET, witness.createGreeting(nodeId), TIMEOUT)
+                    .thenApply(
+                        reply -> {
+                          witness.acceptGreeting(nodeId, reply);
+                          return reply;
+                        }))
+        .thenApply(Map::keySet);
+  }
+
+  @Override
+  public Map<Integer, ReplicaStatus> pollReplicas(Poll poll, Collection<Integer> nodeIds) {
+    return Futures.await(
+        Futures.collectSuccesses(
+            nodeIds,
+            nodeId ->
+                transport
+                    .call(
+                        nodeId,
+                        POLL,
+                        new PollRequest(witness.createGreeting(nodeId), poll),
+                        POLL_TIMEOUT)
+                    .thenApply(
+                        reply -> {
+                          acceptPollGreeting(nodeId, reply.greeting());
+                          return reply.status();
+                        })));
+  }
+
+  @Override
+  public CommitFloor readFloor(int groupId) {
+    return groupId == Topology.METADATA_GROUP_ID
+        ? witness.getKnowledge().metadataFloor()
+        : Futures.await(metadata.readFloor(groupId, TIMEOUT));
+  }
+
+  @Override
+  public long allocateEra() {
+    return Futures.await(
+            metadata.execute(
+                new MetadataCommand.AllocateEra(), MetadataReply.AllocatedId.class, TIMEOUT))
+        .id();
+  }
+
+  @Override
+  public void fenceShard(int shardId, long era) {
+    Futures.await(
+        metadata.execute(
+            new MetadataCommand.FenceShard(shardId, era), MetadataReply.Done.class, TIMEOUT));
+  }
+
+  @Override
+  protected Duration getUptime() {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 }

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 
 /** The topology of a new cluster. Every founding node computes the same one from its settings. */
 public final class InitialPlacement {
+  static final int SMALL_GROUP_SIZE = 3;
+  static final int LARGE_GROUP_SIZE = 5;
   private static final int LARGE_CLUSTER_NODE_COUNT = 10;
 
   private InitialPlacement() {}
@@ -21,7 +23,11 @@ public final class InitialPlacement {
     if (metadataNodeIds.isEmpty()) {
       throw new IllegalArgumentException("no initial node has the metadata role");
     }
-    int memberCount = nodes.size() >= LARGE_CLUSTER_NODE_COUNT ? 5 : 3;
+    // One of five members can restart while another is down; one of three cannot.
+    int memberCount =
+        metadataNodeIds.size() >= LARGE_GROUP_SIZE || nodes.size() >= LARGE_CLUSTER_NODE_COUNT
+            ? LARGE_GROUP_SIZE
+            : SMALL_GROUP_SIZE;
     ReplicaSet metadataGroup =
         ReplicaSet.createStable(metadataNodeIds.stream().limit(memberCount).toList());
     return new Topology(0, nodes, List.of(), List.of(), metadataGroup, List.of());

@@ -6,6 +6,7 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,6 +54,7 @@ public final class RepairPlanner {
       Topology topology, Map<Integer, NodeCondition> conditions, Set<Integer> lostNodeIds) {
     RepairPlanner planner = new RepairPlanner(topology, conditions, lostNodeIds);
     topology.listGroupIds().forEach(planner::repairGroup);
+    planner.resizeMetadataGroup();
     planner.removeDrainedNodes();
     planner.balanceShards();
     return planner.topology;
@@ -70,7 +72,11 @@ public final class RepairPlanner {
                           && node.nodeId() != nodeId
                           && !topology.leavingNodeIds().contains(node.nodeId()))
               .count();
-      int requiredCount = topology.getGroup(groupId).nodeIds().size();
+      int memberCount = topology.getGroup(groupId).nodeIds().size();
+      int requiredCount =
+          role == NodeRole.METADATA
+              ? Math.min(memberCount, InitialPlacement.SMALL_GROUP_SIZE)
+              : memberCount;
       if (remainingCount < requiredCount) {
         throw new SqlException(
             SqlState.INSUFFICIENT_RESOURCES,
@@ -110,6 +116,36 @@ public final class RepairPlanner {
     }
   }
 
+  /** A large group drops a leaving member that has no replacement, and later grows back. */
+  private void resizeMetadataGroup() {
+    ReplicaSet group = topology.metadataGroup();
+    List<Integer> memberIds = group.nodeIds();
+    if (group.isMoving() || memberIds.size() <= InitialPlacement.SMALL_GROUP_SIZE) {
+      return;
+    }
+    List<Integer> targetIds = new ArrayList<>(memberIds);
+    boolean hasSpareNode =
+        topology.nodes().stream()
+            .anyMatch(
+                node ->
+                    node.hasRole(NodeRole.METADATA)
+                        && !memberIds.contains(node.nodeId())
+                        && !isUnusable(node.nodeId()));
+    if (!hasSpareNode) {
+      memberIds.stream()
+          .filter(topology.leavingNodeIds()::contains)
+          .findFirst()
+          .ifPresent(targetIds::remove);
+    } else if (memberIds.size() < InitialPlacement.LARGE_GROUP_SIZE) {
+      findReceiver(Topology.METADATA_GROUP_ID).ifPresent(targetIds::add);
+    }
+    if (!targetIds.equals(memberIds)) {
+      topology =
+          topology.withGroup(
+              Topology.METADATA_GROUP_ID, new ReplicaSet(memberIds, List.copyOf(targetIds)));
+    }
+  }
+
   /** A move is cancelled if it cannot finish, or if its source is back and it would unbalance. */
   private boolean isMoveObsolete(int groupId, ReplicaSet group) {
     Optional<Integer> receiver =
@@ -117,7 +153,7 @@ public final class RepairPlanner {
     Optional<Integer> source =
         group.nodeIds().stream().filter(id -> !group.targetNodeIds().contains(id)).findFirst();
     if (receiver.isEmpty() || source.isEmpty()) {
-      return false;
+      return receiver.filter(this::isUnusable).isPresent();
     }
     if (isUnusable(receiver.get()) || groupId == Topology.METADATA_GROUP_ID) {
       return isUnusable(receiver.get());

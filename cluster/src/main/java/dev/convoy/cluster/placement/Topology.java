@@ -38,6 +38,14 @@ public record Topology(
     return groupId == METADATA_GROUP_ID ? metadataGroup : shards.get(groupId);
   }
 
+  /** Returns the voters that the leader of {@code groupId} should configure, ascending. */
+  public List<Integer> listLiveTargetIds(int groupId) {
+    return getGroup(groupId).targetNodeIds().stream()
+        .filter(nodeId -> !retiredNodeIds.contains(nodeId))
+        .sorted()
+        .toList();
+  }
+
   public Optional<NodeDescriptor> findNode(int nodeId) {
     return nodes.stream().filter(node -> node.nodeId() == nodeId).findFirst();
   }
@@ -67,6 +75,10 @@ public record Topology(
             .toList();
     return new Topology(
         version + 1, newNodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards);
+  }
+
+  public Topology withVersion(long newVersion) {
+    return new Topology(newVersion, nodes, leavingNodeIds, retiredNodeIds, metadataGroup, shards);
   }
 
   public Topology withLeavingNode(int nodeId, boolean isAbandoned) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class ClaimCheck {
     for (int nodeId : askedIds) {
       var _ =
           transport
-              .call(nodeId, RaftProtocol.GET_TERM, new RaftProtocol.Poll(groupId), TIMEOUT)
+              .call(nodeId, RaftProtocol.GET_TERM, new RaftProtocol.GetTerm(groupId), TIMEOUT)
               .whenComplete(
                   (reply, failure) ->
                       recordTerm(nodeId, failure == null ? reply.term() : Long.MAX_VALUE));
@@ -70,11 +69,9 @@ final class ClaimCheck {
       }
       long claimedTerm = claim.term();
       isConfirmed =
-          claim.isQuorum(
-              terms.entrySet().stream()
-                  .filter(entry -> entry.getValue() <= claimedTerm)
-                  .map(Map.Entry::getKey)
-                  .collect(Collectors.toSet()));
+          claim
+              .voters()
+              .hasQuorum(nodeId -> terms.getOrDefault(nodeId, Long.MAX_VALUE) <= claimedTerm);
       if (!isConfirmed && pendingCount > 0) {
         return;
       }

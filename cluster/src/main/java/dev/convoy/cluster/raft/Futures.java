@@ -2,10 +2,14 @@ package dev.convoy.cluster.raft;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Helpers for futures that fail with a SqlException. */
@@ -28,6 +32,22 @@ public final class Futures {
   public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** Sends {@code request} to all of {@code nodeIds}, and returns the successful replies by id. */
+  public static <T> CompletableFuture<Map<Integer, T>> collectSuccesses(
+      Collection<Integer> nodeIds, IntFunction<CompletableFuture<T>> request) {
+    Map<Integer, T> replies = new ConcurrentHashMap<>();
+    return collectAll(
+            nodeIds.stream()
+                .map(
+                    nodeId ->
+                        request
+                            .apply(nodeId)
+                            .thenAccept(reply -> replies.put(nodeId, reply))
+                            .handle((_, failure) -> failure == null))
+                .toList())
+        .thenApply(_ -> replies);
   }
 
   /** Returns a future that completes after {@code delayMillis}, on the JDK's timer thread. */

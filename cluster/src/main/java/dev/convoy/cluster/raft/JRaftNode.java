@@ -2,6 +2,8 @@ package dev.convoy.cluster.raft;
 
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -9,10 +11,13 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Method;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LEADER_TIMESTAMP = findField("lastLeaderTimestamp", long.class);
 
   private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
+  private static final VarHandle CURRENT_TERM = findField("currTerm", long.class);
+  private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
 
   JRaftNode(GroupOptions options) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
@@ -72,6 +79,50 @@ final class JRaftNode extends NodeImpl implements LogView {
     try {
       if (getNodeState() == State.STATE_FOLLOWER) {
         LEADER_ID.set(this, PeerId.emptyPeer());
+      }
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Steps down to {@code term} if that is later than the current term. */
+  void raiseTerm(long term) {
+    writeLock.lock();
+    try {
+      if (term > (long) CURRENT_TERM.get(this)) {
+        Method increase =
+            NodeImpl.class.getDeclaredMethod("increaseTermTo", long.class, Status.class);
+        increase.setAccessible(true);
+        increase.invoke(
+            this, term, new Status(RaftError.EHIGHERTERMREQUEST, "a peer requires term %d", term));
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call NodeImpl.increaseTermTo of this JRaft version", e);
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
+  /** Returns the configuration that elections use: the log's, the initial or a forced one. */
+  Voters getVoters() {
+    readLock.lock();
+    try {
+      return PeerIds.toVoters((ConfigurationEntry) CONFIGURATION.get(this));
+    } finally {
+      readLock.unlock();
+    }
+  }
+
+  /** Makes {@code nodeIds} the only voters without a log entry. The next leader logs them. */
+  void forceVoters(List<Integer> nodeIds) {
+    writeLock.lock();
+    try {
+      // Unlike resetPeers, this also ends a joint configuration whose new half equals nodeIds.
+      LogId id = ((ConfigurationEntry) CONFIGURATION.get(this)).getId();
+      if (getNodeState() == State.STATE_FOLLOWER) {
+        CONFIGURATION.set(
+            this,
+            new ConfigurationEntry(id, PeerIds.toConfiguration(nodeIds), new Configuration()));
       }
     } finally {
       writeLock.unlock();

@@ -7,6 +7,7 @@ import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the leader of a group. It tries the members in turn while they answer 57P03 or
@@ -100,15 +102,17 @@ public final class LeaderClient {
   }
 
   /** As {@link #call}, but accepts a reply only if a quorum confirms the claim in it. */
-  public <Q, R> CompletableFuture<R> read(
+  public <Q, E, R> CompletableFuture<R> read(
       int groupId,
-      Endpoint<Q, R> endpoint,
+      Endpoint<Q, E> endpoint,
       Q request,
       Duration timeout,
+      Function<E, R> decoder,
       Function<R, LeaderClaim> claimOfReply) {
     Function<Attempt, CompletableFuture<R>> confirmedRead =
         attempt -> {
-          CompletableFuture<R> reply = attempt.send(endpoint, request, getAttemptTimeout(timeout));
+          CompletableFuture<R> reply =
+              attempt.send(endpoint, request, getAttemptTimeout(timeout)).thenApply(decoder);
           if (reply.isCompletedExceptionally()) {
             return reply;
           }
@@ -169,6 +173,11 @@ public final class LeaderClient {
     private int attemptCount;
     private int busyAttemptCount;
 
+    /**
+     * The last failure of a recovering replica, which says more than that of an unreachable one.
+     */
+    private @Nullable String recoveryMessage;
+
     Call(
         int groupId,
         Duration timeout,
@@ -213,6 +222,9 @@ public final class LeaderClient {
           && busyAttemptCount++ < MAX_BUSY_ATTEMPT_COUNT) {
         deadlineNanos += attemptNanos;
       }
+      if (failure.getMessage().contains(Replica.RECOVERING_PHRASE)) {
+        recoveryMessage = failure.getMessage();
+      }
       if (failure.getState() != SqlState.CANNOT_CONNECT_NOW
           && failure.getState() != SqlState.CONNECTION_FAILURE) {
         result.completeExceptionally(failure);
@@ -227,7 +239,7 @@ public final class LeaderClient {
                     + " had no available leader for "
                     + timeout.toSeconds()
                     + " s: "
-                    + failure.getMessage()));
+                    + Objects.requireNonNullElse(recoveryMessage, failure.getMessage())));
       } else {
         retryCount.increment();
         List<Integer> nodeIds = candidateIds.apply(groupId);

@@ -10,6 +10,10 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
   }
 
+  public long getEra() {
+    return Eras.getEra(term);
+  }
+
   public boolean isBefore(LogPosition other) {
     return compareTo(other) < 0;
   }

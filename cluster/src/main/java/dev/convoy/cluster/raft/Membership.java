@@ -1,12 +1,53 @@
 package dev.convoy.cluster.raft;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
-/** What the node knows about groups apart from their logs. It may be stale. */
+/** What a node knows, and can ask, about groups apart from their logs. */
 public interface Membership {
+  int getLocalNodeId();
+
+  /** Returns the random id of this process. */
+  long getIncarnation();
+
+  /** Returns the incarnation of this node that {@code peerId} met before the present one, or 0. */
+  long getPreviousIncarnation(int peerId);
+
+  List<Integer> listNodeIds();
+
   /** Returns the members of {@code groupId}, the preferred leader first; empty if unknown. */
   List<Integer> listMemberIds(int groupId);
 
-  /** Returns whether {@code nodeId} will never take part in a group again. */
-  boolean isRetired(int nodeId);
+  /** Returns the members of {@code groupId} after the move in progress, if there is one. */
+  List<Integer> listTargetIds(int groupId);
+
+  /** Returns the nodes that will never take part in a group again. */
+  Set<Integer> getRetiredIds();
+
+  /** Returns how many metadata members may have been restored from backups at the same time. */
+  int getOldDiskTolerance();
+
+  /**
+   * Returns the witnesses that a metadata replica must still hear from, as the object of "waiting
+   * for".
+   */
+  Optional<String> findAwaitedWitnesses(boolean hasLeader);
+
+  /**
+   * Polls {@code nodeIds}, and returns the replies of those that answered. Both sides learn what
+   * the other knows about the cluster. Blocks.
+   */
+  Map<Integer, ReplicaStatus> pollReplicas(Poll poll, Collection<Integer> nodeIds);
+
+  /** For a shard, this is a linearizable read of the metadata group. Blocks. */
+  CommitFloor readFloor(int groupId);
+
+  /** Returns an era that is later than every era of any shard. Blocks. */
+  long allocateEra();
+
+  /** Makes the commit log refuse the positions of {@code shardId} before {@code era}. Blocks. */
+  void fenceShard(int shardId, long era);
 }

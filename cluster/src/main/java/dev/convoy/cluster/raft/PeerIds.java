@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** JRaft names a peer by address. Ours is {@code node:<id>}, so that a node can change its host. */
@@ -27,6 +28,14 @@ final class PeerIds {
   /** Returns the voters of {@code entry}, of both configurations if it is joint, ascending. */
   static List<Integer> listMembers(ConfigurationEntry entry) {
     return entry.listPeers().stream().map(PeerIds::toNodeId).sorted().toList();
+  }
+
+  static Voters toVoters(ConfigurationEntry entry) {
+    return new Voters(
+        Stream.of(entry.getConf(), entry.getOldConf())
+            .filter(voters -> !voters.isEmpty())
+            .map(PeerIds::listNodeIds)
+            .toList());
   }
 
   static List<Integer> listNodeIds(Configuration configuration) {

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicas on one node. It routes their requests, and owns the directory that holds them. */
 public final class RaftHost implements AutoCloseable {
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+
   private static final String SHARD_PREFIX = "shard-";
   private static final String METADATA_NAME = "metadata";
 
@@ -42,6 +43,7 @@ public final class RaftHost implements AutoCloseable {
   private final Duration electionTimeout;
   private final Executor executor;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+  private volatile boolean isStopping;
 
   /** Creates a host without open replicas. Tasks on {@code executor} may block. */
   public RaftHost(
@@ -62,11 +64,10 @@ public final class RaftHost implements AutoCloseable {
     transport.registerHandler(RaftProtocol.BULK_CALL, this::handleCall);
     transport.registerHandler(
         RaftProtocol.GET_TERM,
-        (_, poll) ->
+        (_, request) ->
             CompletableFuture.completedFuture(
-                new RaftProtocol.Term(getReplica(poll.groupId()).getRunning().getTerm())));
-    transport.registerHandler(
-        RaftProtocol.POLL, (_, poll) -> runAsync(() -> getStatus(poll.groupId())));
+                new RaftProtocol.Term(getReplica(request.groupId()).getRunning().getTerm())));
+
     transport.registerHandler(
         RaftProtocol.FETCH,
         (senderId, fetch) ->
@@ -111,17 +112,17 @@ public final class RaftHost implements AutoCloseable {
    * Durably records the committed configuration of {@code groupId} that no longer has this node. A
    * stale member that polls this node learns it in place of the deleted log.
    */
-  public void saveSuccessors(int groupId, ReplicaStatus.Voters successors) throws IOException {
+  public void saveSuccessors(int groupId, ReplicaStatus.Successors successors) throws IOException {
     DurableFiles.writeFile(getSuccessorsFile(groupId), RecordCodec.encode(successors));
   }
 
-  ReplicaStatus.@Nullable Voters findSuccessors(int groupId) {
+  ReplicaStatus.@Nullable Successors findSuccessors(int groupId) {
     Path file = getSuccessorsFile(groupId);
     try {
       return Files.notExists(file)
           ? null
           : DurableFiles.readFile(file)
-              .map(bytes -> RecordCodec.decode(bytes, ReplicaStatus.Voters.class))
+              .map(bytes -> RecordCodec.decode(bytes, ReplicaStatus.Successors.class))
               .orElse(null);
     } catch (IOException e) {
       throw new SqlException(SqlState.IO_ERROR, "cannot read " + file + ": " + e.getMessage(), e);
@@ -145,20 +146,35 @@ public final class RaftHost implements AutoCloseable {
 
   /** Polls {@code nodeIds} in parallel, and returns the replies of those that answered. Blocks. */
   public Map<Integer, ReplicaStatus> pollReplicas(int groupId, Collection<Integer> nodeIds) {
-    Map<Integer, ReplicaStatus> replies = new ConcurrentHashMap<>();
-    List<CompletableFuture<Boolean>> polls =
-        nodeIds.stream()
-            .filter(transport::isReachable)
-            .map(
-                nodeId ->
-                    transport
-                        .call(
-                            nodeId, RaftProtocol.POLL, new RaftProtocol.Poll(groupId), POLL_TIMEOUT)
-                        .thenAccept(reply -> replies.put(nodeId, reply))
-                        .handle((_, failure) -> failure == null))
-            .toList();
-    Futures.await(Futures.collectAll(polls));
-    return replies;
+    return membership.pollReplicas(new Poll(groupId, 0, List.of()), nodeIds);
+  }
+
+  /** Throws 57P03 if the group has files here that are not open. May block. */
+  public ReplicaStatus answerPoll(int senderId, Poll poll) {
+    int groupId = poll.groupId();
+    if (!replicas.containsKey(groupId) && !hasFiles(groupId)) {
+      return ReplicaStatus.createAbsent(findSuccessors(groupId));
+    }
+    return getReplica(groupId).answerPoll(senderId, poll);
+  }
+
+  /** Returns why replicas are waiting in their recovery gates, by group id. */
+  public Map<Integer, RecoveryDecision.Wait> describeWaits() {
+    Map<Integer, RecoveryDecision.Wait> waits = new TreeMap<>();
+    replicas.forEach(
+        (groupId, replica) -> replica.findWait().ifPresent(wait -> waits.put(groupId, wait)));
+    return waits;
+  }
+
+  /** Tells the waiting replicas that this disk was not restored from a backup. */
+  public void confirmDisk() {
+    replicas.values().forEach(Replica::confirmDisk);
+  }
+
+  /** Declines leadership transfers from now on, and makes {@link #close} a clean shutdown. */
+  public void prepareShutdown() {
+    isStopping = true;
+    replicas.values().forEach(Replica::chooseWitnesses);
   }
 
   /** Does the periodic work of all replicas. Call about ten times a second. */
@@ -173,6 +189,10 @@ public final class RaftHost implements AutoCloseable {
   public void close() {
     replicas.values().forEach(Replica::requestClose);
     replicas.values().forEach(Replica::awaitClosed);
+  }
+
+  boolean isStopping() {
+    return isStopping;
   }
 
   Transport getTransport() {
@@ -200,31 +220,19 @@ public final class RaftHost implements AutoCloseable {
   }
 
   private CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
-    if (membership.isRetired(senderId)) {
+    if (membership.getRetiredIds().contains(senderId)) {
       throw Futures.createUnavailable("node " + senderId + " was removed from the cluster");
     }
     if (call.kind() == RaftProtocol.Kind.GET_FILE) {
       return runAsync(() -> readFile(call));
     }
-    return getReplica(call.groupId()).getRunning().handleCall(call);
+    return getReplica(call.groupId()).handleCall(senderId, call);
   }
 
   private RaftProtocol.Reply readFile(RaftProtocol.Call call) {
     RaftProtocol.Reply reply = RequestDispatcher.readFile(call);
     copyLimiter.acquire(Math.max(1, reply.body().length));
     return reply;
-  }
-
-  private ReplicaStatus getStatus(int groupId) {
-    if (!replicas.containsKey(groupId) && !hasFiles(groupId)) {
-      return new ReplicaStatus(
-          ReplicaStatus.Phase.ABSENT,
-          0,
-          LogPosition.START,
-          membership.listMemberIds(groupId),
-          findSuccessors(groupId));
-    }
-    return getReplica(groupId).getStatus();
   }
 
   private Replica<?> getReplica(int groupId) {

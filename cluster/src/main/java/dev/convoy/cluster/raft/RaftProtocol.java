@@ -15,13 +15,12 @@ final class RaftProtocol {
       new Endpoint<>("raft.call", TrafficClass.CONTROL, Call.class, Reply.class);
   static final Endpoint<Call, Reply> BULK_CALL =
       new Endpoint<>("raft.bulkCall", TrafficClass.BULK, Call.class, Reply.class);
-  static final Endpoint<Poll, ReplicaStatus> POLL =
-      new Endpoint<>("raft.poll", TrafficClass.CONTROL, Poll.class, ReplicaStatus.class);
+
   static final Endpoint<Fetch, FetchReply> FETCH =
       new Endpoint<>("raft.fetch", TrafficClass.BULK, Fetch.class, FetchReply.class);
 
-  static final Endpoint<Poll, Term> GET_TERM =
-      new Endpoint<>("raft.getTerm", TrafficClass.CONTROL, Poll.class, Term.class);
+  static final Endpoint<GetTerm, Term> GET_TERM =
+      new Endpoint<>("raft.getTerm", TrafficClass.CONTROL, GetTerm.class, Term.class);
 
   /** Larger calls travel on the bulk connections. */
   static final int MAX_CONTROL_BYTES = 64 << 10;
@@ -70,7 +69,7 @@ final class RaftProtocol {
     }
   }
 
-  /** {@code term} is that of an append, else 0. */
+  /** {@code term} is that of an append or a snapshot install, else 0. */
   record Call(int groupId, Kind kind, long term, boolean hasEntries, byte[] body) {
     Message parseRequest() {
       return parse(kind.request, body);
@@ -87,7 +86,7 @@ final class RaftProtocol {
     }
   }
 
-  record Poll(int groupId) {}
+  record GetTerm(int groupId) {}
 
   record Term(long term) {}
 

@@ -3,15 +3,20 @@ package dev.convoy.cluster.raft;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +30,9 @@ public final class Replica<S extends ReplicatedState> {
 
   /** A step of a recovery that takes longer is logged. */
   static final Duration SLOW_RECOVERY = Duration.ofSeconds(3);
+
+  /** Part of the failure of a replica in its gate, which says what the group waits for. */
+  static final String RECOVERING_PHRASE = " is recovering its replica of ";
 
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
@@ -44,11 +52,20 @@ public final class Replica<S extends ReplicatedState> {
   /** Null while the files are not open, or while JRaft is stopping. */
   private volatile @Nullable Session<S> session;
 
+  /** Keeps a poll from changing the vote file while JRaft reads it at its start. */
+  private final ReentrantLock startLock = new ReentrantLock();
+
+  private final AtomicBoolean isTicking = new AtomicBoolean();
+  private volatile RecoveryDecision.@Nullable Wait lastWait;
+
+  /** The members that were reachable when a clean shutdown began; null before that. */
+  private volatile @Nullable List<Integer> witnessIds;
+
   private long lastWarningNanos = System.nanoTime();
 
   /** The open files, and the running replica once the gate is passed. */
   private record Session<S extends ReplicatedState>(
-      ReplicaDisk disk, @Nullable RunningReplica<S> running) {
+      ReplicaDisk disk, RecoveryProtocol recovery, @Nullable RunningReplica<S> running) {
     LogView getLog() {
       return running == null ? disk : running.getNode();
     }
@@ -84,23 +101,72 @@ public final class Replica<S extends ReplicatedState> {
     return Optional.ofNullable(session).map(Session::running);
   }
 
-  /** Throws 57P03 if the replica has not passed the recovery gate. */
+  /** Throws 57P03 before the replica has passed its gate, or XX001 if the group has lost data. */
   public RunningReplica<S> getRunning() {
     return findRunning().orElseThrow(this::createUnavailable);
   }
 
-  ReplicaStatus getStatus() {
+  Optional<RecoveryDecision.Wait> findWait() {
+    return Optional.ofNullable(lastWait);
+  }
+
+  void confirmDisk() {
+    Optional.ofNullable(session).ifPresent(current -> current.recovery().confirmDisk());
+  }
+
+  void chooseWitnesses() {
+    witnessIds = findRunning().map(RunningReplica::listReachablePeerIds).orElse(null);
+  }
+
+  CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
+    Session<S> current = getSession();
+    if (current.running() == null) {
+      current.recovery().addNamedIds(List.of(senderId));
+    }
+    return getRunning().handleCall(call);
+  }
+
+  ReplicaStatus answerPoll(int senderId, Poll poll) {
+    RecoveryProtocol recovery = getSession().recovery();
+    recovery.addNamedIds(poll.knownIds());
+    recovery.addNamedIds(List.of(senderId));
+    if (poll.barrierTerm() > 0) {
+      raiseTerm(poll.barrierTerm());
+    }
+    return getStatus();
+  }
+
+  private void raiseTerm(long term) {
+    if (!startLock.tryLock()) {
+      throw createUnavailable();
+    }
+    try {
+      Session<S> current = getSession();
+      if (current.running() == null) {
+        current.disk().getVotes().forbidVotesThrough(term, host.getLocalNodeId());
+      } else {
+        current.running().getNode().raiseTerm(term);
+      }
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "cannot save term " + term + " in " + directory + ": " + e.getMessage(),
+          e);
+    } finally {
+      startLock.unlock();
+    }
+  }
+
+  private ReplicaStatus getStatus() {
     Session<S> current = getSession();
     LogPosition position = current.getLog().getLastPosition();
-    List<Integer> memberIds =
-        position.index() == 0
-            ? host.getMembership().listMemberIds(groupId)
-            : PeerIds.listMembers(current.getLog().getLastConfiguration());
     return new ReplicaStatus(
         getPhase(current.running()),
         Math.max(current.disk().getVotes().getTerm(), position.term()),
         position,
-        memberIds,
+        position.index() == 0
+            ? Voters.NONE
+            : PeerIds.toVoters(current.getLog().getLastConfiguration()),
         host.findSuccessors(groupId));
   }
 
@@ -108,10 +174,10 @@ public final class Replica<S extends ReplicatedState> {
     if (running == null) {
       return corruptFiles.isEmpty() ? Phase.RECOVERING : Phase.DAMAGED;
     }
-    if (running.isStableLeader()) {
-      return Phase.STABLE_LEADER;
+    if (running.isLeader()) {
+      return running.isStableLeader() ? Phase.STABLE_LEADER : Phase.LEADER;
     }
-    return running.isCurrent() ? Phase.CURRENT : Phase.STARTED;
+    return running.isCurrent() && !host.isStopping() ? Phase.CURRENT : Phase.STARTED;
   }
 
   RaftProtocol.FetchReply fetchAfter(int peerId, LogPosition previous) {
@@ -119,9 +185,20 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
+  /** Runs on the host's executor, so that a group whose lock is held delays no other group. */
   void tick(long maxLogBytes) {
-    exporter.releaseSnapshots(peerId -> !host.getTransport().isReachable(peerId));
-    findRunning().ifPresent(running -> running.tick(maxLogBytes));
+    if (isTicking.compareAndSet(false, true)) {
+      host.getExecutor().execute(() -> runTick(maxLogBytes));
+    }
+  }
+
+  private void runTick(long maxLogBytes) {
+    try {
+      exporter.releaseSnapshots(peerId -> !host.getTransport().isReachable(peerId));
+      findRunning().ifPresent(running -> running.tick(maxLogBytes));
+    } finally {
+      isTicking.set(false);
+    }
   }
 
   private Session<S> getSession() {
@@ -129,11 +206,16 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   private SqlException createUnavailable() {
-    return Futures.createUnavailable(
+    RecoveryDecision.Wait wait = lastWait;
+    return new SqlException(
+        wait != null && wait.severity() == RecoveryDecision.Severity.LOST
+            ? SqlState.DATA_CORRUPTED
+            : SqlState.CANNOT_CONNECT_NOW,
         "node "
             + host.getLocalNodeId()
-            + " is recovering its replica of "
-            + RaftHost.getGroupName(groupId));
+            + RECOVERING_PHRASE
+            + RaftHost.getGroupName(groupId)
+            + (wait == null ? "" : ": " + wait.reason()));
   }
 
   private void supervise() {
@@ -163,26 +245,34 @@ public final class Replica<S extends ReplicatedState> {
       if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
         corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
       }
-      session = new Session<>(disk, null);
-      if (passGate(new RecoveryGate(host, groupId, disk, this::isClosed))) {
-        runUntilFailure(options, disk);
+      RecoveryProtocol recovery =
+          new RecoveryProtocol(groupId, host.getMembership(), disk.takeCleanShutdown());
+      session = new Session<>(disk, recovery, null);
+      RecoveryDecision.Start start =
+          passGate(recovery, new RecoveryGate(host, groupId, disk, this::isClosed));
+      if (start != null) {
+        runUntilFailure(options, getSession(), start.retiredIds());
       }
     } finally {
       session = null;
+      lastWait = null;
       exporter.releaseSnapshots(_ -> true);
       disk.getLog().close();
     }
   }
 
-  /** Returns false if the replica was closed first. */
-  private boolean passGate(RecoveryGate gate) {
+  /** Returns null if the replica was closed first. */
+  private RecoveryDecision.@Nullable Start passGate(RecoveryProtocol recovery, RecoveryGate gate) {
     long startNanos = System.nanoTime();
     String lastFailure = "none";
     for (long delayMillis = MIN_RETRY_MILLIS;
         !isClosed();
         delayMillis = Math.min(delayMillis + MIN_RETRY_MILLIS, MAX_RETRY_MILLIS)) {
       try {
-        gate.catchUp(corruptFiles);
+        RecoveryDecision.Start start =
+            requireStart(
+                recovery.decide(getStatus(), Duration.ofNanos(System.nanoTime() - startNanos)));
+        gate.catchUp(start, corruptFiles);
         Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
         if (duration.compareTo(SLOW_RECOVERY) > 0) {
           LOG.info(
@@ -191,7 +281,7 @@ public final class Replica<S extends ReplicatedState> {
               duration.toMillis(),
               lastFailure);
         }
-        return true;
+        return start;
       } catch (IOException | SqlException e) {
         lastFailure = String.valueOf(e.getMessage());
         if (System.nanoTime() - lastWarningNanos > WARNING_INTERVAL_NANOS) {
@@ -204,18 +294,37 @@ public final class Replica<S extends ReplicatedState> {
       }
       waitBeforeRetry(delayMillis);
     }
-    return false;
+    return null;
   }
 
-  private void runUntilFailure(GroupOptions options, ReplicaDisk disk)
+  private RecoveryDecision.Start requireStart(RecoveryDecision decision) {
+    return switch (decision) {
+      case RecoveryDecision.Start start -> {
+        lastWait = null;
+        yield start;
+      }
+      case RecoveryDecision.Wait wait -> {
+        lastWait = wait;
+        throw Futures.createUnavailable(wait.reason());
+      }
+    };
+  }
+
+  private void runUntilFailure(GroupOptions options, Session<S> recovered, Set<Integer> retiredIds)
       throws IOException, InterruptedException {
+    ReplicaDisk disk = recovered.disk();
     restartRequests.drainPermits();
     S state = factory.createState(directory.resolve("work"), this::reportCorruption);
     RunningReplica<S> running =
-        new RunningReplica<>(options, disk, state, restartRequests::release);
+        new RunningReplica<>(options, disk, state, retiredIds, restartRequests::release);
     try {
-      running.start();
-      session = new Session<>(disk, running);
+      startLock.lock();
+      try {
+        running.start();
+        session = new Session<>(disk, recovered.recovery(), running);
+      } finally {
+        startLock.unlock();
+      }
       if (!isClosed()) {
         new SnapshotScrubber(disk.getSnapshots(), factory, this::reportCorruption)
             .scrubUntil(restartRequests);
@@ -223,6 +332,15 @@ public final class Replica<S extends ReplicatedState> {
     } finally {
       session = null;
       running.stop();
+    }
+    List<Integer> reachableIds = witnessIds;
+    if (isClosed() && reachableIds != null) {
+      disk.saveCleanShutdown(
+          new CleanShutdown(
+              host.getMembership().getIncarnation(),
+              running.getTerm(),
+              running.getLastPosition(),
+              reachableIds));
     }
   }
 

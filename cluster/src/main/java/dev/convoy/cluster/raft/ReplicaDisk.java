@@ -12,7 +12,9 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +33,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaDisk.class);
 
   private final Path snapshotPath;
+  private final Path shutdownFile;
   private final GroupOptions options;
   private final boolean hasPeers;
   private final VoteFile votes;
@@ -45,6 +48,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
    */
   ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers) throws IOException {
     this.snapshotPath = directory.resolve(SNAPSHOT_DIRECTORY);
+    shutdownFile = directory.resolve("shutdown");
     this.options = options;
     this.hasPeers = hasPeers;
     snapshots = new SnapshotDirectory(snapshotPath, options);
@@ -74,6 +78,17 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     return snapshotConfiguration.getId().getIndex();
   }
 
+  void saveCleanShutdown(CleanShutdown shutdown) throws IOException {
+    DurableFiles.writeFile(shutdownFile, RecordCodec.encode(shutdown));
+  }
+
+  /** Returns and deletes the record of the last shutdown, which is valid for one start only. */
+  @Nullable CleanShutdown takeCleanShutdown() throws IOException {
+    Optional<byte[]> content = DurableFiles.readFile(shutdownFile);
+    Files.deleteIfExists(shutdownFile);
+    return content.map(bytes -> RecordCodec.decode(bytes, CleanShutdown.class)).orElse(null);
+  }
+
   void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {
     snapshots.copySnapshot(uri, isCancelled);
     alignLogWithSnapshot();
@@ -81,7 +96,9 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
 
   /** Discards the snapshot and the log, which is useless without it. */
   void discardData(List<String> corruptFiles) throws IOException {
-    snapshots.discardSnapshot(corruptFiles);
+    if (getSnapshotIndex() > 0) {
+      snapshots.discardSnapshot(corruptFiles);
+    }
     snapshots = new SnapshotDirectory(snapshotPath, options);
     snapshotConfiguration = new ConfigurationEntry();
     log.clear(1);

@@ -7,30 +7,29 @@ import org.jspecify.annotations.Nullable;
  * One replica's answer to a poll.
  *
  * @param lastPosition includes entries that are not yet synced
- * @param memberIds the voters of the last configuration in the log; for an empty log, the members
- *     that the node otherwise knows of
+ * @param voters the last configuration in the log, committed or not
  * @param successors the configuration that let this node delete an earlier replica of the group
  */
 public record ReplicaStatus(
     Phase phase,
     long term,
     LogPosition lastPosition,
-    List<Integer> memberIds,
-    @Nullable Voters successors) {
-  /** The voters of a log that ends at {@code position}. */
-  public record Voters(LogPosition position, List<Integer> memberIds) {}
+    Voters voters,
+    @Nullable Successors successors) {
+  /** The members of a log that ends at {@code position}. */
+  public record Successors(LogPosition position, List<Integer> memberIds) {}
 
-  public Voters getVoters() {
-    return new Voters(lastPosition, memberIds);
+  public static ReplicaStatus createAbsent(@Nullable Successors successors) {
+    return new ReplicaStatus(Phase.ABSENT, 0, LogPosition.START, Voters.NONE, successors);
   }
 
-  /**
-   * Returns the voters of the most current log that the node has seen, its own or a successor's.
-   */
-  Voters getNewestVoters() {
-    return successors != null && lastPosition.isBefore(successors.position())
-        ? successors
-        : getVoters();
+  /** The topology can be ahead of the group, so only the group's leader can confirm a removal. */
+  public boolean confirmsRemovalOf(int nodeId) {
+    return phase == Phase.STABLE_LEADER && !voters.listIds().contains(nodeId);
+  }
+
+  public Successors toSuccessors() {
+    return new Successors(lastPosition, voters.listIds());
   }
 
   /** What the replica is doing. */
@@ -44,11 +43,17 @@ public record ReplicaStatus(
     /** Takes part in the group, but has not confirmed with a leader that it is current. */
     STARTED,
     CURRENT,
+    /** The leader, during a membership change. */
+    LEADER,
     /** The leader, with no membership change in progress. */
     STABLE_LEADER
   }
 
   public boolean isRunning() {
-    return phase == Phase.STARTED || phase == Phase.CURRENT || phase == Phase.STABLE_LEADER;
+    return phase == Phase.STARTED || phase == Phase.CURRENT || isLeader();
+  }
+
+  boolean isLeader() {
+    return phase == Phase.LEADER || phase == Phase.STABLE_LEADER;
   }
 }

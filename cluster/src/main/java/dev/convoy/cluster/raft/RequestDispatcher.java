@@ -43,7 +43,7 @@ final class RequestDispatcher implements RpcContext {
               closure);
       case RpcRequests.RequestVoteRequest request ->
           request.getPreVote()
-              ? node.handlePreVoteRequest(request)
+              ? handlePreVote(node, request)
               : node.handleRequestVoteRequest(request);
       case RpcRequests.TimeoutNowRequest request -> node.handleTimeoutNowRequest(request, closure);
       case RpcRequests.InstallSnapshotRequest request ->
@@ -66,6 +66,17 @@ final class RequestDispatcher implements RpcContext {
       default ->
           throw new IllegalArgumentException("unexpected Raft request " + message.getClass());
     };
+  }
+
+  /**
+   * Adopts the sender's term with a grant; the barrier of {@link RecoveryProtocol} relies on it.
+   */
+  private static Message handlePreVote(JRaftNode node, RpcRequests.RequestVoteRequest request) {
+    Message response = node.handlePreVoteRequest(request);
+    if (response instanceof RpcRequests.RequestVoteResponse vote && vote.getGranted()) {
+      node.raiseTerm(request.getTerm() - 1);
+    }
+    return response;
   }
 
   @Override

@@ -4,17 +4,18 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,8 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final GroupOptions options;
   private final ReplicaDisk disk;
   private final S state;
+  private final Set<Integer> excludableIds;
+  private final Runnable restarter;
   private final JRaftNode node;
   private final StateApplier applier;
   private final OrderedExecutor appendExecutor;
@@ -39,16 +42,28 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final SnapshotScheduler snapshotScheduler;
 
   private final AtomicBoolean isConfirming = new AtomicBoolean();
+  private final AtomicBoolean isRestarting = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
 
-  RunningReplica(GroupOptions options, ReplicaDisk disk, S state, Runnable failureListener) {
+  /** At most the era of the last applied entry. */
+  private volatile long appliedEra;
+
+  /** The group may form a quorum without {@code excludableIds}. */
+  RunningReplica(
+      GroupOptions options,
+      ReplicaDisk disk,
+      S state,
+      Set<Integer> excludableIds,
+      Runnable restarter) {
+    this.excludableIds = excludableIds;
+    this.restarter = restarter;
     this.host = options.getHost();
     this.options = options;
     this.disk = disk;
     this.state = state;
     node = new JRaftNode(options);
-    applier = new StateApplier(node, state, host.getExecutor(), failureListener);
+    applier = new StateApplier(node, state, host.getExecutor(), restarter);
     appendExecutor = new OrderedExecutor(host.getExecutor());
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
@@ -94,6 +109,12 @@ public final class RunningReplica<S extends ReplicatedState> {
     return getLeaderTerm() != 0;
   }
 
+  /** Returns whether this replica knows another one as its leader. */
+  public boolean isFollowing() {
+    int leaderId = PeerIds.toNodeId(node.getLeaderId());
+    return leaderId != 0 && leaderId != host.getLocalNodeId();
+  }
+
   /** Returns whether this replica leads, and no membership change is in progress. */
   public boolean isStableLeader() {
     ConfigurationEntry configuration = node.getLastConfiguration();
@@ -105,6 +126,14 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   public List<Integer> listMemberIds() {
     return PeerIds.listMembers(node.getLastConfiguration());
+  }
+
+  /** Returns the other members to which this node has a working connection. */
+  public List<Integer> listReachablePeerIds() {
+    return listMemberIds().stream()
+        .filter(
+            nodeId -> nodeId != host.getLocalNodeId() && host.getTransport().isReachable(nodeId))
+        .toList();
   }
 
   public LogPosition getLastPosition() {
@@ -136,17 +165,34 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (term == 0) {
       throw createUnavailable("does not lead");
     }
-    ConfigurationEntry configuration = node.getLastConfiguration();
-    return new LeaderClaim(
-        term,
-        Stream.of(configuration.getConf(), configuration.getOldConf())
-            .filter(voters -> !voters.isEmpty())
-            .map(PeerIds::listNodeIds)
-            .toList());
+    return new LeaderClaim(term, PeerIds.toVoters(node.getLastConfiguration()));
   }
 
   /** Completes once {@code position}, which a leader has acknowledged, is applied here. */
   public CompletableFuture<Void> awaitApplied(LogPosition position) {
+    if (position.getEra() == Eras.getEra(getTerm()) && position.getEra() == appliedEra) {
+      return awaitIndex(position);
+    }
+    // Logs of different eras can have different entries at one index.
+    return awaitIndex(position)
+        .thenCompose(
+            _ ->
+                hasAppliedEntry(position) ? CompletableFuture.allOf() : fail("has another era of"));
+  }
+
+  /** The index of {@code position} must have been applied. */
+  private boolean hasAppliedEntry(LogPosition position) {
+    long term = node.getTerm(position.index());
+    return term == 0 ? position.getEra() <= refreshAppliedEra() : term == position.term();
+  }
+
+  private long refreshAppliedEra() {
+    long era = Math.max(appliedEra, Eras.getEra(node.getTerm(node.getAppliedIndex())));
+    appliedEra = era;
+    return era;
+  }
+
+  private CompletableFuture<Void> awaitIndex(LogPosition position) {
     if (applier.hasApplied(position)) {
       return CompletableFuture.allOf();
     }
@@ -220,6 +266,10 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (!node.getNodeState().isActive()) {
       return fail("is stopping its replica of");
     }
+    if (mayHaveDiverged(call)) {
+      restart("its group has entered a later era");
+      return fail("is restarting its replica of");
+    }
     if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE
         && !host.getTransport().isReachable(PeerIds.toNodeId(node.getLeaderId()))) {
       // JRaft refuses pre-votes while it still trusts its leader.
@@ -230,8 +280,37 @@ public final class RunningReplica<S extends ReplicatedState> {
     return reply;
   }
 
+  private boolean mayHaveDiverged(RaftProtocol.Call call) {
+    if (Eras.getEra(call.term()) <= appliedEra || call.term() < getTerm()) {
+      return false;
+    }
+    LogPosition leaderPosition =
+        call.parseRequest() instanceof RpcRequests.AppendEntriesRequest append
+            ? new LogPosition(append.getPrevLogTerm(), append.getPrevLogIndex())
+            : LogPosition.START;
+    return Eras.mayHaveDiverged(
+        call.term(), leaderPosition, node.getLastPosition(), refreshAppliedEra());
+  }
+
+  private void restart(String reason) {
+    if (isRestarting.compareAndSet(false, true)) {
+      LOG.info("Restarting the replica of {}: {}", node.getGroupId(), reason);
+      restarter.run();
+    }
+  }
+
+  /** Passes the recovery gate again, unless the replica has entered {@code era}. */
+  public void requireEra(long era) {
+    if (Eras.getEra(getTerm()) < era) {
+      restart("an operator has accepted a loss of data");
+    }
+  }
+
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
   void tick(long maxLogBytes) {
+    if (appliedEra < Eras.getEra(getTerm())) {
+      var _ = refreshAppliedEra();
+    }
     int leaderId = PeerIds.toNodeId(node.getLeaderId());
     if (leaderId == 0) {
       excludeRetiredMajority();
@@ -261,16 +340,20 @@ public final class RunningReplica<S extends ReplicatedState> {
    * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
    */
   private void excludeRetiredMajority() {
-    List<Integer> memberIds = PeerIds.listNodeIds(node.getCurrentConf());
-    List<Integer> survivorIds =
-        memberIds.stream().filter(id -> !host.getMembership().isRetired(id)).toList();
-    if (survivorIds.contains(host.getLocalNodeId()) && survivorIds.size() <= memberIds.size() / 2) {
+    Voters voters = node.getVoters();
+    Set<Integer> retiredIds = host.getMembership().getRetiredIds();
+    if (voters.hasQuorum(id -> !retiredIds.contains(id))) {
+      return;
+    }
+    if (!excludableIds.containsAll(retiredIds)) {
+      restart("its group has no quorum without the abandoned nodes");
+      return;
+    }
+    List<Integer> survivorIds = voters.listIdsExcept(retiredIds);
+    if (!survivorIds.isEmpty()) {
       LOG.warn(
-          "Reducing {} from the nodes {} to {}; writes that only abandoned nodes held are lost",
-          node.getGroupId(),
-          memberIds,
-          survivorIds);
-      node.resetPeers(PeerIds.toConfiguration(survivorIds));
+          "Reducing {} from the nodes {} to {}", node.getGroupId(), voters.listIds(), survivorIds);
+      node.forceVoters(survivorIds);
     }
   }
 

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
@@ -83,7 +84,9 @@ final class TransportRpcClient implements RpcClient {
         new Call(
             options.getGroupId(),
             kind,
-            append.getTerm(),
+            message instanceof RpcRequests.InstallSnapshotRequest install
+                ? install.getTerm()
+                : append.getTerm(),
             append.getEntriesCount() > 0,
             message.toByteArray());
     boolean isBulk = link.startCall(call, sendNanos);

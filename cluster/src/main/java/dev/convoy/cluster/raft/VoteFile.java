@@ -28,7 +28,7 @@ final class VoteFile implements RaftMetaStorage {
   }
 
   /** Raises the term to {@code termFloor}, and uses up that term's vote on {@code localNodeId}. */
-  void forbidVotesThrough(long termFloor, int localNodeId) throws IOException {
+  synchronized void forbidVotesThrough(long termFloor, int localNodeId) throws IOException {
     if (termFloor > term || (termFloor > 0 && termFloor == term && votedNodeId == 0)) {
       save(termFloor, localNodeId);
     }

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
@@ -16,9 +17,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -137,16 +140,21 @@ final class RecoveryTest {
   }
 
   @Test
-  void refusesWritesAfterOnlyTheMetadataWasLost() throws IOException {
+  void refusesStatementsAfterOnlyTheMetadataWasLost() throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       LongStream.range(0, 10).forEach(id -> accounts.commitInsert(1, id, id + 1));
       cluster.stop(1);
       FileUtils.deleteDirectory(cluster.getDirectory(1).resolve("replicas/metadata").toFile());
       cluster.start(1);
+      waitUntilLossIsReported(() -> accounts.read(1));
+      assertThat(cluster.getNode(1).getState()).isEqualTo(NodeState.RECOVERING);
+
+      assertThat(cluster.getNode(1).acceptDataLoss()).containsExactly("metadata");
       cluster.waitUntilUp();
       Accounts recreated = Accounts.create(cluster, "accounts");
-      assertFailsWith(SqlState.DATA_CORRUPTED, () -> recreated.commitInsert(1, 20, 21));
+      assertThat(recreated.commitInsert(1, 20, 21)).isGreaterThan(11);
+      assertThat(recreated.read(1)).containsOnlyKeys(20L);
     }
   }
 
@@ -158,10 +166,118 @@ final class RecoveryTest {
       cluster.stop(1);
       cluster.eraseDisk(1);
       cluster.start(1);
-      cluster.waitUntilUp();
+      waitUntilLossIsReported(() -> accounts.read(2));
       assertFailsWith(SqlState.DATA_CORRUPTED, () -> accounts.commitInsert(2, 10, 20));
-      assertThatThrownBy(() -> accounts.read(2)).isInstanceOf(SqlException.class);
+      waitUntil(
+          "the other nodes report the loss",
+          () -> cluster.getNode(2).getState() == NodeState.RECOVERING);
+
+      assertThat(cluster.getNode(2).acceptDataLoss()).containsExactly("shard-0");
+      cluster.waitUntilUp();
+      waitUntil("the shard is readable", () -> findFailure(() -> accounts.read(2)).isEmpty());
+      accounts.commitInsert(2, 10, 20);
+      assertThat(accounts.read(2)).hasSize(10);
+      assertFailsWith(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, () -> cluster.getNode(2).acceptDataLoss());
     }
+  }
+
+  /** The restored metadata cannot know that it is old until the data node returns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsServiceWhenAWitnessContradictsTheMetadata(boolean isShardOnlyWitness)
+      throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), RecoveryTest::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(1);
+      cluster.backUpDisk(1);
+      cluster.start(1);
+      cluster.waitUntilUp();
+      long lostVersion =
+          LongStream.range(0, 10)
+              .map(id -> accounts.commitInsert(2, id, id + 1))
+              .max()
+              .orElseThrow();
+      cluster.stop(1, 2);
+      cluster.restoreDisk(1);
+      if (isShardOnlyWitness) {
+        Files.delete(cluster.getDirectory(2).resolve("evidence"));
+      }
+      cluster.start(1);
+      cluster.waitUntilUp();
+      cluster.start(2);
+      waitUntilLossIsReported(() -> cluster.getNode(1).acquireSnapshot().close());
+      waitUntil(
+          "node 1 reports the loss", () -> cluster.getNode(1).getState() == NodeState.RECOVERING);
+
+      assertThat(cluster.getNode(2).acceptDataLoss()).containsExactly("metadata");
+      cluster.waitUntilUp();
+      assertThat(accounts.commitInsert(1, 10, 11)).isGreaterThan(lostVersion);
+      assertThat(accounts.read(2)).containsKeys(0L, 10L);
+    }
+  }
+
+  /** Node 2 has applied a prepare that the others drop when they continue without it. */
+  @Test
+  void abortsTheTransactionWhosePrepareAFenceDrops() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), RecoveryTest::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+
+      cluster.cutLink(2, 4);
+      cluster.stop(4);
+      // The commit log has no record of the prepares, and so cannot tell that they are lost.
+      try (Transaction committing = accounts.begin(1);
+          Transaction continuing = accounts.begin(1)) {
+        accounts.insert(committing, 10, 20, _ -> 1);
+        committing.flush();
+        accounts.insert(continuing, 20, 30, _ -> 1);
+        continuing.flush();
+        cluster.isolate(2);
+        cluster.stop(3);
+        FileUtils.deleteDirectory(cluster.getDirectory(3).resolve("replicas").toFile());
+        cluster.start(3, 4);
+        waitUntil("node 3 is up", () -> cluster.getNode(3).getState() == NodeState.UP);
+
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, committing::commit);
+        accounts.insert(continuing, 30, 40, _ -> 1);
+        assertFailsWith(SqlState.SERIALIZATION_FAILURE, continuing::commit);
+      }
+      accounts.commitInsert(1, 0, 15);
+      cluster.reconnectAll();
+      waitUntil("node 2 has the new log", () -> findFailure(() -> accounts.read(1)).isEmpty());
+      assertThat(accounts.read(1)).hasSize(15).doesNotContainValue(1L);
+    }
+  }
+
+  @Test
+  void handsOverLeadershipBeforeAShutdown() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3, 3)) {
+      int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();
+      cluster.getNode(leaderId).handOverLeadership();
+      assertThat(cluster.getNode(leaderId).getMetrics()).containsEntry("convoy_led_groups", 0L);
+      assertThat(cluster.getNode(leaderId).getStatus().metadataLeaderId()).isNotEqualTo(leaderId);
+    }
+  }
+
+  private static List<NodeRole> listSeparateRoles(int nodeId) {
+    return List.of(nodeId == 1 ? NodeRole.METADATA : NodeRole.DATA);
+  }
+
+  private static Optional<SqlState> findFailure(Runnable action) {
+    try {
+      action.run();
+      return Optional.empty();
+    } catch (SqlException e) {
+      return Optional.of(e.getState());
+    }
+  }
+
+  private static void waitUntilLossIsReported(Runnable read) {
+    waitUntil(
+        "a read fails with XX001",
+        () -> findFailure(read).equals(Optional.of(SqlState.DATA_CORRUPTED)));
   }
 
   @ParameterizedTest

@@ -7,9 +7,12 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.ViewUpdate;
+import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LeaderClient;
@@ -32,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +65,8 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, NodeDescriptor> descriptors = new TreeMap<>();
   private final List<NodeDescriptor> initialNodes;
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+
+  private final Set<Integer> isolatedIds = new HashSet<>();
 
   private record Member(Transport transport, ClusterNode node) {}
 
@@ -113,7 +119,7 @@ final class TestCluster implements AutoCloseable {
           new ClusterConfig(
               node,
               getDirectory(nodeId),
-              initialNodes,
+              initialNodes.stream().map(this::hideIfIsolated).toList(),
               shardCount,
               replicaCount,
               ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
@@ -125,6 +131,13 @@ final class TestCluster implements AutoCloseable {
               transport,
               ClusterNode.start(config, transport, new NodeResources(2, 64 << 20, directory, 0))));
     }
+  }
+
+  /** No node listens on the first port of the range. */
+  private NodeDescriptor hideIfIsolated(NodeDescriptor node) {
+    return isolatedIds.contains(node.nodeId())
+        ? new NodeDescriptor(node.nodeId(), node.host(), ports.getPort(0), node.roles())
+        : node;
   }
 
   /** Closes the sockets first, so that the nodes vanish as in a crash. */
@@ -139,9 +152,16 @@ final class TestCluster implements AutoCloseable {
    * is complete.
    */
   void moveGroup(int groupId, List<Integer> targetIds) {
+    Transport transport = members.get(1).transport();
     MetadataClient metadata =
         new MetadataClient(
-            new LeaderClient(members.get(1).transport(), _ -> List.copyOf(members.keySet())));
+            new LeaderClient(transport, _ -> List.copyOf(members.keySet())),
+            1,
+            new Witness(
+                1,
+                Witness.Evidence.NONE,
+                new TopologyCache(
+                    transport, InitialPlacement.createSeedTopology(initialNodes), List.of())));
     waitUntil(
         "group " + groupId + " is on the nodes " + targetIds,
         () -> {
@@ -161,8 +181,9 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
-  /** Cuts all connections between {@code nodeId} and the other running nodes. */
+  /** Cuts all connections between {@code nodeId} and the others, also those that restart. */
   void isolate(int nodeId) {
+    isolatedIds.add(nodeId);
     members.keySet().forEach(otherId -> cutLink(nodeId, otherId));
   }
 
@@ -172,6 +193,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void reconnectAll() {
+    isolatedIds.clear();
     members
         .values()
         .forEach(

@@ -79,7 +79,7 @@ final class PlacementTest {
         .allMatch(count -> count <= Math.ceilDiv(3 * shardCount, nodeCount));
     assertThat(countByNode(topology, 1))
         .allMatch(count -> count <= Math.ceilDiv(shardCount, nodeCount) + 1);
-    assertThat(topology.metadataGroup().nodeIds()).hasSize(nodes.size() < 10 ? 3 : 5);
+    assertThat(topology.metadataGroup().nodeIds()).hasSize(5);
     assertThat(converge(topology, Set.of())).isEqualTo(topology);
   }
 
@@ -87,12 +87,26 @@ final class PlacementTest {
   void spreadsShardsOverAddedNodeAndOffLostNode() {
     Topology topology =
         InitialPlacement.createTopology(describeNodes(1, 5, NodeRole.values()), 20, 3);
-    topology = converge(topology.withNode(describeNodes(6, 6, NodeRole.DATA).getFirst()), Set.of());
+    topology =
+        converge(topology.withNode(describeNodes(6, 6, NodeRole.values()).getFirst()), Set.of());
     assertThat(countByNode(topology, 3)).hasSize(6).containsOnly(10L);
     topology = converge(topology, Set.of(1));
     assertThat(topology.listHostedGroupIds(1)).isEmpty();
     assertThat(countByNode(topology, 3)).containsOnly(12L);
-    assertThat(topology.metadataGroup().nodeIds()).containsExactly(4, 2, 3);
+    assertThat(topology.metadataGroup().nodeIds()).containsExactly(6, 2, 3, 4, 5);
+  }
+
+  @Test
+  void shrinksALargeMetadataGroupForARemovalAndGrowsItBack() {
+    Topology topology =
+        InitialPlacement.createTopology(describeNodes(1, 5, NodeRole.values()), 4, 3);
+    RepairPlanner.requireReplacements(topology, 1);
+    topology = converge(topology.withLeavingNode(1, false), Set.of());
+    assertThat(topology.retiredNodeIds()).containsExactly(1);
+    assertThat(topology.metadataGroup().nodeIds()).containsExactly(2, 3, 4, 5);
+    topology =
+        converge(topology.withNode(describeNodes(6, 6, NodeRole.values()).getFirst()), Set.of());
+    assertThat(topology.metadataGroup().nodeIds()).containsExactly(2, 3, 4, 5, 6);
   }
 
   @Test

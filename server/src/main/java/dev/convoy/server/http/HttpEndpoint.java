@@ -36,8 +36,8 @@ import java.util.regex.Pattern;
  * The HTTP server. With credentials it uses TLS, and all but /health needs the password of a role.
  */
 public final class HttpEndpoint implements AutoCloseable {
-  /** Followed by a node id. */
-  public static final String ABANDON_PATH = "/admin/abandon-node/";
+  /** Followed by the name and the argument of a command of {@link AdminCommands}. */
+  public static final String ADMIN_PATH = "/admin/";
 
   /** Required by commands. A page of another origin cannot make a browser send it. */
   public static final String COMMAND_HEADER = "Convoy-Command";
@@ -174,13 +174,14 @@ public final class HttpEndpoint implements AutoCloseable {
                   new Response(
                       HTTP_NOT_FOUND, "this statement is not among the recent ones of this node"));
     }
-    if (path.matches(ABANDON_PATH + "\\d{1,5}") && exchange.getRequestMethod().equals("POST")) {
+    if (path.startsWith(ADMIN_PATH) && exchange.getRequestMethod().equals("POST")) {
       if (!viewer.isSuperuser() || !exchange.getRequestHeaders().containsKey(COMMAND_HEADER)) {
         return new Response(
             HTTP_FORBIDDEN, "this command requires a superuser and the header " + COMMAND_HEADER);
       }
-      node.cluster().abandonNode(Integer.parseInt(path.substring(ABANDON_PATH.length())));
-      return new Response(HTTP_OK, "abandoned");
+      return AdminCommands.runCommand(node.cluster(), path.substring(ADMIN_PATH.length()))
+          .map(result -> new Response(HTTP_OK, result))
+          .orElse(new Response(HTTP_NOT_FOUND, "no such command"));
     }
     return new Response(HTTP_NOT_FOUND, "not found");
   }

@@ -1,0 +1,13 @@
+package dev.convoy.cluster.membership;
+
+import dev.convoy.cluster.raft.LogPosition;
+
+/**
+ * A committed entry of the metadata log.
+ *
+ * @param termId the random id of the entry's term. Two histories can share a position, but not
+ *     this.
+ */
+public record HistoryMark(long clusterId, long termId, LogPosition position) {
+  public static final HistoryMark NONE = new HistoryMark(0, 0, LogPosition.START);
+}

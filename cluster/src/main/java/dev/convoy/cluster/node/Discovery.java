@@ -1,0 +1,82 @@
+package dev.convoy.cluster.node;
+
+import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.metadata.Heartbeat;
+import dev.convoy.cluster.metadata.MetadataService;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Spreads evidence while heartbeats do not. A node without a leader greets the metadata members
+ * that it knows, over the connections that its heartbeats need anyway. The leader greets silent
+ * nodes, whose empty disks may know only founders that have left.
+ */
+final class Discovery {
+  /** The period of {@link #tick}. */
+  static final Duration INTERVAL = Duration.ofMillis(250);
+
+  /** A greeting to any other node may cost a TLS handshake, so it is sent in few rounds. */
+  private static final int ROUNDS_PER_RANDOM_PEER = 4;
+
+  private final Transport transport;
+  private final TopologyCache topology;
+  private final PeerDirectory peers;
+  private final HeartbeatSender heartbeats;
+  private final MetadataService metadataService;
+  private final Set<Integer> pendingIds = ConcurrentHashMap.newKeySet();
+  private long roundNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(1);
+  private long roundCount;
+
+  Discovery(
+      Transport transport,
+      TopologyCache topology,
+      PeerDirectory peers,
+      HeartbeatSender heartbeats,
+      MetadataService metadataService) {
+    this.transport = transport;
+    this.topology = topology;
+    this.peers = peers;
+    this.heartbeats = heartbeats;
+    this.metadataService = metadataService;
+  }
+
+  /** Call from one thread. Does not block. */
+  void tick() {
+    Topology current = topology.getTopology();
+    if (System.nanoTime() - roundNanos < Heartbeat.getInterval(current).toNanos()) {
+      return;
+    }
+    roundNanos = System.nanoTime();
+    List<Integer> memberIds = current.metadataGroup().listHostIds();
+    if (memberIds.contains(transport.getLocalNodeId())) {
+      // Followers exchange no messages, and a clean shutdown must know which of them are alive.
+      memberIds.forEach(transport::probe);
+    }
+    greetRandomNode(metadataService.listSilentNodeIds());
+    if (heartbeats.isOverdue()) {
+      memberIds.forEach(this::greetNode);
+      if (++roundCount % ROUNDS_PER_RANDOM_PEER == 0) {
+        greetRandomNode(peers.listNodeIds());
+      }
+    }
+  }
+
+  private void greetRandomNode(List<Integer> nodeIds) {
+    List<Integer> reachableIds = nodeIds.stream().filter(transport::isReachable).toList();
+    if (!reachableIds.isEmpty()) {
+      greetNode(reachableIds.get(ThreadLocalRandom.current().nextInt(reachableIds.size())));
+    }
+  }
+
+  private void greetNode(int nodeId) {
+    if (pendingIds.add(nodeId)) {
+      var _ = peers.greetNodes(List.of(nodeId)).whenComplete((_, _) -> pendingIds.remove(nodeId));
+    }
+  }
+}

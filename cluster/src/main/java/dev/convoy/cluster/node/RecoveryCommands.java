@@ -1,0 +1,178 @@
+package dev.convoy.cluster.node;
+
+import com.google.common.collect.Maps;
+import dev.convoy.cluster.membership.Greeting;
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.metadata.MetadataClient;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.RaftHost;
+import dev.convoy.cluster.raft.RecoveryDecision;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operator's commands for a cluster that waits. They work without a metadata leader. */
+final class RecoveryCommands {
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryCommands.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LOGGING_TIMEOUT = Duration.ofSeconds(5);
+  private static final Endpoint<Inspection, Report> INSPECT =
+      new Endpoint<>("node.inspect", TrafficClass.CONTROL, Inspection.class, Report.class);
+  private static final Endpoint<Announcement, Acknowledgement> ANNOUNCE =
+      new Endpoint<>(
+          "node.announce", TrafficClass.CONTROL, Announcement.class, Acknowledgement.class);
+
+  private final Transport transport;
+  private final Witness witness;
+  private final PeerDirectory peers;
+  private final MetadataClient metadata;
+
+  /** Asks a node which of {@code suspectIds} it reaches, and what its replicas wait for. */
+  private record Inspection(List<Integer> suspectIds) {}
+
+  /** {@code waits} is by group id. */
+  private record Report(Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits) {}
+
+  /** The greeting carries the decision, unless it is a confirmation of the disks. */
+  private record Announcement(String decision, Greeting greeting, boolean isDiskConfirmed) {}
+
+  private record Acknowledgement() {}
+
+  RecoveryCommands(
+      Transport transport, Witness witness, PeerDirectory peers, MetadataClient metadata) {
+    this.transport = transport;
+    this.witness = witness;
+    this.peers = peers;
+    this.metadata = metadata;
+  }
+
+  /** Starts to answer the commands of other nodes. Tasks on {@code executor} may block. */
+  void startAnswering(LocalReplicas replicas, NodeDirectory directory, Executor executor) {
+    transport.registerHandler(
+        INSPECT,
+        (_, inspection) ->
+            peers
+                .greetNodes(inspection.suspectIds())
+                .thenApply(reachedIds -> new Report(reachedIds, replicas.describeWaits())));
+    transport.registerHandler(
+        ANNOUNCE,
+        (senderId, announcement) ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  witness.acceptGreeting(senderId, announcement.greeting());
+                  LOG.warn("An operator on node {} has {}", senderId, announcement.decision());
+                  directory.saveEvidence(witness);
+                  if (announcement.isDiskConfirmed()) {
+                    replicas.confirmDisk();
+                  }
+                  return new Acknowledgement();
+                },
+                executor));
+  }
+
+  /** The survivors of each group poll each other afterwards, so nothing that they hold is lost. */
+  void abandonNode(int lostNodeId) {
+    Map<Integer, Report> reports = inspectNodes(List.of(lostNodeId));
+    if (!peers.getRetiredIds().contains(lostNodeId)) {
+      witness.getTopology().requireNode(lostNodeId);
+      reports.forEach(
+          (nodeId, report) -> {
+            if (!report.reachedIds().isEmpty()) {
+              throw new SqlException(
+                  SqlState.INVALID_PARAMETER_VALUE,
+                  "node "
+                      + lostNodeId
+                      + " is running, and node "
+                      + nodeId
+                      + " reaches it; remove it instead of abandoning it");
+            }
+          });
+      witness.abandonNode(lostNodeId);
+    }
+    announce("declared node " + lostNodeId + " lost for good", false);
+    // A leader that is elected later logs it from its own evidence.
+    var _ =
+        metadata
+            .execute(
+                new MetadataCommand.AbandonNode(lostNodeId),
+                MetadataReply.Done.class,
+                LOGGING_TIMEOUT)
+            .handle((_, failure) -> failure == null)
+            .join();
+  }
+
+  void confirmDisks() {
+    if (inspectNodes(List.of()).values().stream()
+        .noneMatch(report -> report.waits().containsKey(Topology.METADATA_GROUP_ID))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "no reachable member of the metadata group is waiting");
+    }
+    announce("confirmed that no running node was restored from a backup", true);
+  }
+
+  /** Returns the names of the groups that had lost data. */
+  List<String> acceptDataLoss() {
+    Set<Integer> groupIds = new TreeSet<>();
+    for (Report report : inspectNodes(List.of()).values()) {
+      groupIds.addAll(
+          Maps.filterValues(
+                  report.waits(), wait -> wait.severity() == RecoveryDecision.Severity.LOST)
+              .keySet());
+    }
+    if (groupIds.isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "no group has lost data for certain; start or abandon the nodes that the replicas wait for");
+    }
+    if (groupIds.contains(Topology.METADATA_GROUP_ID)) {
+      witness.acceptMetadataLoss();
+    } else {
+      Futures.await(metadata.execute(new MetadataCommand.AcceptShardLoss(List.copyOf(groupIds))));
+    }
+    List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
+    announce("accepted the loss of data in " + groupNames, false);
+    return groupNames;
+  }
+
+  /** Merges the evidence of every node that can be found, and returns their reports by node id. */
+  private Map<Integer, Report> inspectNodes(List<Integer> suspectIds) {
+    Futures.await(
+        Futures.delay(PeerDirectory.LISTENING_PERIOD.minus(peers.getUptime()).toMillis()));
+    Set<Integer> knownIds = new TreeSet<>();
+    Set<Integer> answeringIds = Set.of();
+    while (knownIds.addAll(peers.listNodeIds())) {
+      answeringIds = Futures.await(peers.greetNodes(knownIds));
+    }
+    return Futures.await(
+        Futures.collectSuccesses(
+            answeringIds,
+            nodeId -> transport.call(nodeId, INSPECT, new Inspection(suspectIds), TIMEOUT)));
+  }
+
+  private void announce(String decision, boolean isDiskConfirmed) {
+    Futures.await(
+        Futures.collectSuccesses(
+            peers.listNodeIds(),
+            nodeId ->
+                transport.call(
+                    nodeId,
+                    ANNOUNCE,
+                    new Announcement(decision, witness.createGreeting(nodeId), isDiskConfirmed),
+                    TIMEOUT)));
+  }
+}

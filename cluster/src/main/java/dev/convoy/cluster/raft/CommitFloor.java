@@ -1,0 +1,11 @@
+package dev.convoy.cluster.raft;
+
+/**
+ * What the witnesses of a group know about it: the commit log for a shard, and the nodes for the
+ * metadata group.
+ *
+ * @param position the group has committed this position
+ * @param era the group has entered this era, or must enter it
+ * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
+ */
+public record CommitFloor(LogPosition position, long era, long acceptedEra) {}

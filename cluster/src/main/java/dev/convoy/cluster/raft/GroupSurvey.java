@@ -1,0 +1,180 @@
+package dev.convoy.cluster.raft;
+
+import com.google.common.collect.Maps;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** One round of polls of a group, and what follows from the replies. */
+final class GroupSurvey {
+  private final int localNodeId;
+
+  /** By node id, the local replica included. */
+  private final Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+
+  private final Set<Integer> retiredIds;
+
+  /**
+   * The configuration of the most current log that any node has, or saw before it deleted its own.
+   */
+  private final Voters voters;
+
+  /** Those and the topology's members, before and after a move that no reply may know of. */
+  private final Voters possibleVoters;
+
+  /** Polls the nodes of {@code poll}, and then every node that a reply or the topology names. */
+  GroupSurvey(Membership membership, Poll poll, ReplicaStatus local) {
+    localNodeId = membership.getLocalNodeId();
+    statuses.put(localNodeId, local);
+    int groupId = poll.groupId();
+    Set<Integer> namedIds = new TreeSet<>(poll.knownIds());
+    Set<Integer> polledIds = new HashSet<>(Set.of(localNodeId));
+    Voters placed;
+    while (true) {
+      placed =
+          new Voters(List.of(membership.listMemberIds(groupId), membership.listTargetIds(groupId)));
+      namedIds.addAll(placed.listIds());
+      for (ReplicaStatus status : statuses.values()) {
+        status.voters().sets().forEach(namedIds::addAll);
+        if (status.successors() != null) {
+          namedIds.addAll(status.successors().memberIds());
+        }
+      }
+      namedIds.removeAll(membership.getRetiredIds());
+      List<Integer> nodeIds = namedIds.stream().filter(polledIds::add).toList();
+      if (nodeIds.isEmpty()) {
+        break;
+      }
+      statuses.putAll(
+          membership.pollReplicas(
+              new Poll(groupId, poll.barrierTerm(), List.copyOf(namedIds)), nodeIds));
+    }
+    retiredIds = membership.getRetiredIds();
+    statuses.keySet().removeAll(retiredIds);
+    voters = findNewestVoters().orElse(new Voters(List.of(placed.sets().getFirst())));
+    possibleVoters =
+        new Voters(Stream.concat(voters.sets().stream(), placed.sets().stream()).toList());
+  }
+
+  private Optional<Voters> findNewestVoters() {
+    NavigableMap<LogPosition, Voters> votersByPosition = new TreeMap<>();
+    for (ReplicaStatus status : statuses.values()) {
+      if (status.successors() instanceof ReplicaStatus.Successors(var position, var memberIds)) {
+        votersByPosition.put(position, new Voters(List.of(memberIds)));
+      }
+      if (!status.voters().equals(Voters.NONE)) {
+        votersByPosition.put(status.lastPosition(), status.voters());
+      }
+    }
+    return Optional.ofNullable(votersByPosition.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  /** Returns the replies of the other nodes. */
+  Map<Integer, ReplicaStatus> getReplies() {
+    return Maps.filterKeys(statuses, nodeId -> nodeId != localNodeId);
+  }
+
+  Set<Integer> getRetiredIds() {
+    return retiredIds;
+  }
+
+  /** Returns the end of the most current log. */
+  LogPosition getLastPosition() {
+    return statuses.values().stream()
+        .map(ReplicaStatus::lastPosition)
+        .reduce(LogPosition.START, LogPosition::max);
+  }
+
+  long getHighestTerm() {
+    return statuses.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+  }
+
+  /** Returns the possible voters that have not answered and may return. */
+  List<Integer> listMissingIds() {
+    return possibleVoters.listIds().stream()
+        .filter(nodeId -> !statuses.containsKey(nodeId) && !retiredIds.contains(nodeId))
+        .toList();
+  }
+
+  boolean hasLeader() {
+    return statuses.values().stream().anyMatch(ReplicaStatus::isLeader);
+  }
+
+  boolean hasRetiredVoter() {
+    return voters.listIds().stream().anyMatch(retiredIds::contains);
+  }
+
+  /**
+   * Returns whether the local replica and the replies that have reached {@code term} are a quorum.
+   */
+  boolean hasQuorumAt(long term) {
+    return voters.hasQuorum(
+        nodeId -> nodeId == localNodeId || matches(nodeId, status -> status.term() >= term));
+  }
+
+  /**
+   * Returns whether a running quorum does not count this node, whose promises then do not matter.
+   */
+  boolean isJoining() {
+    return !voters.listIds().contains(localNodeId)
+        && voters.hasQuorum(nodeId -> matches(nodeId, ReplicaStatus::isRunning));
+  }
+
+  /** Returns whether all of {@code nodeIds} have answered, and are a quorum with this node. */
+  boolean isAnsweringQuorum(List<Integer> nodeIds) {
+    return statuses.keySet().containsAll(nodeIds)
+        && voters.hasQuorum(nodeId -> nodeId == localNodeId || nodeIds.contains(nodeId));
+  }
+
+  /**
+   * Returns whether a majority has lost its logs, so that an entry may have been committed on those
+   * alone. If all of them are retired, an operator has declared that loss.
+   */
+  boolean hasLostMajority() {
+    return voters.sets().stream()
+        .anyMatch(
+            nodeIds ->
+                nodeIds.stream().anyMatch(this::isEmpty)
+                    && Voters.isMajority(nodeIds, id -> isEmpty(id) || retiredIds.contains(id)));
+  }
+
+  /**
+   * Returns whether every majority contains a replica that has answered, has reached {@code term}
+   * and has forgotten nothing. A running replica has forgotten nothing; of the others, {@code
+   * oldDiskCount} may have.
+   */
+  boolean coversEveryMajority(int oldDiskCount, long term) {
+    for (List<Integer> nodeIds : possibleVoters.sets()) {
+      List<Integer> answeringIds =
+          nodeIds.stream()
+              .filter(
+                  id ->
+                      !isEmpty(id)
+                          && (id == localNodeId || matches(id, status -> status.term() >= term)))
+              .toList();
+      long runningCount =
+          answeringIds.stream().filter(id -> matches(id, ReplicaStatus::isRunning)).count();
+      long intactCount = Math.max(runningCount, answeringIds.size() - oldDiskCount);
+      if (nodeIds.size() - intactCount > nodeIds.size() / 2) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean isEmpty(int nodeId) {
+    return matches(nodeId, status -> status.lastPosition().equals(LogPosition.START));
+  }
+
+  private boolean matches(int nodeId, Predicate<ReplicaStatus> condition) {
+    ReplicaStatus status = statuses.get(nodeId);
+    return status != null && condition.test(status);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.convoy.cluster.raft;
+
+import java.util.Map;
+import java.util.Set;
+
+/** The result of one attempt of the {@link RecoveryProtocol}. */
+public sealed interface RecoveryDecision {
+  /**
+   * The replica may start once it has the most current log of {@code replies}.
+   *
+   * @param termFloor the replica must not vote in this term or an earlier one
+   * @param retiredIds the nodes without which the group may form a quorum
+   * @param isLogSuspect whether the local log may belong to another history with the same
+   *     positions, and must be discarded before the copy
+   */
+  record Start(
+      Map<Integer, ReplicaStatus> replies,
+      long termFloor,
+      Set<Integer> retiredIds,
+      boolean isLogSuspect)
+      implements RecoveryDecision {}
+
+  /** The replica must not start yet. */
+  record Wait(Severity severity, String reason) implements RecoveryDecision {}
+
+  /** What a wait says about the group. */
+  enum Severity {
+    /** Nothing shows that an entry is missing. */
+    UNPROVEN,
+    /** Committed entries are on no reachable node; a missing node may have them. */
+    INCOMPLETE,
+    /** Every member has answered, and committed entries are or may be lost. */
+    LOST
+  }
+}

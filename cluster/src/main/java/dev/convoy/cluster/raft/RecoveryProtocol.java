@@ -1,0 +1,239 @@
+package dev.convoy.cluster.raft;
+
+import dev.convoy.cluster.raft.RecoveryDecision.Severity;
+import dev.convoy.cluster.raft.RecoveryDecision.Start;
+import dev.convoy.cluster.raft.RecoveryDecision.Wait;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a replica may start, for one start of that replica. Its disk may be empty or a
+ * backup, and may have lost entries that it acknowledged and votes that it cast. This class has no
+ * thread, clock, file or socket of its own, so a simulation can run it.
+ *
+ * <p>A replica starts only if some reachable log has the group's {@link CommitFloor}, and one of
+ * the following makes forgotten promises harmless:
+ *
+ * <ol>
+ *   <li>Every possible voter has answered. Each promise is known to the node that asked for it.
+ *   <li>A running quorum does not count the replica as a voter.
+ *   <li>Nothing is forgotten: peers confirm a {@link CleanShutdown}, or an operator the disk.
+ *   <li>For a shard, a <em>fence</em>: a quorum enters a new era, and the commit log then refuses
+ *       positions of earlier ones. A forgotten entry beyond the floor never becomes a commit.
+ *   <li>For the metadata group, a <em>barrier</em>: every majority contains an intact replica that
+ *       has moved to a later term. No forgotten promise can complete a quorum afterwards.
+ * </ol>
+ */
+public final class RecoveryProtocol {
+  /** How long to wait for a missing member before a fence or barrier, which cost an election. */
+  public static final Duration GRACE_PERIOD = Duration.ofSeconds(3);
+
+  private final int groupId;
+  private final Membership membership;
+  private final @Nullable CleanShutdown shutdown;
+  private final Set<Integer> namedIds = new ConcurrentSkipListSet<>();
+  private volatile boolean isDiskConfirmed;
+  private long barrierTerm;
+
+  /** The nodes that were retired when this replica fenced its shard; null before that. */
+  private @Nullable Set<Integer> fencedRetiredIds;
+
+  public RecoveryProtocol(int groupId, Membership membership, @Nullable CleanShutdown shutdown) {
+    this.groupId = groupId;
+    this.membership = membership;
+    this.shutdown = shutdown;
+  }
+
+  /** Makes later attempts poll {@code nodeIds}, which an inbound request has named. Thread-safe. */
+  public void addNamedIds(Collection<Integer> nodeIds) {
+    namedIds.addAll(nodeIds);
+  }
+
+  /** Records an operator's statement that the disk was not restored from a backup. Thread-safe. */
+  public void confirmDisk() {
+    isDiskConfirmed = true;
+  }
+
+  /**
+   * Makes one attempt.
+   *
+   * @param elapsed the time since the first attempt
+   */
+  public RecoveryDecision decide(ReplicaStatus local, Duration elapsed) {
+    // The floor comes first: under load, a later one would be ahead of every reply.
+    CommitFloor floor = membership.readFloor(groupId);
+    GroupSurvey survey = surveyGroup(local);
+    if (lacksEntries(survey, floor)
+        && survey.listMissingIds().isEmpty()
+        && namedIds.addAll(membership.listNodeIds())) {
+      // The receiver of a move that no member remembers may have the entries.
+      survey = surveyGroup(local);
+    }
+    if (survey.getRetiredIds().contains(membership.getLocalNodeId())) {
+      return new Wait(Severity.UNPROVEN, "this node was removed from the cluster");
+    }
+    if (isMetadataGroup()) {
+      Optional<String> witnesses = membership.findAwaitedWitnesses(survey.hasLeader());
+      if (witnesses.isPresent()) {
+        return new Wait(Severity.UNPROVEN, "waiting for " + witnesses.get());
+      }
+      // A leader checks the evidence of the other nodes itself.
+      CommitFloor latest = membership.readFloor(groupId);
+      if (latest.era() != floor.era() || (!survey.hasLeader() && !latest.equals(floor))) {
+        return new Wait(Severity.UNPROVEN, "waiting for replies that cover new evidence");
+      }
+    }
+    if (lacksEntries(survey, floor)) {
+      return decideAfterLoss(local, survey, floor, elapsed);
+    }
+    if (isProven(local, survey, floor)) {
+      return createStart(local, survey, floor);
+    }
+    List<Integer> missingIds = survey.listMissingIds();
+    boolean mayExclude =
+        missingIds.isEmpty() || (elapsed.compareTo(GRACE_PERIOD) >= 0 && survey.hasQuorumAt(0));
+    if (mayExclude && (isMetadataGroup() ? raiseBarrier(survey) : fenceShard(local))) {
+      return decide(local, elapsed);
+    }
+    return new Wait(
+        Severity.UNPROVEN, "waiting for the nodes " + missingIds + describeRemedies(survey));
+  }
+
+  private boolean isMetadataGroup() {
+    return groupId < 0;
+  }
+
+  private GroupSurvey surveyGroup(ReplicaStatus local) {
+    return new GroupSurvey(
+        membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+  }
+
+  /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
+  private boolean lacksEntries(GroupSurvey survey, CommitFloor floor) {
+    return survey.getLastPosition().isBefore(floor.position())
+        || (isMetadataGroup() && hasLostMajority(survey, floor));
+  }
+
+  /** The logs of a new group are empty without a loss. */
+  private static boolean hasLostMajority(GroupSurvey survey, CommitFloor floor) {
+    // A leader proposes its second entry only after it has committed the first.
+    boolean hasCommitted = floor.position().index() > 0 || survey.getLastPosition().index() > 1;
+    return hasCommitted && survey.hasLostMajority();
+  }
+
+  private boolean isProven(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
+    boolean isComplete = survey.listMissingIds().isEmpty();
+    if (survey.isJoining() || hasForgottenNothing(local, survey)) {
+      return true;
+    }
+    if (isMetadataGroup()) {
+      // Abandoning a member has started a new era.
+      return isComplete
+          || (barrierTerm > 0
+              && survey.coversEveryMajority(membership.getOldDiskTolerance(), barrierTerm));
+    }
+    return survey.getRetiredIds().equals(fencedRetiredIds)
+        || (isComplete && !survey.hasRetiredVoter() && !hasLostMajority(survey, floor));
+  }
+
+  private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey) {
+    if (isDiskConfirmed && mayConfirmDisk(survey)) {
+      return true;
+    }
+    // A later process could not have started the replica without polling one of the witnesses.
+    return shutdown != null
+        && local.term() >= shutdown.term()
+        && local.lastPosition().equals(shutdown.lastPosition())
+        && survey.isAnsweringQuorum(shutdown.witnessIds())
+        && shutdown.witnessIds().stream()
+            .allMatch(
+                nodeId -> membership.getPreviousIncarnation(nodeId) == shutdown.incarnation());
+  }
+
+  private boolean mayConfirmDisk(GroupSurvey survey) {
+    return isMetadataGroup()
+        && survey.hasQuorumAt(0)
+        && !survey.isEmpty(membership.getLocalNodeId());
+  }
+
+  private RecoveryDecision decideAfterLoss(
+      ReplicaStatus local, GroupSurvey survey, CommitFloor floor, Duration elapsed) {
+    LogPosition lastPosition = survey.getLastPosition();
+    String loss =
+        lastPosition.isBefore(floor.position())
+            ? "entry %d was committed, but the reachable logs end at entry %d"
+                .formatted(floor.position().index(), lastPosition.index())
+            : "a majority of the members have lost their logs";
+    List<Integer> missingIds = survey.listMissingIds();
+    if (!missingIds.isEmpty()) {
+      return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
+    }
+    if (lastPosition.max(floor.position()).getEra() >= floor.acceptedEra()) {
+      return new Wait(
+          Severity.LOST,
+          loss + ". Start a node that has the data, or run 'convoy admin accept-data-loss'");
+    }
+    // The new entries of a shard must come after the lost ones, which the commit log still names.
+    boolean isFenced =
+        survey.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
+    if (isMetadataGroup() || isFenced) {
+      return createStart(local, survey, floor);
+    }
+    return fenceShard(local) ? decide(local, elapsed) : new Wait(Severity.INCOMPLETE, loss);
+  }
+
+  /** Returns whether the next survey has a new barrier. */
+  private boolean raiseBarrier(GroupSurvey survey) {
+    if (barrierTerm > 0 || !survey.coversEveryMajority(membership.getOldDiskTolerance(), 0)) {
+      return false;
+    }
+    // A candidate is at most one term ahead of the majority that granted its pre-vote.
+    barrierTerm = survey.getHighestTerm() + 1;
+    return true;
+  }
+
+  /** The terms rise first, or a shard could stay in an era whose positions are refused. */
+  private boolean fenceShard(ReplicaStatus local) {
+    Set<Integer> retiredIds = membership.getRetiredIds();
+    long era = membership.allocateEra();
+    fencedRetiredIds = null;
+    barrierTerm = Eras.getFirstTerm(era);
+    GroupSurvey survey = surveyGroup(local);
+    if (!survey.hasQuorumAt(barrierTerm) && !survey.listMissingIds().isEmpty()) {
+      return false;
+    }
+    membership.fenceShard(groupId, era);
+    fencedRetiredIds = retiredIds;
+    return true;
+  }
+
+  private Start createStart(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
+    long termFloor =
+        Math.max(Math.max(survey.getHighestTerm(), barrierTerm), Eras.getFirstTerm(floor.era()));
+    boolean isLogSuspect =
+        isMetadataGroup()
+            && local.lastPosition().getEra() < floor.acceptedEra()
+            && local.lastPosition().isBefore(survey.getLastPosition());
+    // The survivors can form a smaller group only if all of them have been heard.
+    boolean mayReduce =
+        survey.listMissingIds().isEmpty()
+            && (isMetadataGroup() || survey.getRetiredIds().equals(fencedRetiredIds));
+    return new Start(
+        survey.getReplies(),
+        termFloor,
+        mayReduce ? survey.getRetiredIds() : Set.of(),
+        isLogSuspect);
+  }
+
+  private String describeRemedies(GroupSurvey survey) {
+    return ", which may hold writes that this disk lacks. Start them"
+        + (mayConfirmDisk(survey)
+            ? "; or, if no running node was restored from a backup, run 'convoy admin confirm-disks'"
+            : "; or, if they are lost for good, run 'convoy admin abandon-node'");
+  }
+}

@@ -1,0 +1,191 @@
+package dev.convoy.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Directed sequences of faults on node processes. Each ends with all acknowledged rows if a running
+ * node holds them, and with an explicit error otherwise.
+ */
+class RecoveryScenarioTest {
+  private static final String THREE_NODES = "all all all";
+  private static final String SEPARATE_ROLES = "metadata metadata metadata data data data";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  /** Replaces node 3 while node 2 is down. Only node 1 and the returned node have the last rows. */
+  private static int moveWhileMemberIsDown(Scenario scenario, String role) throws Exception {
+    scenario.killNodes(2);
+    int receiverId = scenario.addNode(role);
+    scenario.removeNode(1, 3);
+    scenario.killNodes(3);
+    scenario.insertRows(1);
+    return receiverId;
+  }
+
+  @Test
+  void recoversFromOneLostDiskAfterAMove() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
+      int receiverId = moveWhileMemberIsDown(scenario, "all");
+      scenario.eraseNodes(1);
+      scenario.startNodes(1, 2);
+      scenario.assertServes(1, 2, receiverId);
+    }
+  }
+
+  @Test
+  void keepsTheRowsOfTheReceiverWhenBothSourcesAreAbandoned() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
+      FaultyCluster cluster = scenario.getCluster();
+      cluster.getProxy().blockLinks((source, destination) -> source == 2 && destination == 3);
+      assertThat(cluster.runAdminCommand(2, "abandon-node", "3").output())
+          .contains("node 1 reaches it");
+      cluster.getProxy().healLinks();
+
+      int receiverId = moveWhileMemberIsDown(scenario, "all");
+      scenario.killNodes(1);
+      scenario.startNodes(2);
+      scenario.assertRefuses(2, "57P03", "waiting for the nodes [1]");
+      cluster.runAdminCommand(2, "abandon-node", "1").getCheckedOutput();
+      cluster.runAdminCommand(2, "abandon-node", "3").getCheckedOutput();
+      scenario.assertServes(2, receiverId);
+      scenario.killNodes(2, receiverId);
+      scenario.startNodes(2, receiverId);
+      scenario.assertServes(2, receiverId);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({THREE_NODES + ", all, false", SEPARATE_ROLES + ", metadata, true"})
+  void needsTheReceiverAfterTwoErasedDisks(
+      String roles, String receiverRole, boolean isReceiverRunning) throws Exception {
+    try (Scenario scenario = new Scenario(directory, roles, 4)) {
+      int receiverId = moveWhileMemberIsDown(scenario, receiverRole);
+      scenario.eraseNodes(1, 3);
+      if (isReceiverRunning) {
+        scenario.startNodes(1, 2, 3);
+      } else {
+        scenario.killNodes(receiverId);
+        scenario.startNodes(1, 2, 3);
+        scenario.assertRefuses(2, "XX001", "lost their logs");
+        scenario.startNodes(receiverId);
+      }
+      scenario.assertServes(1, 2, receiverId);
+      assertThatThrownBy(() -> scenario.insertRows(3)).hasMessageContaining("node 3 was removed");
+    }
+  }
+
+  /** The source and the leader of a shard lose their disks before the move is in the topology. */
+  @Test
+  void waitsForTheReceiverOfAnInterruptedMove() throws Exception {
+    try (Scenario scenario = new Scenario(directory, "metadata data data data", 1)) {
+      scenario.killNodes(3);
+      int receiverId = scenario.addNode("data");
+      scenario.execute(1, "SELECT convoy_remove_node(4)");
+      Scenario.waitUntil(
+          "the move has begun",
+          () -> hasLogged(2, "Moving shard-0") || hasLogged(4, "Moving shard-0"));
+      scenario.insertRows(1);
+      scenario.killNodes(2, 4, receiverId);
+      scenario.eraseNodes(2, 4);
+      scenario.startNodes(2, 3, 4);
+      scenario.assertRefuses(1, "57P03", "");
+      scenario.startNodes(receiverId);
+      scenario.assertServes(1, 2, 3, receiverId);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"all all all all all, 1, 2", "metadata data data data data, 2, 3"})
+  void servesAfterRestartsWhileANodeIsDead(String roles, int deadId, int restartedId)
+      throws Exception {
+    try (Scenario scenario = new Scenario(directory, roles, 8)) {
+      Integer[] survivorIds =
+          scenario.getCluster().getNodeIds().stream()
+              .filter(id -> id != deadId)
+              .toArray(Integer[]::new);
+      scenario.killNodes(deadId);
+      scenario.insertRows(restartedId);
+      scenario.killNodes(restartedId);
+      scenario.startNodes(restartedId);
+      scenario.assertServes(survivorIds);
+      scenario.killNodes(survivorIds);
+      scenario.startNodes(survivorIds);
+      scenario.assertServes(survivorIds);
+      scenario.startNodes(deadId);
+      scenario.assertServes(deadId);
+    }
+  }
+
+  @Test
+  void needsACleanShutdownOrAConfirmationWhileOneOfThreeIsDead() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
+      FaultyCluster cluster = scenario.getCluster();
+      scenario.killNodes(1);
+      scenario.insertRows(2);
+      cluster.stopNodes(List.of(2));
+      cluster.saveBackup(2);
+      scenario.startNodes(2);
+      scenario.assertServes(2, 3);
+
+      // The backup has the record of a clean shutdown, but node 3 has met a later process.
+      scenario.killNodes(2);
+      cluster.restoreBackup(2);
+      scenario.startNodes(2);
+      scenario.assertRefuses(3, "57P03", "waiting for the nodes [1]");
+      assertThat(cluster.runAdminCommand(3, "accept-data-loss").output())
+          .contains("no group has lost data");
+      cluster.runAdminCommand(3, "confirm-disks").getCheckedOutput();
+      scenario.assertServes(2, 3);
+      scenario.startNodes(1);
+      scenario.assertServes(1);
+    }
+  }
+
+  @Test
+  void reportsALostMajorityUntilTheLossIsAccepted() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
+      scenario.assertServes(2);
+      scenario.killNodes(2);
+      scenario.insertRows(1);
+      scenario.eraseNodes(1, 3);
+      scenario.startNodes(1, 2, 3);
+      scenario.assertRefuses(2, "XX001", "accept-data-loss");
+      scenario.getCluster().runAdminCommand(2, "accept-data-loss").getCheckedOutput();
+      scenario.waitUntilUp(1, 2, 3);
+      scenario.insertRows(1);
+      assertThat(scenario.queryLong(3, "SELECT count(*) FROM t WHERE id NOT BETWEEN 101 AND 300"))
+          .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void replacesADiskAndAddsANodeAfterAllFoundersHaveLeft() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      for (int founderId : List.of(1, 2, 3)) {
+        scenario.removeNode(scenario.addNode("all"), founderId);
+      }
+      scenario.killNodes(1, 2);
+      int addedId = scenario.addNode("gateway");
+      scenario.killNodes(3);
+      scenario.eraseNodes(4);
+      scenario.startNodes(4);
+      scenario.assertServes(4, addedId);
+    }
+  }
+
+  private boolean hasLogged(int nodeId, String text) throws IOException {
+    return Files.readString(directory.resolve("node-" + nodeId + ".log")).contains(text);
+  }
+}
