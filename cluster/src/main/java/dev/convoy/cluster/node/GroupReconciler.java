@@ -62,7 +62,10 @@ final class GroupReconciler {
             return;
           }
           ReplicaSet group = topology.getTopology().getGroup(groupId);
-          if (group.isMoving()
+          if (!group.listHostIds().contains(localNodeId)) {
+            // A move to this node was cancelled too late, and no request would find this leader.
+            handOverGroup(groupId, leader);
+          } else if (group.isMoving()
               || !topology
                   .getTopology()
                   .listLiveTargetIds(groupId)

@@ -73,10 +73,23 @@ final class RequestDispatcher implements RpcContext {
    */
   private static Message handlePreVote(JRaftNode node, RpcRequests.RequestVoteRequest request) {
     Message response = node.handlePreVoteRequest(request);
-    if (response instanceof RpcRequests.RequestVoteResponse vote && vote.getGranted()) {
+    if (response instanceof RpcRequests.RequestVoteResponse vote
+        && (vote.getGranted()
+            || (request.getTerm() >= vote.getTerm() && isFromNewMember(node, request)))) {
       node.raiseTerm(request.getTerm() - 1);
+      return vote.toBuilder().setGranted(true).build();
     }
     return response;
+  }
+
+  /**
+   * JRaft ignores pre-votes from outside its configuration. A member that missed a move and the
+   * move's receiver could then never elect a leader, although they are a majority.
+   */
+  private static boolean isFromNewMember(JRaftNode node, RpcRequests.RequestVoteRequest request) {
+    return PeerIds.toNodeId(node.getLeaderId()) == 0
+        && node.getLastPosition()
+            .isBefore(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
   }
 
   @Override

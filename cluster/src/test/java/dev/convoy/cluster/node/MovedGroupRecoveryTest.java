@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.JointEntries;
 import dev.convoy.cluster.raft.RaftHost;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +33,7 @@ final class MovedGroupRecoveryTest {
   private static final int FORGETFUL_ID = 2;
   private static final int LAGGING_ID = 3;
   private static final int SOURCE_ID = 4;
+  private static final int RECEIVER_ID = 5;
 
   /** What happens to the node that the replica has left. */
   enum SourceFate {
@@ -40,6 +45,59 @@ final class MovedGroupRecoveryTest {
   }
 
   @TempDir Path directory;
+
+  @Test
+  void electsTheReceiverWithTheVoteOfAMemberThatMissedTheMove() {
+    try (TestCluster cluster = startShardWithReceiver()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.isolate(LAGGING_ID);
+      cluster.moveGroup(0, List.of(FORGETFUL_ID, LAGGING_ID, RECEIVER_ID));
+      accounts.commitInsert(GATEWAY_ID, 0, 10);
+      cluster.stop(FORGETFUL_ID, SOURCE_ID);
+      cluster.reconnectAll();
+      accounts.commitInsert(GATEWAY_ID, 10, 20);
+      assertThat(accounts.read(GATEWAY_ID)).hasSize(20);
+    }
+  }
+
+  /** The survivors are a majority of the new members, but not of the old ones. */
+  @Test
+  void continuesAfterAbandonmentsInAJointConfiguration() throws IOException {
+    try (TestCluster cluster = startShardWithReceiver()) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(GATEWAY_ID, 0, 10);
+      TestCluster.waitUntil(
+          "the commit is resolved", () -> cluster.sumMetric("convoy_unresolved_outcomes") == 0);
+      // Without the commit log, the shard gets no further entry that node 2 could miss.
+      cluster.stop(GATEWAY_ID);
+      cluster.stop(LAGGING_ID, SOURCE_ID);
+      cluster.stop(FORGETFUL_ID, RECEIVER_ID);
+      Path replica = cluster.getDirectory(FORGETFUL_ID).resolve("replicas/shard-0");
+      JointEntries.appendEntry(
+          replica.resolve("log"),
+          List.of(FORGETFUL_ID, LAGGING_ID, SOURCE_ID),
+          List.of(FORGETFUL_ID, LAGGING_ID, RECEIVER_ID));
+      FileUtils.copyDirectory(
+          replica.toFile(), cluster.getDirectory(RECEIVER_ID).resolve("replicas/shard-0").toFile());
+      cluster.start(GATEWAY_ID, FORGETFUL_ID, RECEIVER_ID);
+      cluster.getNode(GATEWAY_ID).abandonNode(LAGGING_ID);
+      cluster.getNode(GATEWAY_ID).abandonNode(SOURCE_ID);
+      cluster.waitUntilUp();
+      accounts.commitInsert(GATEWAY_ID, 10, 20);
+      assertThat(accounts.read(GATEWAY_ID)).hasSize(20);
+    }
+  }
+
+  private TestCluster startShardWithReceiver() {
+    TestCluster cluster =
+        new TestCluster(
+            directory, SOURCE_ID, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles);
+    cluster.start(RECEIVER_ID);
+    cluster.waitUntilUp();
+    // A later topology with the receiver's address would end an isolation.
+    cluster.getNode(LAGGING_ID).acquireSnapshot().close();
+    return cluster;
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
@@ -188,7 +187,7 @@ final class RecoveryTest {
   void stopsServiceWhenAWitnessContradictsTheMetadata(boolean isShardOnlyWitness)
       throws IOException {
     try (TestCluster cluster =
-        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), RecoveryTest::listSeparateRoles)) {
+        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       cluster.stop(1);
       cluster.backUpDisk(1);
@@ -222,7 +221,7 @@ final class RecoveryTest {
   @Test
   void abortsTheTransactionWhosePrepareAFenceDrops() throws IOException {
     try (TestCluster cluster =
-        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), RecoveryTest::listSeparateRoles)) {
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
 
       cluster.cutLink(2, 4);
@@ -259,10 +258,6 @@ final class RecoveryTest {
       assertThat(cluster.getNode(leaderId).getMetrics()).containsEntry("convoy_led_groups", 0L);
       assertThat(cluster.getNode(leaderId).getStatus().metadataLeaderId()).isNotEqualTo(leaderId);
     }
-  }
-
-  private static List<NodeRole> listSeparateRoles(int nodeId) {
-    return List.of(nodeId == 1 ? NodeRole.METADATA : NodeRole.DATA);
   }
 
   private static Optional<SqlState> findFailure(Runnable action) {

@@ -96,6 +96,11 @@ final class TestCluster implements AutoCloseable {
     waitUntilUp();
   }
 
+  /** Node 1 is the metadata group, and all others store shards. */
+  static List<NodeRole> listSeparateRoles(int nodeId) {
+    return List.of(nodeId == 1 ? NodeRole.METADATA : NodeRole.DATA);
+  }
+
   ClusterNode getNode(int nodeId) {
     return members.get(nodeId).node();
   }

@@ -1,0 +1,112 @@
+package dev.convoy.cluster.simulation;
+
+import dev.convoy.cluster.membership.Witness;
+import dev.convoy.cluster.membership.WitnessedMembership;
+import dev.convoy.cluster.metadata.MetadataCommand;
+import dev.convoy.cluster.metadata.MetadataReply;
+import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.Poll;
+import dev.convoy.cluster.raft.ReplicaStatus;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A node's requests to its peers and to the metadata leader, over the simulated network. */
+final class ModelMembership extends WitnessedMembership {
+  private final NodeProcess process;
+  private final World world;
+  private final Witness witness;
+  private final Duration startTime;
+
+  ModelMembership(NodeProcess process, Witness witness) {
+    super(process.nodeId, witness);
+    this.process = process;
+    this.world = process.world;
+    this.witness = witness;
+    startTime = world.getTime();
+  }
+
+  /** Returns whether {@code peerId} answered. */
+  boolean greetNode(int peerId) {
+    Optional<NodeProcess> peer = world.connect(process.nodeId, peerId);
+    if (peer.isPresent() && world.isReleasedProtocol) {
+      process.offer(peer.get().getTopology());
+    } else if (peer.isPresent()) {
+      peer.get().witness.acceptGreeting(process.nodeId, witness.createGreeting(peerId));
+      witness.acceptGreeting(peerId, peer.get().witness.createGreeting(process.nodeId));
+    }
+    return peer.isPresent();
+  }
+
+  @Override
+  public Map<Integer, ReplicaStatus> pollReplicas(Poll poll, Collection<Integer> nodeIds) {
+    Map<Integer, ReplicaStatus> replies = new TreeMap<>();
+    for (int peerId : world.shuffle(nodeIds)) {
+      world
+          .connect(process.nodeId, peerId)
+          .flatMap(peer -> pollReplica(peer, poll))
+          .ifPresent(status -> replies.put(peerId, status));
+      world.interleave(process);
+    }
+    return replies;
+  }
+
+  private Optional<ReplicaStatus> pollReplica(NodeProcess peer, Poll poll) {
+    if (!world.isReleasedProtocol) {
+      peer.witness.acceptGreeting(process.nodeId, witness.createGreeting(peer.nodeId));
+      peer.witness.recordIncarnation(process.nodeId, witness.getIncarnation());
+      peer.saveEvidence();
+      witness.acceptGreeting(peer.nodeId, peer.witness.createGreeting(process.nodeId));
+      witness.recordIncarnation(peer.nodeId, peer.witness.getIncarnation());
+    }
+    return peer.answerPoll(process.nodeId, poll);
+  }
+
+  /** Runs {@code request} on a metadata leader that has checked this node's mark. */
+  <R> R callLeader(Function<ModelMetadata, R> request) {
+    for (int memberId : world.shuffle(process.getTopology().metadataGroup().listHostIds())) {
+      Optional<ModelMetadata> leader =
+          world.connect(process.nodeId, memberId).flatMap(NodeProcess::findMetadataLeader);
+      if (leader.isPresent()) {
+        leader.get().requireMark(process.nodeId, witness.getMark());
+        R reply = request.apply(leader.get());
+        if (!world.isReleasedProtocol) {
+          witness.observeMark(leader.get().getState().getMark());
+        }
+        process.offer(leader.get().getState().getTopology());
+        return reply;
+      }
+    }
+    throw World.UNAVAILABLE;
+  }
+
+  MetadataReply execute(MetadataCommand command) {
+    return callLeader(leader -> leader.execute(command));
+  }
+
+  @Override
+  public CommitFloor readFloor(int groupId) {
+    return groupId == Topology.METADATA_GROUP_ID
+        ? witness.getKnowledge().metadataFloor()
+        : callLeader(leader -> leader.readState().getFloor(groupId));
+  }
+
+  @Override
+  public long allocateEra() {
+    return ((MetadataReply.AllocatedId) execute(new MetadataCommand.AllocateEra())).id();
+  }
+
+  @Override
+  public void fenceShard(int shardId, long era) {
+    var _ = execute(new MetadataCommand.FenceShard(shardId, era));
+  }
+
+  @Override
+  protected Duration getUptime() {
+    return world.getTime().minus(startTime);
+  }
+}

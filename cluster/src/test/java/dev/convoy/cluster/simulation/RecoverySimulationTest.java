@@ -1,0 +1,184 @@
+package dev.convoy.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The system properties {@code simulation.*} lengthen the runs; see docs/fault-testing.md. */
+class RecoverySimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+  private static final int SCHEDULE_COUNT = Integer.getInteger("simulation.scheduleCount", 2000);
+  private static final int EVENT_COUNT = Integer.getInteger("simulation.eventCount", 2);
+
+  private static final int TIMING_COUNT = 720;
+
+  /** The sequences of events with which release 0.1.0 lost acknowledged writes. */
+  enum KnownFault {
+    ABANDONED_SOURCE(
+        Layout.THREE_NODES,
+        "CRASH 2, REMOVE 3, CRASH 3, ERASE 1, START 2, ABANDON 3",
+        Violation.Kind.MISSING_WRITE),
+    ERASED_SOURCE(
+        Layout.THREE_NODES,
+        "CRASH 2, REMOVE 3, CRASH 5, ERASE 1, ERASE 3, START 2",
+        Violation.Kind.MISSING_WRITE),
+    INTERRUPTED_MOVE(
+        Layout.SEPARATE_ROLES,
+        "CRASH 5, REMOVE 6, CRASH 8, ERASE 4, ERASE 6, START 5",
+        Violation.Kind.DIVERGED_SHARD);
+
+    private final Layout layout;
+    private final String events;
+    private final Violation.Kind violationKind;
+
+    KnownFault(Layout layout, String events, Violation.Kind violationKind) {
+      this.layout = layout;
+      this.events = events;
+      this.violationKind = violationKind;
+    }
+  }
+
+  /** What a schedule broke, and the disk losses before that. */
+  private record Finding(String schedule, Violation violation, List<Event> losses) {
+    boolean hasLoss(Event.Kind kind) {
+      return losses.stream().anyMatch(event -> event.kind() == kind);
+    }
+
+    boolean isSilentLoss() {
+      return violation.getKind() == Violation.Kind.MISSING_WRITE
+          || violation.getKind() == Violation.Kind.REUSED_VERSION;
+    }
+  }
+
+  @Test
+  void keepsEveryPromiseInRandomSchedules() {
+    assertThat(runRandomSchedules(false)).isEmpty();
+  }
+
+  @Test
+  void keepsEveryPromiseInEveryOrderingOfFewEvents() {
+    List<Event> alphabet =
+        Stream.of(
+                Event.Kind.CRASH,
+                Event.Kind.START,
+                Event.Kind.ERASE,
+                Event.Kind.RESTORE,
+                Event.Kind.PARTITION,
+                Event.Kind.REMOVE,
+                Event.Kind.ABANDON)
+            .flatMap(kind -> Stream.of(1, 2, 3).map(nodeId -> new Event(kind, nodeId)))
+            .collect(Collectors.toCollection(ArrayList::new));
+    alphabet.add(new Event(Event.Kind.START, 4));
+    List<List<Event>> orderings =
+        Lists.cartesianProduct(Collections.nCopies(EVENT_COUNT, alphabet));
+    assertThat(runOrderings(Layout.THREE_NODES, orderings, false, Schedule::runEvents)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void findsAKnownFaultOnlyInTheReleasedProtocol(KnownFault fault) {
+    List<Event> events = Event.parseEvents(fault.events);
+    List<List<Event>> orderings = new ArrayList<>(Collections.nCopies(TIMING_COUNT, events));
+    assertThat(runOrderings(fault.layout, orderings, true, Schedule::runAtRandomTimes))
+        .anyMatch(finding -> finding.violation().getKind() == fault.violationKind);
+
+    orderings.addAll(Collections2.permutations(events));
+    assertThat(runOrderings(fault.layout, orderings, false, Schedule::runAtRandomTimes)).isEmpty();
+  }
+
+  @Test
+  void findsSilentLossesOfTheReleasedProtocolInRandomSchedules() {
+    assertThat(runRandomSchedules(true))
+        .anyMatch(finding -> finding.isSilentLoss() && finding.hasLoss(Event.Kind.ABANDON))
+        .anyMatch(finding -> finding.isSilentLoss() && !finding.hasLoss(Event.Kind.ABANDON));
+  }
+
+  private static List<Finding> runOrderings(
+      Layout layout,
+      List<List<Event>> orderings,
+      boolean isReleasedProtocol,
+      BiConsumer<Schedule, List<Event>> runner) {
+    List<Finding> findings =
+        IntStream.range(0, orderings.size())
+            .parallel()
+            .mapToObj(
+                seed ->
+                    runSchedule(
+                        orderings.get(seed) + " with seed " + seed,
+                        new Schedule(layout, seed, isReleasedProtocol),
+                        schedule -> runner.accept(schedule, orderings.get(seed))))
+            .flatMap(Optional::stream)
+            .toList();
+    printSummary(orderings.size() + " orderings", isReleasedProtocol, findings);
+    return findings;
+  }
+
+  private static List<Finding> runRandomSchedules(boolean isReleasedProtocol) {
+    List<Finding> findings =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULE_COUNT)
+            .parallel()
+            .mapToObj(
+                seed -> {
+                  Layout layout = Layout.values()[(int) (seed % Layout.values().length)];
+                  return runSchedule(
+                      layout + " with seed " + seed,
+                      new Schedule(layout, seed, isReleasedProtocol),
+                      Schedule::runRandomEvents);
+                })
+            .flatMap(Optional::stream)
+            .toList();
+    printSummary(SCHEDULE_COUNT + " schedules", isReleasedProtocol, findings);
+    return findings;
+  }
+
+  private static Optional<Finding> runSchedule(
+      String name, Schedule schedule, Consumer<Schedule> runner) {
+    try {
+      runner.accept(schedule);
+      return Optional.empty();
+    } catch (Violation violation) {
+      return Optional.of(new Finding(name, violation, schedule.listAppliedLosses()));
+    } catch (RuntimeException e) {
+      throw new AssertionError(name, e);
+    }
+  }
+
+  private static void printSummary(
+      String title, boolean isReleasedProtocol, List<Finding> findings) {
+    System.out.println(
+        title
+            + (isReleasedProtocol ? " of the released protocol: " : ": ")
+            + findings.size()
+            + " violations");
+    findings.stream()
+        .collect(
+            Collectors.groupingBy(
+                finding -> finding.violation().getKind(),
+                TreeMap::new,
+                Collectors.mapping(Finding::schedule, Collectors.toList())))
+        .forEach(
+            (kind, names) ->
+                System.out.println(
+                    "  "
+                        + names.size()
+                        + " "
+                        + kind
+                        + ", first "
+                        + names.stream().limit(8).toList()));
+  }
+}

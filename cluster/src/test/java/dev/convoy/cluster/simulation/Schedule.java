@@ -1,0 +1,195 @@
+package dev.convoy.cluster.simulation;
+
+import com.google.common.collect.Maps;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Founds a cluster, applies events under load, ends all faults, and requires that it serves. */
+final class Schedule {
+  private static final int SETTLING_ROUND_COUNT = 14;
+  private static final int RECOVERY_ROUND_COUNT = 200;
+
+  /** The rounds after which the operator believes that a reported loss is final. */
+  private static final int ACCEPTANCE_ROUND_COUNT = 40;
+
+  private final World world;
+  private final Clients clients;
+  private final Operator operator;
+  private final DiskLosses losses;
+  private final Map<Integer, Disk> backups = new TreeMap<>();
+  private final Deque<Event> pendingEvents = new ArrayDeque<>();
+  private final List<Event> appliedLosses = new ArrayList<>();
+
+  Schedule(Layout layout, long seed, boolean isReleasedProtocol) {
+    world = new World(layout, seed, isReleasedProtocol);
+    clients = new Clients(world);
+    operator = new Operator(world);
+    losses = new DiskLosses(world);
+  }
+
+  /** Returns the erasures, restores and abandonments that took effect. */
+  List<Event> listAppliedLosses() {
+    return appliedLosses;
+  }
+
+  void runRandomEvents() {
+    runAtRandomTimes(Event.drawEvents(world.random, world.layout));
+  }
+
+  /**
+   * Applies {@code events} in order, in bursts or after pauses, also between the replies to a poll.
+   */
+  void runAtRandomTimes(List<Event> events) {
+    foundCluster();
+    pendingEvents.addAll(events);
+    double burstRate = world.random.nextDouble(0.7);
+    world.setInterruption(
+        () -> {
+          if (world.random.nextInt(4) == 0) {
+            applyNextEvent();
+          }
+          runRounds(1);
+        });
+    while (!pendingEvents.isEmpty()) {
+      applyNextEvent();
+      runRounds(
+          world.random.nextDouble() < burstRate
+              ? 0
+              : world.pick(List.of(1, 2, 3, 4, 5, 6, 8, SETTLING_ROUND_COUNT)));
+    }
+    world.setInterruption(() -> {});
+    requireRecovery();
+  }
+
+  /** Applies {@code events}, and lets the cluster settle after each. */
+  void runEvents(List<Event> events) {
+    foundCluster();
+    pendingEvents.addAll(events);
+    while (!pendingEvents.isEmpty()) {
+      applyNextEvent();
+      runRounds(SETTLING_ROUND_COUNT);
+    }
+    requireRecovery();
+  }
+
+  /** The last node joins at once, as a receiver for moves. */
+  private void foundCluster() {
+    world.startNode(world.layout.getNodeCount());
+    requireRecovery();
+    world.disks.forEach((nodeId, disk) -> backups.put(nodeId, disk.copy()));
+  }
+
+  private void runRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      world.runRound();
+      clients.runRound();
+      losses.update();
+    }
+  }
+
+  private void applyNextEvent() {
+    Event event = pendingEvents.poll();
+    if (event == null
+        || (event.kind() != Event.Kind.START && !world.disks.containsKey(event.nodeId()))) {
+      return;
+    }
+    int nodeId = event.nodeId();
+    world.trace("== %s", event);
+    switch (event.kind()) {
+      case CRASH -> crashNode(nodeId);
+      case STOP_CLEANLY -> {
+        Optional.ofNullable(world.processes.get(nodeId)).ifPresent(NodeProcess::shutDownCleanly);
+        crashNode(nodeId);
+        backups.put(nodeId, world.disks.get(nodeId).copy());
+      }
+      case START -> world.startNode(nodeId);
+      case RESTART -> restartNode(nodeId, world.disks.get(nodeId));
+      case RESTART_ALL ->
+          List.copyOf(world.processes.keySet()).forEach(id -> restartNode(id, world.disks.get(id)));
+      case ERASE, RESTORE -> {
+        Disk disk =
+            event.kind() == Event.Kind.ERASE ? world.createEmptyDisk() : backups.get(nodeId);
+        if (disk != null && tryLoseDisk(event)) {
+          restartNode(nodeId, disk.copy());
+        }
+      }
+      case BACK_UP -> backups.put(nodeId, world.disks.get(nodeId).copy());
+      case PARTITION -> {
+        if (!world.partitionedIds.remove(nodeId)) {
+          world.partitionedIds.add(nodeId);
+        }
+      }
+      case PAUSE -> world.pausedIds.add(nodeId);
+      case DROP_MESSAGES -> world.lossRate = 0.3;
+      case HEAL -> healNetwork();
+      case REPLACE -> world.replacedIds.add(nodeId);
+      case REMOVE -> operator.removeNode(nodeId);
+      case ABANDON -> operator.abandonNode(nodeId, () -> tryLoseDisk(event));
+      case CONFIRM_DISKS -> {
+        if (!losses.hasOldDisk()) {
+          operator.confirmDisks();
+        }
+      }
+    }
+  }
+
+  private boolean tryLoseDisk(Event event) {
+    return losses.tryAdd(event) && appliedLosses.add(event);
+  }
+
+  private void crashNode(int nodeId) {
+    world.processes.remove(nodeId);
+    world.pausedIds.remove(nodeId);
+  }
+
+  private void restartNode(int nodeId, Disk disk) {
+    world.trace("node %d restarts", nodeId);
+    crashNode(nodeId);
+    world.disks.put(nodeId, disk);
+    world.startNode(nodeId);
+  }
+
+  private void healNetwork() {
+    world.partitionedIds.clear();
+    world.pausedIds.clear();
+    world.lossRate = 0;
+  }
+
+  /** Removed and abandoned nodes start too, and must do no harm. */
+  private void requireRecovery() {
+    world.trace("== all faults end");
+    healNetwork();
+    world.replacedIds.clear();
+    world.disks.keySet().forEach(world::startNode);
+    for (int round = 1; round <= RECOVERY_ROUND_COUNT; round++) {
+      runRounds(1);
+      if (isServing()) {
+        return;
+      }
+      if (round % ACCEPTANCE_ROUND_COUNT == 0 && losses.hasLostMajority()) {
+        operator.acceptDataLoss(clients::forfeitWrites);
+      }
+    }
+    throw new Violation(Violation.Kind.NO_RECOVERY, "after the losses " + appliedLosses);
+  }
+
+  private boolean isServing() {
+    Set<Integer> retiredIds = new HashSet<>();
+    world
+        .processes
+        .values()
+        .forEach(process -> retiredIds.addAll(process.membership.getRetiredIds()));
+    Collection<NodeProcess> members =
+        Maps.filterKeys(world.processes, nodeId -> !retiredIds.contains(nodeId)).values();
+    return members.stream().allMatch(NodeProcess::isUp)
+        && members.stream().allMatch(clients::isServedBy);
+  }
+}

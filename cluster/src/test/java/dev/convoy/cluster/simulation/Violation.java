@@ -1,0 +1,28 @@
+package dev.convoy.cluster.simulation;
+
+/** A broken promise. */
+final class Violation extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final Kind kind;
+
+  enum Kind {
+    /** A read succeeded without an acknowledged write. */
+    MISSING_WRITE,
+    /** A commit got a version that is not above all acknowledged ones. */
+    REUSED_VERSION,
+    /** A shard serves a log without a committed write that another disk holds. */
+    DIVERGED_SHARD,
+    /** The cluster does not serve after all faults have ended. */
+    NO_RECOVERY
+  }
+
+  Violation(Kind kind, String message) {
+    super(kind + ": " + message);
+    this.kind = kind;
+  }
+
+  Kind getKind() {
+    return kind;
+  }
+}
