@@ -13,7 +13,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 
-/** Injects one fault at a time, and waits for the cluster to recover from it. */
+/**
+ * Injects one fault, or one sequence of overlapping faults, and waits for the cluster to recover.
+ */
 final class FaultInjector {
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(90);
   private static final int MIN_FAULT_MILLISECONDS = 300;
@@ -21,6 +23,9 @@ final class FaultInjector {
   private static final int MAX_GAP_MILLISECONDS = 1500;
   private static final int FLAP_COUNT = 5;
   private static final int CORRUPT_FILE_COUNT = 3;
+  private static final Duration OVERLAP_TIMEOUT = Duration.ofSeconds(15);
+  private static final List<FaultKind> RESTART_KINDS =
+      List.of(FaultKind.KILL, FaultKind.STOP, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
   private final FaultyCluster cluster;
   private final History history;
@@ -84,10 +89,17 @@ final class FaultInjector {
     Set<Integer> affectedNodeIds =
         switch (kind) {
           case CLOCK_JUMP -> Set.of();
-          case FLAPPING_LINKS, KILL_TWO, RESTART_CLUSTER, RESTART_CLUSTER_WITH_LOST_DISK ->
+          case FLAPPING_LINKS,
+              KILL_TWO,
+              RESTART_CLUSTER,
+              RESTART_CLUSTER_WITH_LOST_DISK,
+              RESTART_WHILE_DOWN,
+              RESTART_WHILE_ISOLATED,
+              LOST_DISK_AFTER_MOVE ->
               Set.copyOf(nodeIds);
           case CUT_LINK -> Set.of(target, other);
           case KILL,
+              STOP,
               PAUSE,
               LONG_PAUSE,
               ISOLATE,
@@ -129,20 +141,24 @@ final class FaultInjector {
     if (role.equals("gateway")) {
       return randomNodeId;
     }
+    long nodeId =
+        queryOrZero(
+            randomNodeId,
+            role.equals("metadata leader")
+                ? "SELECT max(node_id) FROM convoy.nodes WHERE is_metadata_leader"
+                : "SELECT max(leader_node_id) FROM convoy.shards WHERE shard_id = " + randomNodeId);
+    return nodeId == 0 ? randomNodeId : (int) nodeId;
+  }
+
+  /** Returns 0 if {@code query} fails on {@code nodeId}. */
+  private long queryOrZero(int nodeId, String query) {
     try (Connection connection =
         cluster
             .createConnectionOptions()
-            .openConnection(randomNodeId - 1, WorkloadClient.STATEMENT_TIMEOUT)) {
-      long nodeId =
-          Sql.queryLong(
-              connection,
-              role.equals("metadata leader")
-                  ? "SELECT max(node_id) FROM convoy.nodes WHERE is_metadata_leader"
-                  : "SELECT max(leader_node_id) FROM convoy.shards WHERE shard_id = "
-                      + randomNodeId);
-      return nodeId == 0 ? randomNodeId : (int) nodeId;
+            .openConnection(nodeId - 1, WorkloadClient.STATEMENT_TIMEOUT)) {
+      return Sql.queryLong(connection, query);
     } catch (SQLException _) {
-      return randomNodeId;
+      return 0;
     }
   }
 
@@ -197,7 +213,15 @@ final class FaultInjector {
       case RESTART_CLUSTER -> restartNodes(cluster.getNodeIds(), duration);
       case RESTART_CLUSTER_WITH_LOST_DISK ->
           restartWithLostDisk(target, other, duration, faultRandom.nextBoolean());
-      case KILL, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> {
+      case RESTART_WHILE_DOWN, RESTART_WHILE_ISOLATED -> {
+        return " with node "
+            + other
+            + restartWithoutOther(kind, target, other, duration, faultRandom);
+      }
+      case LOST_DISK_AFTER_MOVE -> {
+        return " with node " + other + loseDiskAfterMove(target, other, duration, faultRandom);
+      }
+      case KILL, STOP, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> {
         return restartWithDiskFault(kind, target, duration, faultRandom);
       }
     }
@@ -230,6 +254,8 @@ final class FaultInjector {
       throws IOException, InterruptedException {
     if (kind == FaultKind.OLD_DISK) {
       ensureBackup(target);
+    } else if (kind == FaultKind.STOP) {
+      cluster.stopNodes(List.of(target));
     }
     cluster.killNodes(List.of(target));
     String details = "";
@@ -243,6 +269,60 @@ final class FaultInjector {
     Thread.sleep(duration);
     cluster.startNode(target);
     return details;
+  }
+
+  private String restartWithoutOther(
+      FaultKind kind, int target, int other, Duration duration, Random faultRandom)
+      throws IOException, InterruptedException {
+    FaultKind restartKind = RESTART_KINDS.get(faultRandom.nextInt(RESTART_KINDS.size()));
+    if (kind == FaultKind.RESTART_WHILE_DOWN) {
+      cluster.killNodes(List.of(other));
+    } else {
+      cluster
+          .getProxy()
+          .blockLinks((source, destination) -> source == other || destination == other);
+    }
+    Thread.sleep(faultRandom.nextBoolean() ? duration : Duration.ZERO);
+    restartWithDiskFault(restartKind, target, Duration.ZERO, faultRandom);
+    // A metadata group of three may have to wait for the other node.
+    boolean isUp = cluster.waitUntilUp(List.of(target), OVERLAP_TIMEOUT).isEmpty();
+    Thread.sleep(MAX_GAP_MILLISECONDS);
+    if (kind == FaultKind.RESTART_WHILE_DOWN) {
+      cluster.startNode(other);
+    } else {
+      cluster.getProxy().healLinks();
+    }
+    return " (" + restartKind + (isUp ? ", up without it)" : ", not up without it)");
+  }
+
+  private String loseDiskAfterMove(int target, int lagging, Duration duration, Random faultRandom)
+      throws IOException, InterruptedException {
+    FaultKind diskKind = faultRandom.nextBoolean() ? FaultKind.EMPTY_DISK : FaultKind.OLD_DISK;
+    ensureBackup(target);
+    int sourceId = cluster.startTemporaryNode();
+    String sourceRow = " FROM convoy.nodes WHERE node_id = " + sourceId;
+    waitUntilPositive(target, "SELECT count(*)" + sourceRow + " AND replica_count > 0");
+    cluster.killNodes(List.of(lagging));
+    waitUntilPositive(target, "SELECT count(convoy_remove_node(" + sourceId + "))");
+    Thread.sleep(duration);
+    restartWithDiskFault(diskKind, target, Duration.ZERO, faultRandom);
+    cluster.startNode(lagging);
+    waitUntilPositive(target, "SELECT 1 - count(*)" + sourceRow);
+    cluster.killTemporaryNode();
+    return " (" + diskKind + ")";
+  }
+
+  /** Repeats {@code query} on {@code nodeId}, through any error, until its value is positive. */
+  private void waitUntilPositive(int nodeId, String query) throws InterruptedException {
+    long deadline = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
+    while (queryOrZero(nodeId, query) == 0) {
+      if (System.nanoTime() - deadline > 0) {
+        history.violations.add(
+            new Violation(Promise.RECOVERY, query + " stayed 0 or failed on node " + nodeId));
+        return;
+      }
+      Thread.sleep(MIN_FAULT_MILLISECONDS);
+    }
   }
 
   /**

@@ -9,6 +9,8 @@ import java.util.List;
  */
 enum FaultKind {
   KILL,
+  /** SIGTERM, which hands over leadership. */
+  STOP,
   PAUSE,
   /** The target neither reaches nor hears any other node. */
   ISOLATE,
@@ -40,7 +42,18 @@ enum FaultKind {
    * While another node is down, the target helps to commit writes. Then all stop, and the target
    * returns first, without those writes.
    */
-  RESTART_CLUSTER_WITH_LOST_DISK;
+  RESTART_CLUSTER_WITH_LOST_DISK,
+  /**
+   * While another node is down, the target restarts: cleanly, or with its own, an old or no disk.
+   */
+  RESTART_WHILE_DOWN,
+  /** The same while the other node is isolated, and keeps running with what the others may drop. */
+  RESTART_WHILE_ISOLATED,
+  /**
+   * A node is added, and removed while another is down. During or after those moves, the target
+   * loses its disk.
+   */
+  LOST_DISK_AFTER_MOVE;
 
   /** Returns the kinds that this machine can inject. */
   static List<FaultKind> listAvailable() {

@@ -56,6 +56,8 @@ final class FaultyCluster implements AutoCloseable {
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final PartitionProxy proxy = new PartitionProxy(processes);
 
+  private int temporaryNodeId;
+
   /** Null without TLS. */
   private final @Nullable CredentialsGenerator credentials;
 
@@ -105,6 +107,26 @@ final class FaultyCluster implements AutoCloseable {
 
   List<Integer> getNodeIds() {
     return List.copyOf(roles.keySet());
+  }
+
+  /**
+   * Starts an empty node that has no clients, and returns its new id. Such nodes share their ports
+   * and files, so only one may run.
+   */
+  int startTemporaryNode() throws IOException {
+    int slot = roles.size() + 1;
+    if (temporaryNodeId == 0) {
+      setClockOffset(slot, Duration.ZERO);
+      proxy.addNode(slot, getPorts(slot).getClusterPort());
+    }
+    temporaryNodeId = Math.max(slot, temporaryNodeId + 1);
+    eraseDisk(slot);
+    startNode(slot);
+    return temporaryNodeId;
+  }
+
+  void killTemporaryNode() throws InterruptedException {
+    killNodes(List.of(roles.size() + 1));
   }
 
   /** Runs a {@code convoy admin} command that uses the HTTP port of {@code nodeId}, without TLS. */
@@ -170,7 +192,7 @@ final class FaultyCluster implements AutoCloseable {
             "--directory",
             getDataDirectory(nodeId).toString(),
             "--node-id",
-            Integer.toString(nodeId),
+            Integer.toString(roles.containsKey(nodeId) ? nodeId : temporaryNodeId),
             "--peers",
             peers,
             "--shards",
@@ -178,7 +200,7 @@ final class FaultyCluster implements AutoCloseable {
             "--replacement-delay-s",
             Long.toString(layout.replacementDelay().toSeconds()),
             "--role",
-            roles.get(nodeId),
+            roles.getOrDefault(nodeId, "all"),
             "--advertise",
             PartitionProxy.ADDRESS.getHostAddress(),
             "--port",
