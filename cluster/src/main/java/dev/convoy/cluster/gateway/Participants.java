@@ -63,6 +63,9 @@ final class Participants {
     int lastSentStatement;
     long resolvedVersion;
 
+    /** Whether the shard entered a new era between two writes, and may have dropped the first. */
+    boolean hasChangedEra;
+
     long getFingerprint() {
       return fingerprints.isEmpty() ? 0 : fingerprints.lastEntry().getValue();
     }
@@ -73,6 +76,7 @@ final class Participants {
     }
 
     void advanceTo(ShardReply.Applied entry) {
+      hasChangedEra |= position.index() > 0 && position.getEra() != entry.position().getEra();
       position = position.max(entry.position());
       resolvedVersion = Math.max(resolvedVersion, entry.resolvedVersion());
     }
@@ -174,6 +178,7 @@ final class Participants {
 
   /** Returns the shards that hold writes. Call after {@link #drain}. */
   synchronized List<CommitRequest.Participant> listPrepared() {
+    requireUnchangedEras();
     return shards.entrySet().stream()
         .filter(entry -> !entry.getValue().fingerprints.isEmpty())
         .map(
@@ -183,11 +188,21 @@ final class Participants {
         .toList();
   }
 
+  private void requireUnchangedEras() {
+    shards.forEach(
+        (shardId, shard) -> {
+          if (shard.hasChangedEra) {
+            throw CommitRequest.Participant.createFenceFailure(shardId);
+          }
+        });
+  }
+
   /**
    * Returns the token for {@code view} and the writes of the statements before {@code
    * statementNumber}.
    */
   synchronized ReadToken createReadToken(ClusterView view, int shardId, int statementNumber) {
+    requireUnchangedEras();
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);

@@ -43,7 +43,7 @@ final class RequestDispatcher implements RpcContext {
               closure);
       case RpcRequests.RequestVoteRequest request ->
           request.getPreVote()
-              ? node.handlePreVoteRequest(request)
+              ? handlePreVote(node, request)
               : node.handleRequestVoteRequest(request);
       case RpcRequests.TimeoutNowRequest request -> node.handleTimeoutNowRequest(request, closure);
       case RpcRequests.InstallSnapshotRequest request ->
@@ -66,6 +66,30 @@ final class RequestDispatcher implements RpcContext {
       default ->
           throw new IllegalArgumentException("unexpected Raft request " + message.getClass());
     };
+  }
+
+  /**
+   * Adopts the sender's term with a grant; the barrier of {@link RecoveryProtocol} relies on it.
+   */
+  private static Message handlePreVote(JRaftNode node, RpcRequests.RequestVoteRequest request) {
+    Message response = node.handlePreVoteRequest(request);
+    if (response instanceof RpcRequests.RequestVoteResponse vote
+        && (vote.getGranted()
+            || (request.getTerm() >= vote.getTerm() && isFromNewMember(node, request)))) {
+      node.raiseTerm(request.getTerm() - 1);
+      return vote.toBuilder().setGranted(true).build();
+    }
+    return response;
+  }
+
+  /**
+   * JRaft ignores pre-votes from outside its configuration. A member that missed a move and the
+   * move's receiver could then never elect a leader, although they are a majority.
+   */
+  private static boolean isFromNewMember(JRaftNode node, RpcRequests.RequestVoteRequest request) {
+    return PeerIds.toNodeId(node.getLeaderId()) == 0
+        && node.getLastPosition()
+            .isBefore(new LogPosition(request.getLastLogTerm(), request.getLastLogIndex()));
   }
 
   @Override
