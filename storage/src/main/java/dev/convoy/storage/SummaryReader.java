@@ -31,8 +31,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if all its
- * rows are visible, its ranges decide the filters, and only the clustering key varies among the
+ * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has few deleted rows and none that is too new, its ranges decide the filters, and only the clustering key varies among the
  * requested keys. Filters on the clustering key are applied to the runs. Not thread-safe.
  */
 final class SummaryReader {
@@ -45,7 +44,7 @@ final class SummaryReader {
   private final Map<Integer, ValueSet> valueSetsByOrdinal = new HashMap<>();
   private final Map<Integer, ColumnReader> directories = new HashMap<>();
   private final ValueSelector valueSelector = new ValueSelector();
-  private final RowSelector rowSelector;
+  private final RowSelector rowSelector; private final DeletedRuns deletedRuns;
   private final List<StatisticReader> readers;
 
   private PageReader keyPages = new PageReader(SqlType.BIGINT);
@@ -79,7 +78,7 @@ final class SummaryReader {
             (index, values) ->
                 valueSetsByOrdinal.merge(ordinals[index], values, ValueSet::intersect));
     valueSetsByOrdinal.put(Segment.VERSION_ORDINAL, ValueSet.ofRange(0, visibility.version()));
-    rowSelector = new RowSelector(types);
+    rowSelector = new RowSelector(types); deletedRuns = new DeletedRuns(filter, visibility);
     readers =
         IntStream.range(0, types.size())
             .mapToObj(i -> new StatisticReader(storedStatistics.get(i), types.get(i)))
@@ -168,15 +167,7 @@ final class SummaryReader {
       coveredBlocks.set(
           block,
           blockStarts[block] < blockStarts[block + 1]
-              && (stored.marks().isEmpty()
-                  || stored
-                          .marks()
-                          .findRows(
-                              segment.getBlockStart(block),
-                              segment.getBlockStart(block + 1),
-                              visibility.seesDelete(),
-                              selectedRuns)
-                      == 0));
+              );
     }
     BitSet answeredBlocks = new BitSet();
     for (int ordinal : listUndecidedOrdinals(segment)) {
@@ -194,7 +185,8 @@ final class SummaryReader {
         }
       }
     }
-    readers.forEach(reader -> reader.openSegment(segment));
+    deletedRuns.openSegment(stored, blockStarts, coveredBlocks, selectedRuns);
+readers.forEach(reader -> reader.openSegment(segment));
     if (keyOrdinal != segment.getClusteringOrdinal()) {
       keyOrdinal = segment.getClusteringOrdinal();
       keyPages = new PageReader(filter.getStoredType(keyOrdinal));
@@ -238,7 +230,7 @@ final class SummaryReader {
       LongVector keys = keyPages.readPage();
       Vector[] vectors = new Vector[readers.size()];
       Arrays.setAll(vectors, i -> readers.get(i).readPage(keys));
-      int count = selectRuns(keys);
+      int count = deletedRuns.removeEmptyRuns(pageStart, selectedRuns, selectRuns(keys));
       pageStart += keys.getRowCount();
       Batch page = new Batch(keys.getRowCount(), vectors);
       if (count > 0) {
@@ -296,14 +288,14 @@ final class SummaryReader {
    * block directory.
    */
   private final class StatisticReader {
-    private final Statistic statistic;
+    private final Statistic statistic; private final Statistic valueCount;
     private final PageReader pages;
     private final PageReader valueCountPages = new PageReader(SqlType.BIGINT);
     private final LongVector constants;
     private @Nullable ColumnReader directory;
 
     StatisticReader(Statistic statistic, SqlType type) {
-      this.statistic = statistic;
+      this.statistic = statistic; valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, statistic.column());
       pages = new PageReader(type);
       constants = new LongVector(type);
     }
@@ -314,7 +306,7 @@ final class SummaryReader {
           ? segment
               .getSummary()
               .chunks()
-              .get(new Statistic(Statistic.Kind.VALUE_COUNT, statistic.column()))
+              .get(valueCount)
           : null;
     }
 
@@ -360,9 +352,9 @@ final class SummaryReader {
       if (statistic.kind() == Statistic.Kind.KEY) {
         return keys;
       }
-      LongVector page = pages.readPage();
+      LongVector page = deletedRuns.correctPage(statistic, pageStart, pages.readPage());
       if (valueCountPages.hasNextPage()) {
-        Statistic.setNulls(valueCountPages.readPage(), page);
+        Statistic.setNulls(deletedRuns.correctPage(valueCount, pageStart, valueCountPages.readPage()), page);
       }
       return page;
     }

@@ -1,5 +1,6 @@
 package dev.convoy.storage;
 
+import java.util.stream.Collectors;
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
@@ -83,7 +84,13 @@ final class SummaryScanTest {
     }
     shard.compactFully();
     write(
-        createRows(60_000, 60_100, SummaryScanTest::createRandomRow), Set.of(5L, 6L, 7L, 41_000L));
+        createRows(60_000, 60_100, SummaryScanTest::createRandomRow), rowsByVersion.getLast().stream().filter(SummaryScanTest::isDeleted).map(List::getFirst).collect(Collectors.toSet()));
+}
+
+/** Deletes scattered rows, whole runs, all values but the NULLs of runs, and much of some blocks. */
+private static boolean isDeleted(List<Object> row) {
+ long id = (Long) row.getFirst();
+ return id % 97 == 0 || (id > 41_000 && id < 42_000) || (row.get(KEY) instanceof Long key && key % 70 == 0 && row.get(AMOUNT) != null);
   }
 
   private void write(List<List<Object>> rows, Set<Object> deletedIds) {

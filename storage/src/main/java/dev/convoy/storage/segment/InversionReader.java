@@ -6,7 +6,7 @@ import dev.convoy.types.vector.LongVector;
 /** Reads the {@link Inversions} of one segment, block after block. Not thread-safe. */
 public final class InversionReader {
   private final PageReader pages = new PageReader(SqlType.BIGINT);
-  private long[] entries = new long[0];
+  
   private int entryCount;
   private int nextEntry;
   // Bit 0 selects the rows in which the earlier column is greater, and bit 1 those in which it is
@@ -16,7 +16,7 @@ public final class InversionReader {
   public void open(
       Segment segment, Inversions inversions, boolean includesGreater, boolean includesEqual) {
     pages.open(segment, inversions.entries(), inversions.rowCount());
-    entryCount = 0;
+    entryCount = inversions.rowCount();
     nextEntry = 0;
     includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
   }
@@ -27,8 +27,8 @@ public final class InversionReader {
    */
   public int readRows(int blockStart, int blockRowCount, int[] rows) {
     int count = 0;
-    for (; nextEntry < entryCount || tryReadPage(); nextEntry++) {
-      long entry = entries[nextEntry];
+    for (; nextEntry < entryCount ; nextEntry++) {
+      long entry = pages.readValue(nextEntry);
       int row = (int) (entry >>> 1) - blockStart;
       if (row >= blockRowCount) {
         break;
@@ -41,14 +41,5 @@ public final class InversionReader {
     return count;
   }
 
-  private boolean tryReadPage() {
-    if (!pages.hasNextPage()) {
-      return false;
-    }
-    LongVector page = pages.readPage();
-    entries = page.getValues();
-    entryCount = page.getRowCount();
-    nextEntry = 0;
-    return true;
-  }
+  
 }

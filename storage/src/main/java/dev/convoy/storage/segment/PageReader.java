@@ -10,14 +10,14 @@ public final class PageReader {
   private final LongBlockCodec codec = new LongBlockCodec();
   private final LongVector page;
   private ByteReader input = new ByteReader(new byte[0]);
-  private int remainingCount;
+  private int readCount; private int totalCount;
 
   public PageReader(SqlType type) {
     page = new LongVector(type);
   }
 
   public void open(Segment segment, Chunk chunk, int valueCount) {
-    remainingCount = valueCount;
+    readCount = 0; totalCount = valueCount;
     if (valueCount > 0) {
       input =
           new ByteReader(
@@ -28,14 +28,20 @@ public final class PageReader {
   }
 
   public boolean hasNextPage() {
-    return remainingCount > 0;
+    return readCount < totalCount;
   }
 
   /** Returns at most one batch of values, valid until the next call. */
   public LongVector readPage() {
-    page.reset(Math.min(remainingCount, Batch.MAX_ROW_COUNT));
+    page.reset(Math.min(totalCount - readCount, Batch.MAX_ROW_COUNT));
     codec.read(input, page.getValues(), page.getRowCount());
-    remainingCount -= page.getRowCount();
+    readCount += page.getRowCount();
     return page;
   }
+
+/** Returns one value. {@code index} must not be less than in the previous call. */
+public long readValue(int index) {
+  while (index >= readCount) { var _ = readPage(); }
+  return page.getValues()[index % Batch.MAX_ROW_COUNT];
+}
 }
