@@ -1,22 +1,24 @@
 package dev.convoy.storage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.storage.segment.ColumnReader;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.convoy.types.vector.LongVector;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.storage.segment.PageReader;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.types.SqlType;
 import dev.convoy.storage.segment.Statistic;
-import static java.util.Objects.requireNonNull;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Removes the deleted rows of one segment from its stored runs, so that scattered updates do not
  * make a scan read whole blocks. Not thread-safe.
@@ -53,11 +55,27 @@ final class DeletedRuns {
     segment = next;
     runs.clear();
     deletedValues.clear();
-    if (stored.marks().isEmpty()) { return; }
-    rowCountPages.open(next, requireNonNull(next.getSummary().findChunk(Statistic.ROW_COUNT)), next.getSummary().runCount());
+    if (stored.marks().isEmpty()) {
+      return;
+    }
+    rowCountPages.open(
+        next,
+        requireNonNull(next.getSummary().findChunk(Statistic.ROW_COUNT)),
+        next.getSummary().runCount());
     for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
-      int count = stored.marks().findRows(next.getBlockStart(block), next.getBlockStart(block + 1), visibility.seesDelete(), scratch);
-      if (count > MAX_DELETED_ROW_COUNT) { blocks.clear(block); } else { addRuns(block, firstRuns[block], scratch, count); }
+      int count =
+          stored
+              .marks()
+              .findRows(
+                  next.getBlockStart(block),
+                  next.getBlockStart(block + 1),
+                  visibility.seesDelete(),
+                  scratch);
+      if (count > MAX_DELETED_ROW_COUNT) {
+        blocks.clear(block);
+      } else {
+        addRuns(block, firstRuns[block], scratch, count);
+      }
     }
   }
 
@@ -65,32 +83,50 @@ final class DeletedRuns {
     for (int run = firstRun, startRow = 0, next = 0; next < count; run++) {
       int endRow = startRow + (int) rowCountPages.readValue(run);
       int first = next;
-      while (next < count && deletedRows[next] < endRow) { next++; }
-      if (next > first) { runs.add(new Run(run, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next))); }
+      while (next < count && deletedRows[next] < endRow) {
+        next++;
+      }
+      if (next > first) {
+        runs.add(
+            new Run(run, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next)));
+      }
       startRow = endRow;
     }
   }
 
-  /** Corrects and returns {@code page}, which holds {@code statistic} of the runs from {@code pageStart} on. */
+  /**
+   * Corrects and returns {@code page}, which holds {@code statistic} of the runs from {@code
+   * pageStart} on.
+   */
   LongVector correctPage(Statistic statistic, int pageStart, LongVector page) {
     int valueIndex = 0;
     for (Run run : runs) {
       int index = run.index() - pageStart;
-      if (index >= 0 && index < page.getRowCount()) { page.getValues()[index] = correctValue(statistic, page.getValues()[index], run, valueIndex); }
+      if (index >= 0 && index < page.getRowCount()) {
+        page.getValues()[index] = correctValue(statistic, page.getValues()[index], run, valueIndex);
+      }
       valueIndex += run.deletedRows().length;
     }
     return page;
   }
 
   private long correctValue(Statistic statistic, long stored, Run run, int valueIndex) {
-    if (statistic.kind() == Statistic.Kind.ROW_COUNT) { return stored - run.deletedRows().length; }
+    if (statistic.kind() == Statistic.Kind.ROW_COUNT) {
+      return stored - run.deletedRows().length;
+    }
     LongVector deleted = deletedValues.computeIfAbsent(statistic.column(), this::readDeletedValues);
     long corrected = stored;
     for (int i = valueIndex; i < valueIndex + run.deletedRows().length; i++) {
-      if (deleted.isNull(i)) { continue; }
-      if (statistic.kind() == Statistic.Kind.VALUE_COUNT) { corrected--; }
-      else if (statistic.kind() == Statistic.Kind.SUM) { corrected -= deleted.getValues()[i]; }
-      else if (deleted.getValues()[i] == stored) { return computeExtreme(statistic, run); }
+      if (deleted.isNull(i)) {
+        continue;
+      }
+      if (statistic.kind() == Statistic.Kind.VALUE_COUNT) {
+        corrected--;
+      } else if (statistic.kind() == Statistic.Kind.SUM) {
+        corrected -= deleted.getValues()[i];
+      } else if (deleted.getValues()[i] == stored) {
+        return computeExtreme(statistic, run);
+      }
     }
     return corrected;
   }
@@ -104,9 +140,16 @@ final class DeletedRuns {
   }
 
   private long computeExtreme(Statistic statistic, Run run) {
-    int[] rows = IntStream.range(run.startRow(), run.endRow()).filter(row -> Arrays.binarySearch(run.deletedRows(), row) < 0).toArray();
-    LongVector values = readRows(requireNonNull(readers.get(statistic.column())), run.block(), rows);
-    LongStream nonNull = IntStream.range(0, rows.length).filter(i -> !values.isNull(i)).mapToLong(i -> values.getValues()[i]);
+    int[] rows =
+        IntStream.range(run.startRow(), run.endRow())
+            .filter(row -> Arrays.binarySearch(run.deletedRows(), row) < 0)
+            .toArray();
+    LongVector values =
+        readRows(requireNonNull(readers.get(statistic.column())), run.block(), rows);
+    LongStream nonNull =
+        IntStream.range(0, rows.length)
+            .filter(i -> !values.isNull(i))
+            .mapToLong(i -> values.getValues()[i]);
     return (statistic.kind() == Statistic.Kind.MINIMUM ? nonNull.min() : nonNull.max()).orElse(0);
   }
 
@@ -116,12 +159,21 @@ final class DeletedRuns {
     return reader.readCodes(selection);
   }
 
-  /** Removes the runs without rows from the ascending {@code indexes[0, count)} into a page, and returns the new count. */
+  /**
+   * Removes the runs without rows from the ascending {@code indexes[0, count)} into a page, and
+   * returns the new count.
+   */
   int removeEmptyRuns(int pageStart, int[] indexes, int count) {
     int remainingCount = count;
     for (Run run : runs) {
-      int found = run.deletedRows().length < run.endRow() - run.startRow() ? -1 : Arrays.binarySearch(indexes, 0, remainingCount, run.index() - pageStart);
-      if (found >= 0) { remainingCount--; System.arraycopy(indexes, found + 1, indexes, found, remainingCount - found); }
+      int found =
+          run.deletedRows().length < run.endRow() - run.startRow()
+              ? -1
+              : Arrays.binarySearch(indexes, 0, remainingCount, run.index() - pageStart);
+      if (found >= 0) {
+        remainingCount--;
+        System.arraycopy(indexes, found + 1, indexes, found, remainingCount - found);
+      }
     }
     return remainingCount;
   }

@@ -31,8 +31,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has few deleted rows and none that is too new, its ranges decide the filters, and only the clustering key varies among the
- * requested keys. Filters on the clustering key are applied to the runs. Not thread-safe.
+ * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has
+ * few deleted rows and none that is too new, its ranges decide the filters, and only the clustering
+ * key varies among the requested keys. Filters on the clustering key are applied to the runs. Not
+ * thread-safe.
  */
 final class SummaryReader {
   private final ScanFilter filter;
@@ -44,7 +46,8 @@ final class SummaryReader {
   private final Map<Integer, ValueSet> valueSetsByOrdinal = new HashMap<>();
   private final Map<Integer, ColumnReader> directories = new HashMap<>();
   private final ValueSelector valueSelector = new ValueSelector();
-  private final RowSelector rowSelector; private final DeletedRuns deletedRuns;
+  private final RowSelector rowSelector;
+  private final DeletedRuns deletedRuns;
   private final List<StatisticReader> readers;
 
   private PageReader keyPages = new PageReader(SqlType.BIGINT);
@@ -78,7 +81,8 @@ final class SummaryReader {
             (index, values) ->
                 valueSetsByOrdinal.merge(ordinals[index], values, ValueSet::intersect));
     valueSetsByOrdinal.put(Segment.VERSION_ORDINAL, ValueSet.ofRange(0, visibility.version()));
-    rowSelector = new RowSelector(types); deletedRuns = new DeletedRuns(filter, visibility);
+    rowSelector = new RowSelector(types);
+    deletedRuns = new DeletedRuns(filter, visibility);
     readers =
         IntStream.range(0, types.size())
             .mapToObj(i -> new StatisticReader(storedStatistics.get(i), types.get(i)))
@@ -164,10 +168,7 @@ final class SummaryReader {
     readBlockStarts(segment);
     coveredBlocks.clear();
     for (int block = 0; block < segment.getBlockCount(); block++) {
-      coveredBlocks.set(
-          block,
-          blockStarts[block] < blockStarts[block + 1]
-              );
+      coveredBlocks.set(block, blockStarts[block] < blockStarts[block + 1]);
     }
     BitSet answeredBlocks = new BitSet();
     for (int ordinal : listUndecidedOrdinals(segment)) {
@@ -186,7 +187,7 @@ final class SummaryReader {
       }
     }
     deletedRuns.openSegment(stored, blockStarts, coveredBlocks, selectedRuns);
-readers.forEach(reader -> reader.openSegment(segment));
+    readers.forEach(reader -> reader.openSegment(segment));
     if (keyOrdinal != segment.getClusteringOrdinal()) {
       keyOrdinal = segment.getClusteringOrdinal();
       keyPages = new PageReader(filter.getStoredType(keyOrdinal));
@@ -288,26 +289,23 @@ readers.forEach(reader -> reader.openSegment(segment));
    * block directory.
    */
   private final class StatisticReader {
-    private final Statistic statistic; private final Statistic valueCount;
+    private final Statistic statistic;
+    private final Statistic valueCount;
     private final PageReader pages;
     private final PageReader valueCountPages = new PageReader(SqlType.BIGINT);
     private final LongVector constants;
     private @Nullable ColumnReader directory;
 
     StatisticReader(Statistic statistic, SqlType type) {
-      this.statistic = statistic; valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, statistic.column());
+      this.statistic = statistic;
+      valueCount = new Statistic(Statistic.Kind.VALUE_COUNT, statistic.column());
       pages = new PageReader(type);
       constants = new LongVector(type);
     }
 
     /** Returns null unless the statistic is NULL where these counts are 0. */
     private @Nullable Chunk findValueCounts(Segment segment) {
-      return statistic.isNullWithoutValues()
-          ? segment
-              .getSummary()
-              .chunks()
-              .get(valueCount)
-          : null;
+      return statistic.isNullWithoutValues() ? segment.getSummary().chunks().get(valueCount) : null;
     }
 
     void collectRanges(Segment segment, List<Chunk> ranges) {
@@ -354,7 +352,8 @@ readers.forEach(reader -> reader.openSegment(segment));
       }
       LongVector page = deletedRuns.correctPage(statistic, pageStart, pages.readPage());
       if (valueCountPages.hasNextPage()) {
-        Statistic.setNulls(deletedRuns.correctPage(valueCount, pageStart, valueCountPages.readPage()), page);
+        Statistic.setNulls(
+            deletedRuns.correctPage(valueCount, pageStart, valueCountPages.readPage()), page);
       }
       return page;
     }

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
@@ -87,8 +88,10 @@ public final class StorageBenchmark {
       StorageBenchmark benchmark = new StorageBenchmark(shard, Integer.parseInt(arguments[1]));
       benchmark.measureLoad(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
       benchmark.measureScans();
+      benchmark.measureRuns("runs of lane, cost");
       benchmark.measureSingleRows();
       benchmark.measureScan("lane, cost after updates", _ -> Constant.TRUE, 1, 11);
+      benchmark.measureRuns("runs after updates");
     }
   }
 
@@ -201,8 +204,7 @@ public final class StorageBenchmark {
                 Expressions.getColumns(predicate).stream())
             .distinct()
             .toList();
-    long count = 0;
-    try (BatchSource scan =
+    return countRows(
         shard.startScan(
             new ScanRequest(
                 TABLE,
@@ -212,7 +214,28 @@ public final class StorageBenchmark {
                 predicate,
                 List.of(),
                 EvaluationContext.DEFAULT),
-            shard.version)) {
+            shard.version));
+  }
+
+  private void measureRuns(String name) {
+    List<Statistic> statistics =
+        List.of(
+            new Statistic(Statistic.Kind.KEY, 0),
+            new Statistic(Statistic.Kind.VALUE_COUNT, 1),
+            new Statistic(Statistic.Kind.SUM, 1));
+    ScanRequest request = ScanRequest.createUnfiltered(TABLE, List.of(1, 11));
+    printResult(
+        name,
+        measureNanos(
+            101,
+            () -> countRows(SummaryScan.open(shard.startScan(request, shard.version), statistics)))[
+            0],
+        "ns/row");
+  }
+
+  private static long countRows(BatchSource scan) {
+    long count = 0;
+    try (scan) {
       for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
         count += batch.getRowCount();
       }

@@ -1,6 +1,5 @@
 package dev.convoy.storage;
 
-import java.util.stream.Collectors;
 import static dev.convoy.storage.TestShard.assertSameRows;
 import static dev.convoy.storage.TestShard.createRow;
 import static dev.convoy.storage.TestShard.createRows;
@@ -32,6 +31,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -84,13 +84,21 @@ final class SummaryScanTest {
     }
     shard.compactFully();
     write(
-        createRows(60_000, 60_100, SummaryScanTest::createRandomRow), rowsByVersion.getLast().stream().filter(SummaryScanTest::isDeleted).map(List::getFirst).collect(Collectors.toSet()));
-}
+        createRows(60_000, 60_100, SummaryScanTest::createRandomRow),
+        rowsByVersion.getLast().stream()
+            .filter(SummaryScanTest::isDeleted)
+            .map(List::getFirst)
+            .collect(Collectors.toSet()));
+  }
 
-/** Deletes scattered rows, whole runs, all values but the NULLs of runs, and much of some blocks. */
-private static boolean isDeleted(List<Object> row) {
- long id = (Long) row.getFirst();
- return id % 97 == 0 || (id > 41_000 && id < 42_000) || (row.get(KEY) instanceof Long key && key % 70 == 0 && row.get(AMOUNT) != null);
+  /**
+   * Deletes scattered rows, whole runs, all values but the NULLs of runs, and much of some blocks.
+   */
+  private static boolean isDeleted(List<Object> row) {
+    long id = (Long) row.getFirst();
+    return id % 97 == 0
+        || (id > 41_000 && id < 42_000)
+        || (row.get(KEY) instanceof Long key && key % 70 == 0 && row.get(AMOUNT) != null);
   }
 
   private void write(List<List<Object>> rows, Set<Object> deletedIds) {

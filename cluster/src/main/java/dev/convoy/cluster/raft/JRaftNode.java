@@ -9,10 +9,15 @@ import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LEADER_TIMESTAMP = findField("lastLeaderTimestamp", long.class);
 
   private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
+
+  private final Set<Thread> votingThreads = new HashSet<>();
 
   JRaftNode(GroupOptions options) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
@@ -75,6 +82,40 @@ final class JRaftNode extends NodeImpl implements LogView {
       }
     } finally {
       writeLock.unlock();
+    }
+  }
+
+  @Override
+  public Message handlePreVoteRequest(RpcRequests.RequestVoteRequest request) {
+    return trackVote(() -> super.handlePreVoteRequest(request));
+  }
+
+  @Override
+  public Message handleRequestVoteRequest(RpcRequests.RequestVoteRequest request) {
+    return trackVote(() -> super.handleRequestVoteRequest(request));
+  }
+
+  private Message trackVote(Supplier<Message> vote) {
+    synchronized (votingThreads) {
+      votingThreads.add(Thread.currentThread());
+    }
+    try {
+      return vote.get();
+    } finally {
+      synchronized (votingThreads) {
+        votingThreads.remove(Thread.currentThread());
+      }
+    }
+  }
+
+  /**
+   * Also interrupts the votes that await the log: after a failed append, JRaft never wakes them.
+   */
+  @Override
+  public synchronized void join() throws InterruptedException {
+    super.join();
+    synchronized (votingThreads) {
+      votingThreads.forEach(Thread::interrupt);
     }
   }
 

@@ -1,12 +1,11 @@
 package dev.convoy.storage.segment;
 
 import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.LongVector;
 
 /** Reads the {@link Inversions} of one segment, block after block. Not thread-safe. */
 public final class InversionReader {
   private final PageReader pages = new PageReader(SqlType.BIGINT);
-  
+
   private int entryCount;
   private int nextEntry;
   // Bit 0 selects the rows in which the earlier column is greater, and bit 1 those in which it is
@@ -27,7 +26,7 @@ public final class InversionReader {
    */
   public int readRows(int blockStart, int blockRowCount, int[] rows) {
     int count = 0;
-    for (; nextEntry < entryCount ; nextEntry++) {
+    for (; nextEntry < entryCount; nextEntry++) {
       long entry = pages.readValue(nextEntry);
       int row = (int) (entry >>> 1) - blockStart;
       if (row >= blockRowCount) {
@@ -40,6 +39,4 @@ public final class InversionReader {
     }
     return count;
   }
-
-  
 }

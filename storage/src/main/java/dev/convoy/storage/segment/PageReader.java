@@ -10,14 +10,16 @@ public final class PageReader {
   private final LongBlockCodec codec = new LongBlockCodec();
   private final LongVector page;
   private ByteReader input = new ByteReader(new byte[0]);
-  private int readCount; private int totalCount;
+  private int readCount;
+  private int totalCount;
 
   public PageReader(SqlType type) {
     page = new LongVector(type);
   }
 
   public void open(Segment segment, Chunk chunk, int valueCount) {
-    readCount = 0; totalCount = valueCount;
+    readCount = 0;
+    totalCount = valueCount;
     if (valueCount > 0) {
       input =
           new ByteReader(
@@ -39,9 +41,11 @@ public final class PageReader {
     return page;
   }
 
-/** Returns one value. {@code index} must not be less than in the previous call. */
-public long readValue(int index) {
-  while (index >= readCount) { var _ = readPage(); }
-  return page.getValues()[index % Batch.MAX_ROW_COUNT];
-}
+  /** Returns one value. {@code index} must not be less than in the previous call. */
+  public long readValue(int index) {
+    while (index >= readCount) {
+      var _ = readPage();
+    }
+    return page.getValues()[index % Batch.MAX_ROW_COUNT];
+  }
 }
