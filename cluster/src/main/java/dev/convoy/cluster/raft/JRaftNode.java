@@ -12,12 +12,17 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.Utils;
+import com.google.protobuf.Message;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +38,8 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
   private static final VarHandle CURRENT_TERM = findField("currTerm", long.class);
   private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
+
+  private final Set<Thread> votingThreads = new HashSet<>();
 
   JRaftNode(GroupOptions options) {
     super(options.getGroupName(), PeerIds.toPeerId(options.getHost().getLocalNodeId()));
@@ -126,6 +133,40 @@ final class JRaftNode extends NodeImpl implements LogView {
       }
     } finally {
       writeLock.unlock();
+    }
+  }
+
+  @Override
+  public Message handlePreVoteRequest(RpcRequests.RequestVoteRequest request) {
+    return trackVote(() -> super.handlePreVoteRequest(request));
+  }
+
+  @Override
+  public Message handleRequestVoteRequest(RpcRequests.RequestVoteRequest request) {
+    return trackVote(() -> super.handleRequestVoteRequest(request));
+  }
+
+  private Message trackVote(Supplier<Message> vote) {
+    synchronized (votingThreads) {
+      votingThreads.add(Thread.currentThread());
+    }
+    try {
+      return vote.get();
+    } finally {
+      synchronized (votingThreads) {
+        votingThreads.remove(Thread.currentThread());
+      }
+    }
+  }
+
+  /**
+   * Also interrupts the votes that await the log: after a failed append, JRaft never wakes them.
+   */
+  @Override
+  public synchronized void join() throws InterruptedException {
+    super.join();
+    synchronized (votingThreads) {
+      votingThreads.forEach(Thread::interrupt);
     }
   }
 
