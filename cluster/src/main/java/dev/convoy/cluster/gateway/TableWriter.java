@@ -7,10 +7,8 @@ import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.storage.PayloadEncoder;
-import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
@@ -39,11 +37,6 @@ final class TableWriter {
   // them.
   private static final int MAX_DELETED_ROW_COUNT = 1 << 14;
   private static final long MAX_BUFFER_BYTES = 32 << 20;
-
-  private static final long MIN_RESERVED_BYTES = 128 << 10;
-
-  /** The rest of a buffer's limit is left for NULL flags and longer text. */
-  private static final double RESERVED_FRACTION = 0.9;
 
   /** Smaller buffers are encoded faster than another thread wakes. */
   private static final long MAX_INLINE_BYTES = 32 << 10;
@@ -178,12 +171,10 @@ final class TableWriter {
   /** The unsent writes to one shard. */
   private final class Buffer {
     private final int shardId;
-    private BatchBuilder rows = new BatchBuilder(rowTypes);
+    private PackedRows rows = new PackedRows(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
     private boolean hasNewKeys;
-    private int maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
-    private boolean isReserved;
 
     Buffer(int shardId) {
       this.shardId = shardId;
@@ -191,40 +182,20 @@ final class TableWriter {
 
     synchronized void addRows(
         Batch batch, int[] indexes, int offset, int count, boolean areKeysNew) {
-      if (rows.getRowCount() + count > maxRowCount) {
+      if (rows.getRowCount() + count > PayloadEncoder.MAX_ROW_COUNT) {
         send();
       }
       hasNewKeys |= areKeysNew;
 
       rows.appendSelected(batch, indexes, offset, count);
-      reserveIfLarge();
       sendIfFull();
     }
 
-    /**
-     * Gives a buffer that is a quarter full its final size. Growing it further in steps would copy
-     * it several times.
-     */
-    private void reserveIfLarge() {
-      if (isReserved || byteCount < MIN_RESERVED_BYTES) {
-        return;
-      }
-      double rowBytes =
-          (double) SegmentWriter.estimateDecodedBytes(rows.toBatch()) / rows.getRowCount();
-      int finalRowCount =
-          (int)
-              Math.min(PayloadEncoder.MAX_ROW_COUNT, RESERVED_FRACTION * getMaxBytes() / rowBytes);
-      // A vector that grows at all grows by up to its size.
-      if (rows.getRowCount() >= finalRowCount / 4 && rows.getRowCount() <= finalRowCount / 2) {
-        rows.reserveRows(finalRowCount);
-        maxRowCount = finalRowCount;
-        isReserved = true;
-      }
-    }
-
-    /** Skewed keys fill few buffers, which may then be larger. */
+    /** Skewed keys fill few buffers, which may then be larger. Many indexes make all smaller. */
     private long getMaxBytes() {
-      return Math.min(MAX_BUFFER_BYTES, memory.getShareBytes() / Math.max(1, buffers.size()));
+      return memory.getBufferBytes()
+          / Math.max(1, buffers.size())
+          / (memory.isShareExceeded() ? 16 : 1);
     }
 
     synchronized void addDeletes(Vector rowIds, int[] indexes, int offset, int count) {
@@ -236,13 +207,10 @@ final class TableWriter {
       long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * deletedRowIds.getRowCount();
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
-      if (byteCount >= getMaxBytes()) {
+      if (byteCount >= getMaxBytes()
+          || Math.max(byteCount, rows.getUnpackedBytes()) >= MAX_BUFFER_BYTES
+          || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
         send();
-      } else if (deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
-        int rowCount = rows.getRowCount();
-        send();
-        // The next buffer of an UPDATE will be about as large.
-        rows.reserveRows(rowCount + rowCount / 8);
       }
     }
 
@@ -262,18 +230,19 @@ final class TableWriter {
       if (rows.getRowCount() == 0 && deletedRowIds.getRowCount() == 0) {
         return;
       }
-      Batch batch = rows.toBatch();
+      PackedRows sentRows = rows;
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
 
       int writeNumber = lastWriteNumber.incrementAndGet();
-      boolean isReinserted = !hasNewKeys && batch.getRowCount() > 0;
+      boolean isReinserted = !hasNewKeys && rows.getRowCount() > 0;
       AtomicLong heldBytes = new AtomicLong(byteCount);
       memory.addBufferedBytes(-byteCount);
       memory.addInFlightBytes(byteCount);
       Supplier<EncodedWrite> encoder =
           () -> {
             participants.checkFailure();
-            byte[] payload = batch.getRowCount() == 0 ? new byte[0] : encodeRows(batch);
+            byte[] payload =
+                sentRows.getRowCount() == 0 ? new byte[0] : encodeRows(sentRows.unpackRows());
             if (isReinserted) {
               PayloadEncoder.markReinserted(payload);
             }
@@ -291,12 +260,10 @@ final class TableWriter {
       var _ =
           CompletableFuture.allOf(write, enqueue(shardId, write))
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
-      rows = new BatchBuilder(rowTypes);
+      rows = new PackedRows(rowTypes);
       deletedRowIds.clear();
       hasNewKeys = false;
       byteCount = 0;
-      maxRowCount = PayloadEncoder.MAX_ROW_COUNT;
-      isReserved = false;
     }
   }
 }

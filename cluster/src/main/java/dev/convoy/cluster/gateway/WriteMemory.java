@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Divides a node's memory for unsent rows among its large writes. Each may buffer its share, and
- * have as much again being encoded or prepared.
+ * Divides a node's memory for unsent rows among its large writes. Each may buffer five eighths of
+ * its share, and have the rest being encoded or prepared.
  */
 final class WriteMemory {
   /** What a transaction may use without counting as a large write. */
@@ -26,8 +26,17 @@ final class WriteMemory {
     private boolean isLarge;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
 
-    long getShareBytes() {
-      return Math.max(SMALL_WRITE_BYTES, totalBytes / 2 / Math.max(1, largeWriteCount.get()));
+    long getBufferBytes() {
+      return getShareBytes() / 8 * 5;
+    }
+
+    /** Returns whether the buffers of a table and its indexes together exceed the whole share. */
+    boolean isShareExceeded() {
+      return bufferedBytes.get() > getShareBytes();
+    }
+
+    private long getShareBytes() {
+      return Math.max(2 * SMALL_WRITE_BYTES, totalBytes / Math.max(1, largeWriteCount.get()));
     }
 
     void addBufferedBytes(long byteCount) {
@@ -40,7 +49,7 @@ final class WriteMemory {
       CompletableFuture<Void> unblocked;
       synchronized (this) {
         inFlightBytes += byteCount;
-        if (inFlightBytes > getShareBytes()) {
+        if (inFlightBytes > getShareBytes() - getBufferBytes()) {
           capacity = capacity.isDone() ? new CompletableFuture<>() : capacity;
           return;
         }

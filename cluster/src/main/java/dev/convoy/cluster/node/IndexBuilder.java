@@ -54,6 +54,12 @@ final class IndexBuilder {
           SqlState.ADMIN_SHUTDOWN,
           SqlState.QUERY_CANCELED);
 
+  /**
+   * With more data nodes than this, the metadata leader keeps its CPU for snapshots and commits.
+   */
+  private static final int MAX_SHARED_NODE_COUNT = 5;
+
+  private final int localNodeId;
   private final Gateway gateway;
   private final TopologyCache topology;
   private final LeaderClient leaders;
@@ -80,6 +86,7 @@ final class IndexBuilder {
       StatisticsCollector statistics,
       IndexBuildWorker workers,
       BooleanSupplier isLeader) {
+    localNodeId = transport.getLocalNodeId();
     this.gateway = gateway;
     this.topology = topology;
     this.leaders = leaders;
@@ -226,6 +233,9 @@ final class IndexBuilder {
     Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
     IntStream.range(0, current.getShardCount())
         .forEach(shardId -> nodeIds.addAll(current.getGroup(shardId).nodeIds()));
+    if (nodeIds.size() > MAX_SHARED_NODE_COUNT) {
+      nodeIds.remove(localNodeId);
+    }
     while (!remaining.isEmpty()) {
       if (nodeIds.isEmpty()) {
         throw Futures.createUnavailable("a step has failed on every data node");
