@@ -143,7 +143,7 @@ class FrequentKeyTest {
   }
 
   /** Asserts that every seed gives PostgreSQL's rows, and returns the plans. */
-  private static String compareUnderRandomCosts(String sql) throws IOException, SQLException {
+  static String compareUnderRandomCosts(String sql) throws IOException, SQLException {
     return compareUnderRandomCosts(sql, "auto");
   }
 

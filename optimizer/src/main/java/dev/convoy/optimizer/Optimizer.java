@@ -10,6 +10,7 @@ import dev.convoy.optimizer.memo.MemoSearch;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.PlanExtractor;
 import dev.convoy.optimizer.physical.PlanningContext;
+import dev.convoy.optimizer.physical.ScanSplitPlanner;
 import dev.convoy.optimizer.physical.ShardPruner;
 import dev.convoy.optimizer.rewrite.LogicalRewriter;
 import dev.convoy.plan.catalog.Catalog;
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * shows its estimates to be wrong.
  */
 public final class Optimizer {
+  // Each further worker adds streams and partial results, and so total work
+  // (journal/workers_per_shard.md).
+  private static final double MIN_COST_MILLIS_PER_WORKER = 25;
+  private static final double MAX_PARALLEL_COST_RATIO = 0.75;
+  private static final int MAX_RANDOM_WORKERS_PER_SHARD = 3;
+
   private final List<Column> resultColumns;
   private final PlanNode plan;
   private final IdAllocator ids;
@@ -72,9 +79,37 @@ public final class Optimizer {
 
   /** Returns the cheapest plan under the statistics and the corrections so far. */
   public OptimizedPlan findPlan() {
+    return searchPlan(1);
+  }
+
+  /**
+   * As {@link #findPlan}, but a large query gets several workers per shard if nodes of {@code
+   * coreCount} cores would otherwise leave some idle.
+   */
+  public OptimizedPlan findParallelPlan(int coreCount) {
+    if (settings.costNoiseSeed() != 0) {
+      return searchPlan(1 + Math.floorMod(settings.costNoiseSeed(), MAX_RANDOM_WORKERS_PER_SHARD));
+    }
+    OptimizedPlan found = searchPlan(1);
+    int shardCount = shardIds == null ? settings.shardCount() : shardIds.size();
+    int workersPerShard =
+        Math.min(
+            Math.min(shardCount, settings.nodeCount()) * coreCount / shardCount,
+            Integer.highestOneBit((int) (found.cost() / MIN_COST_MILLIS_PER_WORKER)));
+    if (workersPerShard <= 1) {
+      return found;
+    }
+    OptimizedPlan parallel = searchPlan(workersPerShard);
+    return parallel.cost() < MAX_PARALLEL_COST_RATIO * found.cost() ? parallel : found;
+  }
+
+  private OptimizedPlan searchPlan(int workersPerShard) {
     PlanningContext planning =
         new PlanningContext(
-            createCostModel(), ids, new PlanProperties(), new ExpressionFactory(context));
+            createCostModel(workersPerShard),
+            ids,
+            new PlanProperties(),
+            new ExpressionFactory(context));
     MemoSearch search =
         new MemoSearch(
             plan,
@@ -83,8 +118,11 @@ public final class Optimizer {
             indexes,
             settings);
     Candidate best = search.findBestPlan();
-    return PlanExtractor.extractPlan(
-        best, resultColumns, this::findShards, search.getCounters(), context);
+    OptimizedPlan found =
+        PlanExtractor.extractPlan(
+            best, resultColumns, this::findShards, search.getCounters(), context);
+    return ScanSplitPlanner.splitScans(
+        found, workersPerShard, settings.shardCount(), planning.model());
   }
 
   private @Nullable List<Integer> findShards(PlanNode physicalPlan) {
@@ -103,7 +141,9 @@ public final class Optimizer {
         found.plan().shardIds(),
         minRowCount == 0
             ? List.of()
-            : ExchangeLimits.computeLimits(found, createCostModel(), minRowCount));
+            : ExchangeLimits.computeLimits(
+                found, createCostModel(found.plan().workersPerShard()), minRowCount),
+        found.plan().workersPerShard());
   }
 
   /**
@@ -112,15 +152,17 @@ public final class Optimizer {
    */
   public void correctEstimates(
       OptimizedPlan running, ExchangeObservation observation, ExchangeLimit limit) {
-    new ErrorAttribution(running, createCostModel(), corrections, indexes)
+    new ErrorAttribution(
+            running, createCostModel(running.plan().workersPerShard()), corrections, indexes)
         .addCorrections(observation, limit);
   }
 
-  private CostModel createCostModel() {
+  private CostModel createCostModel(int workersPerShard) {
     int workerCount =
         shardIds == null
             ? settings.workerCount()
             : Math.min(settings.workerCount(), shardIds.size());
-    return new CostModel(workerCount, settings.nodeCount(), settings.costNoiseSeed());
+    return new CostModel(
+        workerCount * workersPerShard, settings.nodeCount(), settings.costNoiseSeed());
   }
 }

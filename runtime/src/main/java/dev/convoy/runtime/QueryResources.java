@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class QueryResources implements AutoCloseable {
-  // Each nanosecond of CPU per core postpones a background query by this factor, so that shorter
+  // Each unexpected nanosecond of CPU per core postpones a query by this factor, so that shorter
   // ones overtake it and it does not starve.
   private static final int POSTPONEMENT_FACTOR = 12;
-  // A query loses its boost after this fraction of its foreground time, because it is not light.
-  private static final int BOOSTED_CPU_DIVISOR = 4;
+  // A query with at most this fraction of the node's budget may use the reserve for small queries.
+  private static final int SMALL_QUERY_DIVISOR = 128;
   // Limits the effect of a wrong system clock on another node.
   private static final long MAX_CLOCK_SKEW_NANOS = 1_000_000_000;
   private static final long MAX_GUARANTEED_BYTES = 1 << 20;
@@ -131,11 +131,22 @@ public final class QueryResources implements AutoCloseable {
   }
 
   long getDeadline() {
-    long coreNanos = getCoreNanos();
-    return coreNanos < priority.foregroundCpuNanos() / BOOSTED_CPU_DIVISOR
+    long excessNanos = getCoreNanos() - priority.maxExpectedCpuNanos();
+    return excessNanos <= 0
         ? arrivalNanos - priority.boostNanos()
-        : arrivalNanos
-            + POSTPONEMENT_FACTOR * Math.max(0, coreNanos - priority.foregroundCpuNanos());
+        : arrivalNanos - Math.min(0, priority.boostNanos()) + POSTPONEMENT_FACTOR * excessNanos;
+  }
+
+  /**
+   * Returns the total up to which this query may reserve. Background queries spill an eighth of the
+   * budget earlier than others, and large queries fail that much earlier than small ones.
+   */
+  private long getNodeCeiling(boolean isRequired) {
+    long limit = node.getMemory().getLimit();
+    if (!isRequired) {
+      return isBackground() ? limit - limit / 8 : limit;
+    }
+    return limit + limit / 2 + (memory.getUsed() <= limit / SMALL_QUERY_DIVISOR ? limit / 8 : 0);
   }
 
   private long getCoreNanos() {
@@ -170,14 +181,10 @@ public final class QueryResources implements AutoCloseable {
     if (isClosed) {
       return true;
     }
-    long nodeLimit = node.getMemory().getLimit();
     if (!memory.tryAdd(byteCount, isRequired ? Long.MAX_VALUE : memory.getLimit())) {
       return false;
     }
-    // Background queries spill early, and so leave an eighth of the budget to the foreground.
-    long ceiling =
-        isRequired ? nodeLimit + nodeLimit / 2 : nodeLimit - (isBackground() ? nodeLimit / 8 : 0);
-    if (!node.getMemory().tryAdd(byteCount, ceiling)) {
+    if (!node.getMemory().tryAdd(byteCount, getNodeCeiling(isRequired))) {
       memory.release(byteCount);
       return false;
     }

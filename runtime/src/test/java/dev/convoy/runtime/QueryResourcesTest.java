@@ -35,6 +35,10 @@ class QueryResourcesTest {
       second.createReservation().resize(70 * MEGABYTE);
       assertThatThrownBy(() -> second.createReservation().resize(1))
           .hasMessageContaining("out of memory");
+      try (QueryResources small = node.openQuery(MEGABYTE)) {
+        small.createReservation().resize(MEGABYTE / 2);
+        assertThat(small.getReservedBytes()).isEqualTo(MEGABYTE / 2);
+      }
     }
     assertThat(node.getReservedMemoryBytes()).isZero();
   }

@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.KeyFilter;
@@ -26,6 +27,19 @@ public record ScanRequest(
     EvaluationContext context) {
   /** A runtime filter on one of the scan's columns. */
   public record ColumnKeyFilter(Column column, KeyFilter filter) {}
+
+  /** Returns the request for all rows of {@code scan}, whatever its split. */
+  public static ScanRequest create(
+      Scan scan, List<ColumnKeyFilter> keyFilters, EvaluationContext context) {
+    return new ScanRequest(
+        scan.table(),
+        scan.columns(),
+        scan.ordinals(),
+        scan.outputCount(),
+        scan.filter(),
+        keyFilters,
+        context);
+  }
 
   /** Returns an unfiltered scan of the columns at {@code ordinals}. */
   public static ScanRequest createUnfiltered(TableDescriptor table, List<Integer> ordinals) {

@@ -71,6 +71,12 @@ public interface SplittableScan extends BatchSource {
    */
   List<Part> detachParts(int minRowCount);
 
+  /**
+   * Returns one of {@code shareCount} disjoint shares of this unread scan, which must outlive it.
+   * {@code request} may differ from this scan's only in its key filters. Callable from any thread.
+   */
+  SplittableScan openShare(ScanRequest request, ScanTask task, int shareIndex, int shareCount);
+
   /** Returns whether a runtime filter lists few enough keys to search for each. */
   boolean searchesJoinKeys();
 

@@ -13,6 +13,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -124,6 +125,26 @@ final class TableScan implements SplittableScan {
     // This scan holds the pin.
     return new TableScan(
         partFilter, visibility, new StoredTable.Contents(stored, new Batch(0), () -> {}), task);
+  }
+
+  @Override
+  public TableScan openShare(
+      ScanRequest request, ScanTask shareTask, int shareIndex, int shareCount) {
+    List<StoredSegment> share =
+        Arrays.stream(selectShare(segments.size(), shareIndex, shareCount))
+            .mapToObj(segments::get)
+            .toList();
+    Batch recent = contents.recentRows();
+    int[] rows = selectShare(recent.getRowCount(), shareIndex, shareCount);
+    return new TableScan(
+        new ScanFilter(request),
+        visibility,
+        new StoredTable.Contents(share, copyRows(recent, rows, rows.length), () -> {}),
+        shareTask);
+  }
+
+  private static int[] selectShare(int count, int shareIndex, int shareCount) {
+    return IntStream.iterate(shareIndex, i -> i < count, i -> i + shareCount).toArray();
   }
 
   @Override

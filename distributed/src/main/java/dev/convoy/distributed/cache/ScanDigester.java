@@ -29,7 +29,7 @@ final class ScanDigester {
 
   /** {@code rows} identifies the rows as far as they are the same at every snapshot. */
   record SegmentKey(
-      Digest seed, List<Integer> ordinals, String timeZone, SplittableScan.PartKey rows) {}
+      Digest seed, List<Integer> storedOrdinals, String timeZone, SplittableScan.PartKey rows) {}
 
   /** The digest that was last computed for a segment, and the exact rows that it stands for. */
   record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {}
@@ -46,15 +46,7 @@ final class ScanDigester {
    * rows.
    */
   @Nullable Digest digestScan(Scan scan, TableReader reader, ScanTask task) {
-    ScanRequest request =
-        new ScanRequest(
-            scan.table(),
-            scan.columns(),
-            scan.ordinals(),
-            scan.outputCount(),
-            scan.filter(),
-            List.of(),
-            context);
+    ScanRequest request = ScanRequest.create(scan, List.of(), context);
     try (BatchSource rows = reader.scan(request, task)) {
       if (!(rows instanceof SplittableScan splittable)) {
         return null;
@@ -76,7 +68,10 @@ final class ScanDigester {
     SegmentKey key =
         new SegmentKey(
             seed,
-            scan.ordinals().subList(0, scan.outputCount()),
+            scan.ordinals().stream()
+                .limit(scan.outputCount())
+                .map(scan.table()::getStoredOrdinal)
+                .toList(),
             context.timeZone(),
             rows.removeVisibility());
     SegmentDigest cached = segmentDigests.find(key);

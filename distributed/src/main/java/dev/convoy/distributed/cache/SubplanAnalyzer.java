@@ -13,6 +13,7 @@ import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.With;
@@ -146,6 +147,10 @@ final class SubplanAnalyzer {
     summary.hasExchange |= node instanceof Exchange;
     if (node instanceof Scan scan) {
       summary.scans.put(fingerprint, scan);
+      // These splits may give a row to another worker in the next execution.
+      summary.isDeterministic &=
+          !(scan.split() instanceof ScanSplit.OverReplicas
+              || scan.split() instanceof ScanSplit.BySegments);
       summary.isRepeatable &= scan.table().distribution() != TableDistribution.VIRTUAL;
       scan.runtimeFilters().forEach(filter -> summary.freeFilterIds.add(filter.filterId()));
     } else if (node instanceof HashJoin join) {

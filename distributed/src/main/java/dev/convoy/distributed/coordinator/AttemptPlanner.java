@@ -146,7 +146,9 @@ final class AttemptPlanner {
     }
     WorkerLayout holders = reply.holders();
     WorkerLayout layout =
-        holders != null && selector.isUsable(topology, holders)
+        holders != null
+                && ScheduleBuilder.isSuitable(holders, request.plan(), topology)
+                && selector.isUsable(topology, holders)
             ? holders.withCoordinator(proposed.coordinatorNodeId())
             : proposed;
     CachePlan plan = cache.preparePlan(candidates, reply, request, layout, counters, waiter);

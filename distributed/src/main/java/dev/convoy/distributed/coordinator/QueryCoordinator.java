@@ -14,6 +14,7 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -83,6 +84,11 @@ public final class QueryCoordinator implements AutoCloseable {
     QueryLease lease = scheduler.createLease();
     return new QueryExecution(
         request, this, new AttemptPlanner(request, selector, subplanCache, lease), lease);
+  }
+
+  /** Returns the cores that a plan may count on for each of {@code nodeIds}. */
+  public int getMinCoreCount(Set<Integer> nodeIds) {
+    return selector.getMinCoreCount(nodeIds);
   }
 
   /** Returns the number of attempts with tasks on this node. */

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +47,7 @@ public final class ReplicaSelector {
     this.transport = transport;
     this.resources = resources;
     this.clock = clock;
+    recordCoreCount(transport.getLocalNodeId(), resources.getCoreCount());
   }
 
   /** Returns the replicas that the shared scheduler may choose. */
@@ -80,10 +82,10 @@ public final class ReplicaSelector {
       int[] grantedNodeIds) {
     int localId = transport.getLocalNodeId();
     Collection<List<Integer>> replicaLists = topology.replicaNodeIds().values();
-    // A node with a free core for each shard runs the query alone, and nothing is serialized.
+    // A node with a free core for each worker runs the query alone, and nothing is serialized.
     boolean isLocal =
         !request.prefersFixedReplicas()
-            && replicaLists.size() <= resources.getCoreCount()
+            && replicaLists.size() * request.plan().workersPerShard() <= resources.getCoreCount()
             && resources.getRunnableTaskCount() < 2 * resources.getCoreCount()
             && getPenalty(localId, failureCountsByNode) == 0
             && replicaLists.stream().allMatch(replicas -> replicas.contains(localId));
@@ -95,7 +97,7 @@ public final class ReplicaSelector {
               .toArray();
     }
     return ScheduleBuilder.buildLayout(
-        request.plan().root(),
+        request.plan(),
         topology,
         isLocal
             ? Map.of(localId, topology.getShardIds())
@@ -142,6 +144,15 @@ public final class ReplicaSelector {
     List<Integer> healthy = new ArrayList<>(replicas);
     healthy.removeIf(nodeId -> !isHealthy(nodeId, failureCountsByNode));
     return healthy.isEmpty() ? new ArrayList<>(replicas) : healthy;
+  }
+
+  /** Returns the fewest cores among those of {@code nodeIds} whose count is known, or else 1. */
+  public int getMinCoreCount(Set<Integer> nodeIds) {
+    return nodeIds.stream()
+        .map(coreCounts::get)
+        .filter(Objects::nonNull)
+        .min(Integer::compare)
+        .orElse(1);
   }
 
   public void recordCoreCount(int nodeId, int coreCount) {

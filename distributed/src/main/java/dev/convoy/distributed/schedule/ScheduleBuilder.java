@@ -1,8 +1,10 @@
 package dev.convoy.distributed.schedule;
 
+import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,12 @@ public final class ScheduleBuilder {
   }
 
   /**
-   * Groups the shards of each node into at most one worker per core. The shards that {@code root}
-   * splits are also read by their replicas that pass {@code isHealthy}.
+   * Groups the shards of each node into at most one worker per core, unless {@code plan} has
+   * several workers per shard. The shards that it splits are also read by their replicas that pass
+   * {@code isHealthy}.
    */
   public static WorkerLayout buildLayout(
-      PlanNode root,
+      PhysicalPlan plan,
       QueryTopology topology,
       Map<Integer, List<Integer>> shardsByNode,
       IntUnaryOperator coreCounts,
@@ -46,6 +49,14 @@ public final class ScheduleBuilder {
     List<WorkerLayout.Worker> workers = new ArrayList<>();
     shardsByNode.forEach(
         (nodeId, shardIds) -> {
+          if (plan.workersPerShard() > 1) {
+            shardIds.forEach(
+                id ->
+                    workers.addAll(
+                        Collections.nCopies(
+                            plan.workersPerShard(), new WorkerLayout.Worker(nodeId, List.of(id)))));
+            return;
+          }
           int count = Math.min(shardIds.size(), coreCounts.applyAsInt(nodeId));
           for (int i = 0; i < count; i++) {
             workers.add(
@@ -58,7 +69,7 @@ public final class ScheduleBuilder {
         });
     Map<Integer, List<Integer>> splitReplicas = new TreeMap<>();
     Set<Integer> nodeIds = new HashSet<>(shardsByNode.keySet());
-    for (int shardId : listSplitShardIds(root, topology)) {
+    for (int shardId : listSplitShardIds(plan.root(), topology)) {
       List<Integer> replicas =
           topology.getReplicaNodeIds(shardId).stream().filter(isHealthy::test).toList();
       splitReplicas.put(shardId, replicas);
@@ -73,7 +84,21 @@ public final class ScheduleBuilder {
         coordinatorNodeId,
         topology.shardCount(),
         ThreadLocalRandom.current().nextInt(Math.max(1, workers.size())),
+        plan.workersPerShard(),
         SplitShards.assignReaders(workers, splitReplicas));
+  }
+
+  /**
+   * Returns whether {@code layout}, which another plan was run on, divides shards as {@code plan}
+   * needs.
+   */
+  public static boolean isSuitable(WorkerLayout layout, PhysicalPlan plan, QueryTopology topology) {
+    return layout.workersPerShard() == plan.workersPerShard()
+        && layout
+            .splitShards()
+            .readers()
+            .keySet()
+            .equals(Set.copyOf(listSplitShardIds(plan.root(), topology)));
   }
 
   /**
@@ -82,12 +107,13 @@ public final class ScheduleBuilder {
    */
   public static long computeRoundTripBound(QueryRequest request, QueryTopology topology) {
     PlanNode root = request.plan().root();
-    int workerCount =
-        topology.replicaNodeIds().size()
-            + listSplitShardIds(root, topology).stream()
-                .mapToInt(shardId -> topology.getReplicaNodeIds(shardId).size() - 1)
-                .sum();
-    int nodeCount = Math.min(workerCount, Math.max(1, topology.nodeCount()));
+    int shardCount = topology.replicaNodeIds().size();
+    int extraReaderCount =
+        listSplitShardIds(root, topology).stream()
+            .mapToInt(shardId -> topology.getReplicaNodeIds(shardId).size() - 1)
+            .sum();
+    int workerCount = shardCount * request.plan().workersPerShard() + extraReaderCount;
+    int nodeCount = Math.min(shardCount + extraReaderCount, Math.max(1, topology.nodeCount()));
     long streamCount = 0;
     for (Fragment fragment : Fragment.collectFragments(root)) {
       streamCount += fragment.getMaxStreamCount(workerCount, nodeCount);

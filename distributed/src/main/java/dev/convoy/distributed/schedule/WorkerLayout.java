@@ -10,18 +10,20 @@ import java.util.stream.Stream;
  * The workers of one attempt. The coordinator's worker has the index {@code workers.size()}.
  *
  * @param rotation the first worker of every SomeWorkers placement
+ * @param workersPerShard if above 1, that many consecutive workers each read a share of one shard
  */
 public record WorkerLayout(
     List<Worker> workers,
     int coordinatorNodeId,
     int shardCount,
     int rotation,
+    int workersPerShard,
     SplitShards splitShards) {
   /** A worker and the shards that it reads. */
   public record Worker(int nodeId, List<Integer> shardIds) {}
 
   public WorkerLayout(List<Worker> workers, int coordinatorNodeId, int shardCount, int rotation) {
-    this(workers, coordinatorNodeId, shardCount, rotation, SplitShards.NONE);
+    this(workers, coordinatorNodeId, shardCount, rotation, 1, SplitShards.NONE);
   }
 
   /** Returns the shards that a worker owns, followed by the split shards that it helps to read. */
@@ -43,7 +45,12 @@ public record WorkerLayout(
 
   /** Returns the same workers under another coordinator. */
   public WorkerLayout withCoordinator(int nodeId) {
-    return new WorkerLayout(workers, nodeId, shardCount, rotation, splitShards);
+    return new WorkerLayout(workers, nodeId, shardCount, rotation, workersPerShard, splitShards);
+  }
+
+  /** Returns the position of a worker among the workers of its shard. */
+  public int getShareIndex(int workerIndex) {
+    return workerIndex % workersPerShard;
   }
 
   public int getCoordinatorIndex() {
@@ -90,11 +97,11 @@ public record WorkerLayout(
     if (!(placement instanceof Placement.AllWorkers)) {
       return IntStream.range(0, getWorkerIndexes(placement).length).toArray();
     }
-    int[] receivers = new int[shardCount];
-    Arrays.setAll(receivers, shardId -> shardId % workers.size());
+    int[] receivers = new int[shardCount * workersPerShard];
+    Arrays.setAll(receivers, bucket -> bucket % workers.size());
     for (int index = 0; index < workers.size(); index++) {
       for (int shardId : workers.get(index).shardIds()) {
-        receivers[shardId] = index;
+        receivers[shardId * workersPerShard + getShareIndex(index)] = index;
       }
     }
     return receivers;

@@ -29,6 +29,8 @@ final class ShapeHistory {
   private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(1);
   // The planner's cost can be this many times too high.
   private static final int MAX_COST_ERROR = 20;
+  // One node may need this many times the CPU time of the median node.
+  private static final int MAX_CPU_ERROR = 4;
   // Further concurrent queries of an unmeasured shape start in the background.
   private static final int MAX_UNMEASURED_FOREGROUND_COUNT = 2;
 
@@ -64,21 +66,26 @@ final class ShapeHistory {
 
   /** {@code runningCount} counts the running queries of {@code shape}, this one included. */
   QueryPriority computePriority(QueryShape shape, long arrivalNanos, LongSupplier runningCount) {
+    long expectedNanos = (long) getEntry(shape).coreNanos;
+    long maxExpectedNanos = MAX_CPU_ERROR * expectedNanos;
     return switch (classifyShape(shape)) {
-      case LONG -> new QueryPriority(arrivalNanos, 0, 0);
-      case UNMEASURED ->
-          new QueryPriority(
-              arrivalNanos,
-              0,
-              runningCount.getAsLong() > MAX_UNMEASURED_FOREGROUND_COUNT ? 0 : longQueryNanos / 5);
+      // Equally long queries run one after another, which frees their memory soonest.
+      case LONG -> new QueryPriority(arrivalNanos, -maxExpectedNanos, 0, maxExpectedNanos);
+      case UNMEASURED -> {
+        long foregroundNanos =
+            runningCount.getAsLong() > MAX_UNMEASURED_FOREGROUND_COUNT ? 0 : longQueryNanos / 5;
+        yield new QueryPriority(arrivalNanos, 0, foregroundNanos, (long) meanCoreNanos);
+      }
       case LIGHT, STANDARD -> {
-        double ratio = getEntry(shape).coreNanos / Math.max(1, meanCoreNanos);
+        double ratio = (double) expectedNanos / Math.max(1, meanCoreNanos);
         double fraction = (MAX_BOOSTED_RATIO - ratio) / (MAX_BOOSTED_RATIO - MAX_LIGHT_RATIO);
-        // A query that fell behind on one slow node would stall all of its other nodes.
+        // The margins are wide, because a query that falls behind on one slow node stalls all
+        // others.
         yield new QueryPriority(
             arrivalNanos,
             (long) (Math.clamp(fraction, 0, 1) * (double) MAX_BOOST_NANOS),
-            2 * longQueryNanos);
+            2 * longQueryNanos,
+            Math.max(maxExpectedNanos, longQueryNanos / 2));
       }
     };
   }

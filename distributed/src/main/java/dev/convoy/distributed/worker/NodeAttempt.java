@@ -81,7 +81,7 @@ public final class NodeAttempt {
             program,
             exchanges,
             spoolDefinitions,
-            new ConcurrentHashMap<>(),
+            new ShardScans(program.layout(), program.evaluationContext()),
             virtualTables,
             new ConcurrentHashMap<>(),
             program.isCacheEnabled() && !program.isProfiled() ? cache : null,
@@ -111,12 +111,7 @@ public final class NodeAttempt {
   void startTasks(Map<Integer, byte[]> readTokens, ShardOpener shardOpener) {
     readTokens.forEach(
         (shardId, token) ->
-            state
-                .shards()
-                .put(
-                    shardId,
-                    CompletableFuture.supplyAsync(
-                        () -> shardOpener.openShard(shardId, token), Thread::startVirtualThread)));
+            Thread.startVirtualThread(state.shards().addShard(shardId, token, shardOpener)));
     for (Fragment fragment : fragments.reversed()) {
       startTasks(
           fragment.exchange().source(),
@@ -131,7 +126,7 @@ public final class NodeAttempt {
   }
 
   AttemptStatus.State getState() {
-    if (!state.shards().values().stream().allMatch(CompletableFuture::isDone)) {
+    if (!state.shards().areAllOpen()) {
       return AttemptStatus.State.BEHIND;
     }
     return resources.hasRunnableTask() ? AttemptStatus.State.RUNNING : AttemptStatus.State.IDLE;
@@ -203,13 +198,7 @@ public final class NodeAttempt {
       return;
     }
     state.exchanges().discardAll();
-    state
-        .shards()
-        .values()
-        .forEach(
-            shard -> {
-              var _ = shard.thenAccept(ShardOpener::closeShard);
-            });
+    state.shards().close();
     resources.close();
     PlanProfiler profiler = state.profiler();
     report.complete(

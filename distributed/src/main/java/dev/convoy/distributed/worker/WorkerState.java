@@ -7,10 +7,8 @@ import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.cache.PieceDirective;
 import dev.convoy.distributed.exchange.ExchangeMonitor;
 import dev.convoy.distributed.exchange.NodeExchanges;
-import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.OperatorScanTask;
 import dev.convoy.execution.aggregate.AggregateOperator;
 import dev.convoy.execution.aggregate.SingletonFilter;
 import dev.convoy.execution.join.HashJoinOperator;
@@ -57,7 +55,6 @@ import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
@@ -70,7 +67,6 @@ import dev.convoy.runtime.TaskContext;
 import dev.convoy.storage.ScanRequest;
 import dev.convoy.storage.SplittableScan;
 import dev.convoy.storage.SummaryScan;
-import dev.convoy.storage.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -89,20 +85,16 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the tasks of one worker share, and the translation of plan nodes into operators. */
 final class WorkerState {
-  /**
-   * What the workers of one attempt on one node share. {@code shards} holds the local shards, by
-   * id.
-   */
+  /** What the workers of one attempt on one node share. */
   record NodeState(
       AttemptStart.Program program,
       NodeExchanges exchanges,
       Map<Integer, With> spoolDefinitions,
-      Map<Integer, CompletableFuture<TableReader>> shards,
+      ShardScans shards,
       Function<TableDescriptor, Batch> virtualTables,
       Map<Object, CompletableFuture<Object>> values,
       @Nullable NodeCache cache,
@@ -460,15 +452,8 @@ final class WorkerState {
   }
 
   private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
-    WorkerLayout layout = node.program().layout();
-    // Every shard has a whole copy of a replicated table.
-    Stream<Integer> shardIds =
-        scan.table().distribution() == TableDistribution.REPLICATED
-            ? layout.getReadShardIds(workerIndex).limit(1)
-            : ScanSplit.find(scan) == null
-                ? layout.workers().get(workerIndex).shardIds().stream()
-                : layout.getReadShardIds(workerIndex);
-    return shardIds
+    return node.shards()
+        .getShardIds(scan, workerIndex)
         .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
         .toList();
   }
@@ -485,26 +470,8 @@ final class WorkerState {
     if (bound != null) {
       keyFilters.add(new ScanRequest.ColumnKeyFilter(bound.getSortKey().column(), bound));
     }
-    TableReader reader = context.getTask().await(requireNonNull(node.shards().get(shardId)));
-    ScanRequest request =
-        new ScanRequest(
-            scan.table(),
-            scan.columns(),
-            scan.ordinals(),
-            scan.outputCount(),
-            scan.filter(),
-            keyFilters,
-            context.getEvaluationContext());
-    ScanSplit split = ScanSplit.find(scan);
     BatchSource rows =
-        reader.scan(
-            split == null
-                ? request
-                : node.program()
-                    .layout()
-                    .splitShards()
-                    .restrictRequest(request, scan, split, shardId, workerIndex),
-            new OperatorScanTask(context.getTask()));
+        node.shards().openScan(scan, keyFilters, shardId, workerIndex, context.getTask());
     if (reversedScans.contains(scan) && rows instanceof SplittableScan splittable) {
       splittable.reverseSegments();
     }

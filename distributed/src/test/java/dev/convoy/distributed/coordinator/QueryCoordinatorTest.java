@@ -229,7 +229,7 @@ class QueryCoordinatorTest {
   @Test
   void otherCoordinatorsSkipPlanThatWasReplaced() {
     PhysicalPlan limited =
-        new PhysicalPlan(GATHER, null, List.of(new ExchangeLimit(1, 8, Long.MAX_VALUE)));
+        new PhysicalPlan(GATHER, null, List.of(new ExchangeLimit(1, 8, Long.MAX_VALUE)), 1);
     var _ = blockFirstReplica();
     assertThat(cluster.runQuery(0, request.withPlan(limited)).replanCount()).isEqualTo(1);
 

@@ -19,7 +19,6 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.property.Determinism;
-import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -140,12 +139,11 @@ public final class LeafPlanner {
             : keys.getFrequentKeys(key, MIN_SPLIT_KEY_LOAD / workerCount);
     if (!frequentKeys.isEmpty()) {
       ScanSplit split =
-          new ScanSplit(
-              storage.ids().createColumn("row_id", SqlType.BIGINT),
+          new ScanSplit.OverReplicas(
               output.model.isRandomized() ? RANDOMIZED_SPLIT_RANGE_WIDTH : SPLIT_RANGE_WIDTH,
               frequentKeys);
       addLeaf(
-          split.addToScan(scan),
+          scan.withSplit(split),
           Distribution.createArbitrary(Distribution.ALL_WORKERS),
           scanned,
           frequency / readerCount + otherFraction,

@@ -216,7 +216,13 @@ public final class PlanExtractor {
             .map(column -> scan.ordinals().get(scan.columns().indexOf(column)))
             .toList();
     return new Scan(
-        scan.table(), List.copyOf(columns), ordinals, outputCount, scan.filter(), filters);
+        scan.table(),
+        List.copyOf(columns),
+        ordinals,
+        outputCount,
+        scan.filter(),
+        filters,
+        scan.split());
   }
 
   private PlanNode extractReader(Candidate candidate, SpoolScan scan, Set<Column> required) {

@@ -74,7 +74,8 @@ public final class NodeExpressions {
               scan.ordinals(),
               scan.outputCount(),
               mapper.apply(scan.filter()),
-              scan.runtimeFilters());
+              scan.runtimeFilters(),
+              scan.split());
       case Values values ->
           new Values(values.columns(), mapAll(values.rows(), row -> mapAll(row, mapper)));
       case Filter filter -> new Filter(filter.input(), mapper.apply(filter.predicate()));
@@ -169,7 +170,8 @@ public final class NodeExpressions {
               scan.ordinals(),
               scan.outputCount(),
               scan.filter(),
-              mapRuntimeFilters(scan.runtimeFilters(), define));
+              mapRuntimeFilters(scan.runtimeFilters(), define),
+              scan.split());
       case Values values -> new Values(mapAll(values.columns(), define), values.rows());
       case Project project ->
           new Project(

@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardIds the only shards that hold rows of the scanned sharded tables, or null for all
  *     shards
+ * @param workersPerShard if above 1, every scan of a sharded table has a {@link ScanSplit}
  */
 public record PhysicalPlan(
-    PlanNode root, @Nullable List<Integer> shardIds, List<ExchangeLimit> limits) {
+    PlanNode root,
+    @Nullable List<Integer> shardIds,
+    List<ExchangeLimit> limits,
+    int workersPerShard) {
   public PhysicalPlan(PlanNode root, @Nullable List<Integer> shardIds) {
-    this(root, shardIds, List.of());
+    this(root, shardIds, List.of(), 1);
   }
 }

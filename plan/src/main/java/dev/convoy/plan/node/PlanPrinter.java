@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a plan as an indented tree, for tests and debugging. A shared subtree is written once. */
@@ -57,7 +58,8 @@ public final class PlanPrinter {
           scan.table().name()
               + " "
               + formatList(scan.columns())
-              + formatPredicate(" where ", scan.filter());
+              + formatPredicate(" where ", scan.filter())
+              + formatSplit(scan.split());
       case Values values ->
           formatList(values.columns())
               + " "
@@ -221,6 +223,21 @@ public final class PlanPrinter {
 
   private String formatMark(@Nullable Mark mark) {
     return mark == null ? "" : " mark " + format(mark.output()) + " := " + format(mark.test());
+  }
+
+  private String formatSplit(@Nullable ScanSplit split) {
+    return switch (split) {
+      case null -> "";
+      case ScanSplit.OverReplicas(long rangeWidth, List<Constant> frequentKeys) ->
+          frequentKeys.stream()
+              .map(this::format)
+              .collect(
+                  Collectors.joining(
+                      ", ", " split_over_replicas(row_id, " + rangeWidth + ", ", ")"));
+      case ScanSplit.BySegments _ -> " split by segments";
+      case ScanSplit.ByKeyHash _ -> " split by key hash";
+      case ScanSplit.ByKeyRanges _ -> " split by key ranges";
+    };
   }
 
   private String formatPredicate(String prefix, Expression predicate) {

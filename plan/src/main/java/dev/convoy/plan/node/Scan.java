@@ -1,15 +1,17 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a table; {@code columns[i]} is the table column {@code ordinals[i]}. The binder sets {@code
  * filter} to TRUE. In a physical plan {@code filter} may read all of {@code columns}, the first
- * {@code outputCount} of which are returned.
+ * {@code outputCount} of which are returned, and {@code split} divides a shard among workers.
  */
 public record Scan(
     TableDescriptor table,
@@ -17,7 +19,8 @@ public record Scan(
     List<Integer> ordinals,
     int outputCount,
     Expression filter,
-    List<RuntimeFilter> runtimeFilters)
+    List<RuntimeFilter> runtimeFilters,
+    @Nullable ScanSplit split)
     implements PlanNode {
   @Override
   public List<Column> getOutputColumns() {
@@ -32,6 +35,27 @@ public record Scan(
   @Override
   public PlanNode withInputs(List<PlanNode> newInputs) {
     return this;
+  }
+
+  public Scan withSplit(ScanSplit newSplit) {
+    return new Scan(table, columns, ordinals, outputCount, filter, runtimeFilters, newSplit);
+  }
+
+  /** Returns null if the table is not sharded, or the scan does not read its shard key. */
+  public @Nullable Column findShardKey() {
+    int index =
+        table.distribution() == TableDistribution.SHARDED ? ordinals.indexOf(table.shardKey()) : -1;
+    return index < 0 ? null : columns.get(index);
+  }
+
+  public Scan(
+      TableDescriptor table,
+      List<Column> columns,
+      List<Integer> ordinals,
+      int outputCount,
+      Expression filter,
+      List<RuntimeFilter> runtimeFilters) {
+    this(table, columns, ordinals, outputCount, filter, runtimeFilters, null);
   }
 
   public Scan(TableDescriptor table, List<Column> columns, List<Integer> ordinals) {

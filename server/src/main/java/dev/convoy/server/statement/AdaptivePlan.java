@@ -22,6 +22,7 @@ final class AdaptivePlan implements Replanner {
   private static final int MAX_REPLAN_COUNT = 2;
 
   private final Optimizer optimizer;
+  private final int coreCount;
   private final long minRowCount;
   private final StatementTrace trace;
   private volatile OptimizedPlan current;
@@ -29,11 +30,12 @@ final class AdaptivePlan implements Replanner {
   private int replanCount;
 
   /** {@code minRowCount} is the value of {@code convoy.replan_row_count}. */
-  AdaptivePlan(Optimizer optimizer, long minRowCount, StatementTrace trace) {
+  AdaptivePlan(Optimizer optimizer, int coreCount, long minRowCount, StatementTrace trace) {
+    this.coreCount = coreCount;
     this.optimizer = optimizer;
     this.minRowCount = minRowCount;
     this.trace = trace;
-    current = optimizer.findPlan();
+    current = optimizer.findParallelPlan(coreCount);
     proposed = current;
     trace.setPlan(current);
   }
@@ -50,7 +52,7 @@ final class AdaptivePlan implements Replanner {
   public @Nullable PhysicalPlan findBetterPlan(
       ExchangeObservation observation, ExchangeLimit limit) {
     optimizer.correctEstimates(current, observation, limit);
-    proposed = optimizer.findPlan();
+    proposed = optimizer.findParallelPlan(coreCount);
     return isForced()
             || !describeShape(proposed.plan().root()).equals(describeShape(current.plan().root()))
         ? optimizer.addLimits(proposed, replanCount + 1 < MAX_REPLAN_COUNT ? minRowCount : 0)

@@ -145,6 +145,7 @@ public record QueryRunner(StatementContext context) {
                 getPlanningCatalog(),
                 createOptimizerSettings(),
                 context.evaluation()),
+            getCoreCount(listDataNodeIds()),
             context.settings().getCount(Setting.REPLAN_ROW_COUNT),
             trace);
     trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
@@ -169,23 +170,32 @@ public record QueryRunner(StatementContext context) {
   OptimizerSettings createOptimizerSettings() {
     Snapshot snapshot = context.snapshot();
     int shardCount = snapshot.getShardCount();
-    Set<Integer> nodeIds = new HashSet<>();
-    for (int shardId = 0; shardId < shardCount; shardId++) {
-      nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
-    }
+    Set<Integer> nodeIds = listDataNodeIds();
     int nodeCount = Math.max(getFalseNodeCount(), Math.min(shardCount, nodeIds.size()));
     Settings settings = context.settings();
     return new OptimizerSettings(
         SubqueryStrategy.valueOf(
             settings.getValue(Setting.SUBQUERY_STRATEGY).toUpperCase(Locale.ROOT)),
         shardCount,
-        Math.min(
-            Math.max(shardCount, nodeCount), nodeCount * context.node().resources().getCoreCount()),
+        Math.min(Math.max(shardCount, nodeCount), nodeCount * getCoreCount(nodeIds)),
         nodeCount,
         snapshot.getReplicaNodeIds(0).size(),
         Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),
         settings.getCount(Setting.COST_NOISE_SEED),
         settings.isEnabled(Setting.ENABLE_INDEXES));
+  }
+
+  private Set<Integer> listDataNodeIds() {
+    Snapshot snapshot = context.snapshot();
+    Set<Integer> nodeIds = new HashSet<>();
+    for (int shardId = 0; shardId < snapshot.getShardCount(); shardId++) {
+      nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
+    }
+    return nodeIds;
+  }
+
+  private int getCoreCount(Set<Integer> nodeIds) {
+    return context.node().coordinator().getMinCoreCount(nodeIds);
   }
 
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {

@@ -100,6 +100,7 @@ final class GenericFunctions {
                       result.getRowCount());
                   return true;
                 });
+    table.defineTemplate("hash_bucket", HashBucket::createOverload);
     table.defineTemplate("position_bucket", GenericFunctions::createPositionBucket);
     table
         .define(
