@@ -218,10 +218,9 @@ final class SliceDistributor {
       int count = findRanges(distances);
       int[] firstRows =
           isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
-      List<Column> copied =
-          definition.merges().isEmpty() ? layout : definition.getIdentifyingColumns();
+      
       Map<Column, Vector> vectors =
-          SliceOperators.selectVectors(rows, layout, copied, firstRows, count);
+          SliceOperators.selectVectors(node, rows, firstRows, count);
       vectors.put(
           definition.receiver(), ConstantVector.of(SqlType.BIGINT, receiverValues[worker], count));
 

@@ -1,5 +1,6 @@
 package dev.convoy.execution.range;
 
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
@@ -34,7 +35,7 @@ public final class SliceOperators {
     return switch (node.step()) {
       case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
       case SUMMARIZE ->
-          new SliceSummarizer(node, input, shardWorkers, worker, context).openOutput();
+          new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
       case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
     };
   }
@@ -81,9 +82,9 @@ public final class SliceOperators {
             .toArray(Vector[]::new));
   }
 
-  /** Returns copies of {@code columns} of the rows {@code rows[0, count)} of {@code batch}. */
-  static Map<Column, Vector> selectVectors(
-      Batch batch, List<Column> layout, List<Column> columns, int[] rows, int count) {
+  /** Returns the columns that totals copy from the rows {@code rows[0, count)} of {@code batch}. */
+  static Map<Column, Vector> selectVectors(RangeSlices node, Batch batch, int[] rows, int count) { List<Column> layout = node.input().getOutputColumns(); RangeSlices.Definition definition = node.definition();
+List<Column> columns = definition.merges().isEmpty() ? layout : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
     Map<Column, Vector> vectors = new HashMap<>();
     for (Column column : columns) {
       FlatVector values = FlatVector.create(column.type());

@@ -37,7 +37,7 @@ final class SliceSummarizer {
   private final RangeSlices.Definition definition;
   private final BatchSource input;
   private final int worker;
-  private final OperatorContext context;
+  private final RowOrder order; private final int[] groupRows = new int[MAX_GROUP_COUNT + Batch.MAX_ROW_COUNT];
   private final List<Column> layout;
   private final SliceClassifier classifier;
   private final RowSelector selector;
@@ -51,28 +51,27 @@ final class SliceSummarizer {
   private boolean isEnded;
 
   /**
-   * The keys, the groups of a key id and a slice, and the first row and merged states of each
+   * The keys, the groups of a key id and a slice, and a row and the merged states of each
    * group.
    */
   private record Totals(
       GroupIdTable keys,
       GroupIdTable groups,
-      BatchBuilder firstRows,
+      BatchBuilder rows,
       List<CallAccumulator> states) {}
 
   SliceSummarizer(
       RangeSlices node,
       BatchSource input,
       int[] shardWorkers,
-      int worker,
-      OperatorContext context) {
+      int worker) {
     this.node = node;
-    this.context = context;
+    
     this.input = input;
     this.worker = worker;
     definition = node.definition();
     layout = node.getOutputColumns();
-    classifier = new SliceClassifier(node, shardWorkers);
+    order = new RowOrder(layout, definition.order()); classifier = new SliceClassifier(node, shardWorkers);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
     totals = createTotals();
   }
@@ -82,7 +81,7 @@ final class SliceSummarizer {
   }
 
   private @Nullable BatchSource readNextOutput() {
-    while (!isEnded && totals.groups.getGroupCount() < MAX_GROUP_COUNT) {
+    while (!isEnded && totals.rows.getRowCount() < MAX_GROUP_COUNT) {
       Batch batch = input.readBatch();
       if (batch == null) {
         isEnded = true;
@@ -92,11 +91,9 @@ final class SliceSummarizer {
       if (!classifier.hasSpreadKeys()) {
         continue;
       }
-      List<Batch> output = new ArrayList<>();
+      
       Batch rightRows = selectRightRows(batch);
-      if (rightRows.getRowCount() > 0 && definition.merges().isEmpty()) {
-        output.add(selectFirstRows(rightRows));
-      } else if (rightRows.getRowCount() > 0) {
+       if (rightRows.getRowCount() > 0) {
         addRightRows(rightRows);
       }
       int count =
@@ -104,11 +101,7 @@ final class SliceSummarizer {
               ? 0
               : classifier.selectRows(batch.getRowCount(), worker, false, rows);
       if (count > 0) {
-        output.add(selector.selectRows(batch, rows, count));
-      }
-      if (!output.isEmpty()) {
-        return BatchSource.of(output);
-      }
+        return BatchSource.of(List.of(selector.selectRows(batch, rows, count))); }
     }
     return totals.groups.getGroupCount() == 0 ? null : new BatchSlicer(removeTotals());
   }
@@ -136,9 +129,9 @@ final class SliceSummarizer {
     return count == batch.getRowCount() ? batch : selector.selectRows(batch, rows, count);
   }
 
-  /** Finds the runs of {@code selected} and their groups in {@code target}. */
-  private void insertGroups(Batch selected, Totals target) {
-    target.keys.insertGroups(
+  /** Finds the runs of {@code selected} and their groups . */
+  private void insertGroups(Batch selected) {
+    totals.keys.insertGroups(
         selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())), keyIds);
     for (int row = 0; row < selected.getRowCount(); row++) {
       groupCodes[row] = slices[row] * (2 * MAX_GROUP_COUNT) + keyIds[row];
@@ -148,35 +141,25 @@ final class SliceSummarizer {
     for (int run = 0; run < runs.getRunCount(); run++) {
       runCodes.appendLong(groupCodes[runs.getStarts()[run]]);
     }
-    target.groups.insertGroups(new Batch(runs.getRunCount(), runCodes), runs.getGroupIds());
+    totals.groups.insertGroups(new Batch(runs.getRunCount(), runCodes), runs.getGroupIds());
   }
 
-  /** Returns the first row of each group of one batch as its total. */
-  private Batch selectFirstRows(Batch selected) {
-    Totals batchTotals = createTotals();
-    insertGroups(selected, batchTotals);
-    GroupIdTable groups = batchTotals.groups;
-    RowSorter.SortedGroups sorted =
-        RowSorter.sortGroups(
-            selected,
-            runs.getRowGroupIds(),
-            groups.getGroupCount(),
-            new RowOrder(layout, definition.order()),
-            context);
-    int[] firstRows = new int[groups.getGroupCount()];
-    Arrays.setAll(firstRows, group -> sorted.rows()[sorted.starts()[group]]);
-    return SliceOperators.createTotals(
-        node,
-        SliceOperators.selectVectors(selected, layout, layout, firstRows, firstRows.length),
-        SliceOperators.TOTAL_ROLE,
-        firstRows.length);
-  }
+/** Replaces the row of each group by the first one in the order of the join. */
+private void keepFirstRows(Batch selected) {
+ FlatVector[] keys = order.getKeyVectors(selected);
+ for (int run = 0; run < runs.getRunCount(); run++) {
+  int first = runs.getStarts()[run];
+  for (int row = first + 1; row < runs.getStarts()[run + 1]; row++) { first = order.compareRows(keys, row, keys, first) < 0 ? row : first; }
+  int group = runs.getGroupIds()[run];
+  if (order.compareRows(keys, first, order.getKeyVectors(totals.rows.toBatch()), groupRows[group]) < 0) { setGroupRow(group, selected, first); }
+ } }
+
+private void setGroupRow(int group, Batch selected, int row) { groupRows[group] = totals.rows.getRowCount(); totals.rows.appendRow(selected, row); }
 
   private void addRightRows(Batch selected) {
-    insertGroups(selected, totals);
-    for (int index = 0; totals.firstRows.getRowCount() < totals.groups.getGroupCount(); index++) {
-      totals.firstRows.appendRow(selected, runs.getStarts()[totals.groups.getNewRows()[index]]);
-    }
+    int firstNewGroup = totals.groups.getGroupCount(); insertGroups(selected);
+for (int group = firstNewGroup; group < totals.groups.getGroupCount(); group++) { setGroupRow(group, selected, runs.getStarts()[totals.groups.getNewRows()[group - firstNewGroup]]); }
+if (definition.merges().isEmpty()) { keepFirstRows(selected); }
     for (CallAccumulator state : totals.states) {
       state.ensureGroupCount(totals.groups.getGroupCount());
       state.addRuns(selected, runs);
@@ -190,10 +173,7 @@ final class SliceSummarizer {
 
   private Batch removeTotals() {
     int groupCount = totals.groups.getGroupCount();
-    Map<Column, Vector> vectors = new HashMap<>();
-    for (Column column : definition.getIdentifyingColumns()) {
-      vectors.put(column, totals.firstRows.getVector(ColumnLayout.getIndex(layout, column)));
-    }
+    Map<Column, Vector> vectors = SliceOperators.selectVectors(node, totals.rows.toBatch(), groupRows, groupCount);
     for (int index = 0; index < totals.states.size(); index++) {
       Column state = definition.merges().get(index).output();
       FlatVector results = FlatVector.create(state.type());
