@@ -51,8 +51,7 @@ public final class ExchangeMonitor extends UnaryOperatorBase {
                 exchange.getOutputColumns(),
                 exchange.routing().getHashKeys(),
                 exchange.routing() instanceof Routing.SkewedHash skewed
-                    ? skewed.frequentValues()
-                    : List.of(),
+                    ? skewed.frequentValues() : exchange.routing() instanceof Routing.Sliced sliced ? sliced.spreadKeys() : List.of(),
                 Math.ceilDiv(nextKeyRowCount, LISTED_KEY_DIVISOR));
   }
 

@@ -46,12 +46,12 @@ public record RangeSlices(PlanNode input, Step step, Definition definition) impl
       Column role,
       List<AggregateCall> merges,
       Column receiver) {
-    /** Returns the columns that a total copies from one of its rows. */
-    public List<Column> getIdentifyingColumns() {
-      return PlanNode.concatenate(keys, List.of(position()));
-    }
+    
 
-    public Column position() {
+    /** Returns the routing after which all rows are resident. */
+public Routing.Sliced getRouting() { return new Routing.Sliced(keys.getFirst(), spreadKeys, position()); }
+
+public Column position() {
       return order.getFirst().column();
     }
   }
