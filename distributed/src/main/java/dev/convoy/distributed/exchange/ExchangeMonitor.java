@@ -51,7 +51,8 @@ public final class ExchangeMonitor extends UnaryOperatorBase {
                 exchange.getOutputColumns(),
                 exchange.routing().getHashKeys(),
                 exchange.routing() instanceof Routing.SkewedHash skewed
-                    ? skewed.frequentValues() : exchange.routing() instanceof Routing.Sliced sliced ? sliced.spreadKeys() : List.of(),
+                    ? skewed.frequentValues()
+                    : List.of(),
                 Math.ceilDiv(nextKeyRowCount, LISTED_KEY_DIVISOR));
   }
 

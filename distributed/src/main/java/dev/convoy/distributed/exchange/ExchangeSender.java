@@ -1,6 +1,5 @@
 package dev.convoy.distributed.exchange;
 
-import dev.convoy.execution.range.SliceClassifier;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.schedule.Fragment;
@@ -82,7 +81,7 @@ final class ExchangeSender {
           skewed.frequentValues(),
           skewed.replicatesFrequent(),
           receivers);
-    } else if (fragment.exchange().routing() instanceof Routing.Sliced sliced) { sendPartitioned(input, List.of(sliced.key()), List.of(), false, receivers); } else if (fragment.exchange().routing() instanceof Routing.Relayed relayed) {
+    } else if (fragment.exchange().routing() instanceof Routing.Relayed relayed) {
       sendRelayed(input, relayed, receivers);
     } else {
       sendToAll(input, receivers.length == 1);
@@ -160,8 +159,7 @@ final class ExchangeSender {
     EncodedBatchBuilder[] builders = new EncodedBatchBuilder[receivers.length];
     Arrays.setAll(builders, _ -> new EncodedBatchBuilder(types));
     VectorHasher hasher = new VectorHasher();
-    SliceClassifier slices = fragment.exchange().routing() instanceof Routing.Sliced sliced ? new SliceClassifier(sliced, fragment.exchange().getOutputColumns(), bucketReceivers) : null;
-RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
+    RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
     long[] hashes = new long[Batch.MAX_ROW_COUNT];
     int[] partitions = new int[Batch.MAX_ROW_COUNT];
     for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
@@ -170,8 +168,7 @@ RowPartitioner partitioner = new RowPartitioner(receivers.length + 1);
         partitions[row] =
             bucketReceivers[ShardFunction.getShard(hashes[row], bucketReceivers.length)];
       }
-      if (slices != null) { slices.routeSpreadRows(batch, partitions); }
-spreadPosition = ownPosition >= 0 ? ownPosition : (spreadPosition + 1) % receivers.length;
+      spreadPosition = ownPosition >= 0 ? ownPosition : (spreadPosition + 1) % receivers.length;
       int destination = replicatesFrequent ? frequentPartition : spreadPosition;
       for (long frequentHash : frequentHashes) {
         for (int row = 0; row < batch.getRowCount(); row++) {

@@ -1,6 +1,5 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.plan.node.Routing;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.catalog.SpreadKeyHashes;
 import dev.convoy.plan.catalog.TimeSlices;
@@ -14,7 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Finds the slice and the receiving worker of each row of a batch, for {@link RangeSlices}. */
-public final class SliceClassifier {
+final class SliceClassifier {
   /** The receiver of a row that has no slice, and stays where it is. */
   static final int NO_RECEIVER = -1;
 
@@ -30,21 +29,17 @@ public final class SliceClassifier {
   private final BitSet receiverSet = new BitSet();
   private final VectorHasher hasher = new VectorHasher();
 
-  SliceClassifier(RangeSlices node, int[] shardWorkers) { this(node.definition().getRouting(), node.input().getOutputColumns(), shardWorkers); }
-
-/** {@code shardWorkers} holds the worker of each shard. */
-public SliceClassifier(Routing.Sliced routing, List<Column> layout, int[] shardWorkers) {
+  /** {@code shardWorkers} holds the worker of each shard. */
+  SliceClassifier(RangeSlices node, int[] shardWorkers) {
+    List<Column> layout = node.input().getOutputColumns();
     this.shardWorkers = shardWorkers;
     timeSlices = new TimeSlices(shardWorkers.length);
-    spreadKeys = new SpreadKeyHashes(routing.spreadKeys());
-    keyIndexes = ColumnLayout.getIndexes(layout, List.of(routing.key()));
-    positionIndex = ColumnLayout.getIndex(layout, routing.position());
+    spreadKeys = new SpreadKeyHashes(node.definition().spreadKeys());
+    keyIndexes = ColumnLayout.getIndexes(layout, node.definition().keys().subList(0, 1));
+    positionIndex = ColumnLayout.getIndex(layout, node.definition().position());
   }
 
-  /** Sets the element of {@code workers} of each row of {@code batch} that has a slice. */
-public void routeSpreadRows(Batch batch, int[] workers) { classifyRows(batch); for (int row = 0; row < batch.getRowCount(); row++) { workers[row] = receivers[row] == NO_RECEIVER ? workers[row] : receivers[row]; } }
-
-void classifyRows(Batch batch) {
+  void classifyRows(Batch batch) {
     hasher.hashRows(batch, keyIndexes, keyHashes);
     LongVector vector = (LongVector) batch.getVector(positionIndex).flatten();
     long[] positions = vector.getValues();

@@ -143,7 +143,6 @@ public final class PlanExplainer {
               ? "gather"
               : "broadcast";
       case Routing.Merge _ -> "merge";
-case Routing.Sliced sliced -> "hash [%s], spreading %d keys by %s".formatted(sliced.key().name(), sliced.spreadKeys().size(), sliced.position().name());
       case Routing.Relayed relayed ->
           (relayed.replicates() ? "broadcast " : "gather ")
               + relayed.spreadKeys().size()

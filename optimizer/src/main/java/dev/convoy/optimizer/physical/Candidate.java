@@ -178,7 +178,7 @@ public final class Candidate {
       double frequency = estimate.getMaxFrequency(hash.keys());
       receivedFraction = frequency + (1 - frequency) / width;
       sendWork += CostModel.getPartitionWork(estimate);
-    } else if (routing instanceof Routing.Sliced) { receivedFraction = 1.0 / width; sendWork += 1.2 * CostModel.getPartitionWork(estimate); } else if (routing instanceof Routing.SkewedHash skewed) {
+    } else if (routing instanceof Routing.SkewedHash skewed) {
       // The values are in descending frequency, which is assumed to follow Zipf's law.
       double frequency =
           Math.min(

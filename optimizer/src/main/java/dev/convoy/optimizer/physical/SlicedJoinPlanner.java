@@ -1,9 +1,5 @@
 package dev.convoy.optimizer.physical;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import dev.convoy.plan.node.Routing;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.CardinalityEstimator;
@@ -39,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans a range self join with {@link RangeSlices}, so that the rows of spread keys
+ * Plans a range self join on an index with {@link RangeSlices}, so that the rows of spread keys
  * stay spread.
  */
 public final class SlicedJoinPlanner {
@@ -49,10 +45,7 @@ public final class SlicedJoinPlanner {
   /** A worker's slices in a day of left rows and in the day of their other bound. */
   private static final double TOTALS_PER_GROUP = 6;
 
-  /** An exchange spreads the keys that alone have this fraction of a worker's mean load. */
-private static final double SPREAD_KEY_LOAD = 1.0 / 16;
-
-private final RangeSelfJoin join;
+  private final RangeSelfJoin join;
   private final PlanningContext context;
   private final CostModel model;
   private final Column position;
@@ -80,23 +73,14 @@ private final RangeSelfJoin join;
       Spread spread = rows.distribution.spread();
       Column key = rows.distribution.findShardKey(planner.keys);
       if (spread != null && !spread.isCollected() && key != null) {
-        output.addCandidate(planner.createJoin(rows, key, spread.keys(), estimateResidentFraction(rows, planner.position), estimate)); } }
-planner.planAfterExchange(input.getCheapest(), estimate, output); }
-
-/** Places {@code rows} as an index would, if a frequent key would overload its worker. */
-private void planAfterExchange(Candidate rows, RelationEstimate estimate, PlanSet output) {
- int workerCount = model.getWorkerCount();
- if (workerCount == 1 || rows.estimate.getMaxFrequency(keys) * workerCount < 1) { return; }
- Column key = Collections.max(keys, Comparator.comparingDouble(column -> rows.estimate.getColumn(column).distinctCount()));
- List<Constant> frequentKeys = rows.estimate.getFrequentKeys(key, SPREAD_KEY_LOAD / workerCount);
- if (!frequentKeys.isEmpty()) {
-  Spread spread = new Spread(new LinkedHashSet<>(frequentKeys), false);
-  Candidate placed = rows.addExchange(Distribution.createHashed(Distribution.ALL_WORKERS, List.of(key)).withSpread(spread), new Routing.Sliced(key, frequentKeys, position), model);
-  output.addCandidate(createJoin(placed, key, spread.keys(), 1, estimate)); } }
+        output.addCandidate(planner.createJoin(rows, key, spread.keys(), estimate));
+      }
+    }
+  }
 
   private boolean isApplicable() {
     return TimeSlices.isSliceable(position.type())
-        && !keys.isEmpty() && !keys.contains(position)
+        && !keys.contains(position)
         && (selectsFirstRow() || join.aggregates().stream().allMatch(RowStates::isSupported))
         && isWholePeriodShift(join.lower())
         && isWholePeriodShift(join.upper());
@@ -120,7 +104,7 @@ private void planAfterExchange(Candidate rows, RelationEstimate estimate, PlanSe
   }
 
   private Candidate createJoin(
-      Candidate rows, Column key, Set<Constant> spreadKeys, double residentFraction, RelationEstimate estimate) {
+      Candidate rows, Column key, Set<Constant> spreadKeys, RelationEstimate estimate) {
     AggregateSplit split =
         selectsFirstRow()
             ? new AggregateSplit(List.of(), join.aggregates())
@@ -153,7 +137,7 @@ private void planAfterExchange(Candidate rows, RelationEstimate estimate, PlanSe
     double movedRowCount =
         rows.estimate.rowCount()
                 * SpreadEstimator.estimateFraction(rows, key, spreadKeys)
-                * Math.max(MIN_MOVED_FRACTION, 1 - residentFraction)
+                * Math.max(MIN_MOVED_FRACTION, 1 - estimateResidentFraction(rows, position))
             + TOTALS_PER_GROUP * SpreadEstimator.countReducedRows(rows, key, spreadKeys, keys, 1);
     Candidate input = addSlices(states, definition, movedRowCount);
     return input.addOperator(

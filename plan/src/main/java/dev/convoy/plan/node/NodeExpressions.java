@@ -341,8 +341,7 @@ public final class NodeExpressions {
       return new Routing.Relayed(
           mapper.apply(relayed.key()), relayed.spreadKeys(), relayed.replicates());
     }
-    if (routing instanceof Routing.Sliced sliced) { return new Routing.Sliced(mapper.apply(sliced.key()), sliced.spreadKeys(), mapper.apply(sliced.position())); }
-if (routing instanceof Routing.Merge merge) {
+    if (routing instanceof Routing.Merge merge) {
       return new Routing.Merge(mapOrder(merge.order(), mapper));
     }
     return routing instanceof Routing.Hash hash

@@ -48,10 +48,7 @@ public record RangeSlices(PlanNode input, Step step, Definition definition) impl
       Column receiver) {
     
 
-    /** Returns the routing after which all rows are resident. */
-public Routing.Sliced getRouting() { return new Routing.Sliced(keys.getFirst(), spreadKeys, position()); }
-
-public Column position() {
+    public Column position() {
       return order.getFirst().column();
     }
   }

@@ -12,8 +12,7 @@ public sealed interface Routing {
       case Hash hash -> hash.keys();
       case SkewedHash skewed -> List.of(skewed.key());
       case Relayed relayed -> List.of(relayed.key());
-      case Sliced sliced -> List.of(sliced.key());
-case Broadcast _, Merge _ -> List.of();
+      case Broadcast _, Merge _ -> List.of();
     };
   }
 
@@ -22,7 +21,7 @@ case Broadcast _, Merge _ -> List.of();
     return switch (this) {
       case SkewedHash skewed -> skewed.replicatesFrequent();
       case Relayed relayed -> relayed.replicates();
-      case Broadcast _, Merge _, Hash _, Sliced _ -> false;
+      case Broadcast _, Merge _, Hash _ -> false;
     };
   }
 
@@ -53,7 +52,4 @@ case Broadcast _, Merge _ -> List.of();
    * every worker.
    */
   record Relayed(Column key, List<Constant> spreadKeys, boolean replicates) implements Routing {}
-
-/** To all workers, as an index places rows: as Hash on {@code key}, except that a row of one of {@code spreadKeys} goes to the shard that {@code TimeSlices} gives for its timestamp {@code position}. */
-record Sliced(Column key, List<Constant> spreadKeys, Column position) implements Routing {}
 }
