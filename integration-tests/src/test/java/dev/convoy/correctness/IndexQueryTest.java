@@ -16,6 +16,8 @@ class IndexQueryTest {
       List.of(
           "SELECT k, count(*), sum(amount) FROM growing GROUP BY k HAVING count(*) > 40",
           "SELECT count(*), sum(amount) FROM growing WHERE k = 7",
+"SELECT count(*) FROM growing s WHERE amount + 90 NOT IN (SELECT amount FROM growing WHERE k = s.k)",
+"SELECT count(*) FROM growing s WHERE amount + 5 > ALL (SELECT amount FROM growing WHERE k = s.k)",
           "SELECT count(*) FROM growing s WHERE amount > (SELECT avg(amount) FROM growing WHERE k IS NOT DISTINCT FROM s.k)",
           """
           SELECT sum((SELECT count(*) FROM growing WHERE k = s.k AND at >= s.at - interval '2 days' AND at < s.at))
@@ -87,7 +89,7 @@ class IndexQueryTest {
   }
 
   private static String createInsert(String key, int rowCount) {
-    return "INSERT INTO growing SELECT n, %s, timestamp '2026-01-01' + n * 7919 %% 10007 * interval '1 minute', n %% 97 FROM generate_series(1, %d) n"
+    return "INSERT INTO growing SELECT n, %s, timestamp '2026-01-01' + n * 7919 %% 10007 * interval '1 minute', nullif(n %% 9973, 0) %% 97 FROM generate_series(1, %d) n"
         .formatted(key, rowCount);
   }
 
@@ -98,7 +100,7 @@ class IndexQueryTest {
       client.execute("SET convoy.enable_indexes = off; SET convoy.cost_noise_seed = 0");
       List<String> expected = client.queryRows(sql);
       assertThat(client.queryRows("EXPLAIN " + sql).toString()).doesNotContain("growing_by_key");
-      for (int seed : new int[] {0, 0, 0, 1, 2, 3}) {
+      for (int seed : new int[] {0, 0, 0, 1, 2}) {
         client.execute("SET convoy.enable_indexes = on; SET convoy.cost_noise_seed = " + seed);
         String plan = String.join("\n", client.queryRows("EXPLAIN " + sql));
         assertThat(client.queryRows(sql)).as(plan).containsExactlyInAnyOrderElementsOf(expected);

@@ -59,9 +59,11 @@ public final class IndexMatcher {
     this.isEnabled = isEnabled;
   }
 
-  /** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
+  public boolean hasIndexes(TableDescriptor table) { return isEnabled && table.distribution() == TableDistribution.SHARDED && !catalog.getIndexes(table.tableId()).isEmpty(); }
+
+/** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
   public List<Match> findMatches(Scan scan, Set<Column> usedColumns) {
-    if (!isEnabled || scan.table().distribution() == TableDistribution.VIRTUAL) {
+    if (!hasIndexes(scan.table())) {
       return List.of();
     }
     List<Match> matches = new ArrayList<>();

@@ -1,5 +1,10 @@
 package dev.convoy.optimizer.memo;
 
+import dev.convoy.plan.node.Assignment;
+import java.util.function.Function;
+import dev.convoy.plan.node.PlanCopier;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.UnionAll;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -49,13 +54,19 @@ import org.jspecify.annotations.Nullable;
  * rows match no removed row of R. If y is NULL at random, N has all frequent keys, so that few rows
  * of either side move. The join is a mark join, or a left join with the counts of R. Invalid
  * without the filter: the select list must show those rows.
+ *
+ * <p>If R has an index, a second alternative keeps one row with NULL for each key of N on the right. Any subset of N
+ * may then be removed from either side, so each worker uses the keys that it has found itself.
  */
 final class ExcludeKeysWithNulls implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
   private static final double MIN_NULLS_PER_KEY = 0.5;
 
-  @Override
-  public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
+  private final boolean keepsNulls;
+
+ExcludeKeysWithNulls(boolean keepsNulls) { this.keepsNulls = keepsNulls; }
+
+@Override public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     PlanNode input =
         expression instanceof Filter filter && !ExpressionFailures.canFail(filter.predicate())
             ? rewriteJoin(filter.input(), filter.predicate(), memo)
@@ -67,7 +78,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
    * Returns {@code node} without some rows that {@code predicate} rejects, or null if the rule does
    * not apply.
    */
-  private static @Nullable PlanNode rewriteJoin(PlanNode node, Expression predicate, Memo memo) {
+  private @Nullable PlanNode rewriteJoin(PlanNode node, Expression predicate, Memo memo) {
     return switch (node) {
       case Project project when Determinism.isDeterministic(project) -> {
         Map<Column, Expression> definitions = new HashMap<>();
@@ -99,7 +110,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
     };
   }
 
-  private static @Nullable PlanNode rewriteMarkJoin(
+  private @Nullable PlanNode rewriteMarkJoin(
       Join join, Mark mark, Expression predicate, Memo memo) {
     RelationEstimate right = memo.getEstimate(join.right());
     Column value =
@@ -117,7 +128,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
         : excludeKeys(join, join.right(), value, UnaryOperator.identity(), memo);
   }
 
-  private static @Nullable PlanNode rewriteCountJoin(Join join, Expression predicate, Memo memo) {
+  private @Nullable PlanNode rewriteCountJoin(Join join, Expression predicate, Memo memo) {
     if (!(Memo.skipColumnSelections(join.right()) instanceof Aggregate aggregate)
         || aggregate.isPartial()
         || !Set.copyOf(aggregate.keys()).equals(findRightKeys(join, memo))) {
@@ -222,7 +233,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
    * {@code createRight} turns the remaining rows of {@code inner} into the right input of {@code
    * join}.
    */
-  private static @Nullable PlanNode excludeKeys(
+  private @Nullable PlanNode excludeKeys(
       Join join, PlanNode inner, Column value, UnaryOperator<PlanNode> createRight, Memo memo) {
     Set<Column> innerKeys = findRightKeys(join, memo);
     RelationEstimate estimate = memo.getEstimate(inner);
@@ -234,7 +245,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
       return null;
     }
     FilteredScan original = FilteredScan.find(inner);
-    if (original == null) {
+    if (original == null || (keepsNulls && !memo.indexes.hasIndexes(original.scan().table()))) {
       return null;
     }
     FilteredScan copy = original.createCopy(memo.context.ids());
@@ -247,9 +258,7 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
                     Expressions.createConjunction(
                         List.of(copy.predicate(), new IsNull(getCopy.apply(value))))),
                 innerKeys.stream().map(getCopy).toList(),
-                List.of(),
-                false),
-            memo);
+                List.of(), keepsNulls), memo);
     List<Expression> leftConjuncts = new ArrayList<>();
     List<Expression> rightConjuncts = new ArrayList<>();
     for (Comparison key : findKeys(join, memo)) {
@@ -258,7 +267,12 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
       rightConjuncts.add(
           new Comparison(ComparisonOperator.EQUAL, key.right(), nullKeys.getCopy(nullKey)));
     }
-    return nullKeys.defineFor(
+    PlanNode remaining = new Join(JoinKind.ANTI, inner, nullKeys.readCopy(), Expressions.createConjunction(rightConjuncts), null);
+if (keepsNulls) {
+ memo.markOptionalKeys(nullKeys.getSpoolId());
+ remaining = addNullRows(remaining, (SpoolScan) nullKeys.readOriginal(), column -> innerKeys.contains(column) ? getCopy.apply(column) : null, memo);
+}
+return nullKeys.defineFor(
         join.withInputs(
             List.of(
                 new Join(
@@ -267,12 +281,16 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
                     nullKeys.readOriginal(),
                     Expressions.createConjunction(leftConjuncts),
                     null),
-                createRight.apply(
-                    new Join(
-                        JoinKind.ANTI,
-                        inner,
-                        nullKeys.readCopy(),
-                        Expressions.createConjunction(rightConjuncts),
-                        null)))));
+                createRight.apply(remaining))));
   }
+
+/** Appends a row for each of {@code keys}. A column for which {@code findKey} returns null is NULL. */
+private static PlanNode addNullRows(PlanNode rows, SpoolScan keys, Function<Column, @Nullable Column> findKey, Memo memo) {
+ List<Column> columns = List.copyOf(memo.getEstimate(rows.getInputs().getFirst()).columns().keySet());
+ PlanCopier.Copy copy = PlanCopier.copy(keys, memo.context.ids());
+ List<Assignment> values = new ArrayList<>();
+ for (Column column : columns) { Column key = findKey.apply(column);
+  values.add(new Assignment(memo.context.ids().createColumn(column.name(), column.type()), key == null ? new Constant(column.type(), null) : copy.getColumn(key))); }
+ PlanNode nullRows = new Project(copy.plan(), values);
+ return new UnionAll(List.of(rows, nullRows), columns, List.of(columns, nullRows.getOutputColumns())); }
 }

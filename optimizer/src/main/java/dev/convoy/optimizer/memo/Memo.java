@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.memo;
 
+import java.util.HashSet;
+import dev.convoy.optimizer.index.IndexMatcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
@@ -40,7 +42,7 @@ final class Memo {
   static final String UNNESTED_FORM = "unnest";
 
   final PlanningContext context;
-  final CardinalityEstimator estimator;
+  final CardinalityEstimator estimator; final IndexMatcher indexes; private final Set<Integer> optionalKeySpoolIds = new HashSet<>();
   private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, Set<Scan>> scansByNode = new IdentityHashMap<>();
   private final Set<PlanNode> finalNodes = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -56,8 +58,7 @@ final class Memo {
   Memo(
       PlanNode root,
       PlanningContext context,
-      CardinalityEstimator estimator,
-      OptimizerSettings settings) {
+      CardinalityEstimator estimator, IndexMatcher indexes, OptimizerSettings settings) { this.indexes = indexes;
     forcedStrategy = settings.strategy();
     this.context = context;
     this.estimator = estimator;
@@ -205,7 +206,12 @@ final class Memo {
     return finalNodes.contains(node);
   }
 
-  void countTask() {
+  /** Says that an anti join with the keys in this spool may ignore any of them. */
+void markOptionalKeys(int spoolId) { optionalKeySpoolIds.add(spoolId); }
+
+boolean hasOptionalKeys(int spoolId) { return optionalKeySpoolIds.contains(spoolId); }
+
+void countTask() {
     Cancellation.checkCancellation();
     taskCount++;
   }

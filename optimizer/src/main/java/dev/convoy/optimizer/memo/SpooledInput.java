@@ -28,7 +28,9 @@ final class SpooledInput {
     columns.forEach(column -> copies.put(column, ids.createColumn(column.name(), column.type())));
   }
 
-  Column getCopy(Column column) {
+  int getSpoolId() { return spoolId; }
+
+Column getCopy(Column column) {
     return copies.getOrDefault(column, column);
   }
 

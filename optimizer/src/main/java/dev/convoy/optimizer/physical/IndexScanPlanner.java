@@ -1,5 +1,9 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.plan.node.Aggregate;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import dev.convoy.types.TypeKind;
 import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
@@ -28,7 +32,20 @@ final class IndexScanPlanner {
   /** The fraction of such a cluster that is read for one key: a block. */
   private static final double MIN_KEY_FRACTION = 1.0 / 32;
 
-  private IndexScanPlanner() {}
+  /** The work of aggregating the stored summaries of an index, relative to that for its rows. */
+static final double SUMMARY_FRACTION = 0.1;
+
+private IndexScanPlanner() {}
+
+/** Returns {@code rows} at a lower cost if it scans an index whose summaries by key and day answer {@code aggregate}; else null. */
+static @Nullable Candidate findSummaryScan(Aggregate aggregate, Candidate rows) {
+ IndexMatcher.Match match = rows.index;
+ if (match == null) { return null; }
+ Predicate<Column> isKeyOrDay = column -> column.equals(match.findKeyColumn()) || column.type().kind() == TypeKind.DATE;
+ boolean isSummarized = aggregate.keys().stream().allMatch(isKeyOrDay)
+   && Expressions.getColumns(match.scan().filter()).stream().allMatch(isKeyOrDay.or(column -> column.equals(match.findSortColumn())))
+   && aggregate.aggregates().stream().allMatch(call -> Set.of("count", "sum", "min", "max").contains(call.name()) && !call.isDistinct() && call.filter() == null);
+ return isSummarized ? Candidate.createIndexScan(match, rows.distribution, rows.estimate, rows.busiestFraction, SUMMARY_FRACTION * rows.ownCost) : null; }
 
   /**
    * {@code table} estimates the whole table, and {@code scanned} the rows that the scan returns.

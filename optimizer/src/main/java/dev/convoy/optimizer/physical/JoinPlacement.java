@@ -54,7 +54,7 @@ record JoinPlacement(Candidate left, Candidate right) {
         }
       }
     }
-    if (movement == JoinMovement.ANY
+    if (movement == JoinMovement.ANY || movement == JoinMovement.OPTIONAL
         || movement == JoinMovement.PARTITIONED
         || placements.isEmpty()) {
       for (Distribution target : PlanSet.getColocatingDistributions(leftKeys, left.model)) {

@@ -103,8 +103,7 @@ final class ColumnPruning {
         yield calls.isEmpty() && aggregate.keys().isEmpty()
             ? Plans.createSingleRow()
             : pruneInputs(
-                Plans.createAggregate(
-                    aggregate.input(), removeConstantKeys(aggregate, required), calls),
+                new Aggregate(aggregate.input(), removeConstantKeys(aggregate, required).stream().distinct().toList(), calls, aggregate.isPartial()),
                 Set.of());
       }
       case Window window -> {
