@@ -16,8 +16,8 @@ class IndexQueryTest {
       List.of(
           "SELECT k, count(*), sum(amount) FROM growing GROUP BY k HAVING count(*) > 40",
           "SELECT count(*), sum(amount) FROM growing WHERE k = 7",
-"SELECT count(*) FROM growing s WHERE amount + 90 NOT IN (SELECT amount FROM growing WHERE k = s.k)",
-"SELECT count(*) FROM growing s WHERE amount + 5 > ALL (SELECT amount FROM growing WHERE k = s.k)",
+          "SELECT count(*) FROM growing s WHERE amount + 90 NOT IN (SELECT amount FROM growing WHERE k = s.k)",
+          "SELECT count(*) FROM growing s WHERE amount + 5 > ALL (SELECT amount FROM growing WHERE k = s.k)",
           "SELECT count(*) FROM growing s WHERE amount > (SELECT avg(amount) FROM growing WHERE k IS NOT DISTINCT FROM s.k)",
           """
           SELECT sum((SELECT count(*) FROM growing WHERE k = s.k AND at >= s.at - interval '2 days' AND at < s.at))

@@ -182,7 +182,12 @@ public final class NodeExchanges {
             new OutboundStream(
                 attemptId,
                 key,
-                transport.openStream(receiverNodeId, StreamMessage.ENDPOINT, counters),
+                transport.openStream(
+                    receiverNodeId,
+                    StreamMessage.ENDPOINT,
+                    fragment.isBypass(layout, senderIndex, receiverNodeId)
+                        ? new TrafficCounters()
+                        : counters),
                 inboundStreams.get(key)));
       }
     }

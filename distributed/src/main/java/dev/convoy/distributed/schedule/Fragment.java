@@ -47,13 +47,24 @@ public record Fragment(Exchange exchange, Placement target) {
     };
   }
 
+  /** Returns the streams that count as round trips. */
   public int getStreamCount(WorkerLayout layout) {
-    if (!(exchange.routing() instanceof Routing.Relayed)) {
-      return layout.getWorkerIndexes(exchange.source()).length * layout.getNodeIds(target).length;
-    }
-    return Arrays.stream(layout.getWorkerIndexes(exchange.source()))
-        .map(senderIndex -> getReceiverNodeIds(layout, senderIndex).length)
-        .sum();
+    int senderCount = layout.getWorkerIndexes(exchange.source()).length;
+    int nodeCount = layout.getNodeIds(target).length;
+    return exchange.routing() instanceof Routing.Relayed relayed
+        ? (relayed.replicates() ? nodeCount : senderCount)
+        : senderCount * nodeCount;
+  }
+
+  /**
+   * Returns whether a stream only passes the rows that stay on their worker, and so is no round
+   * trip.
+   */
+  public boolean isBypass(WorkerLayout layout, int senderIndex, int receiverNodeId) {
+    return exchange.routing() instanceof Routing.Relayed relayed
+        && (relayed.replicates()
+            ? senderIndex != layout.getRelayIndex()
+            : receiverNodeId != layout.getNodeId(layout.getRelayIndex()));
   }
 
   /** Returns the nodes to which the worker {@code senderIndex} has a stream. */

@@ -218,9 +218,8 @@ final class SliceDistributor {
       int count = findRanges(distances);
       int[] firstRows =
           isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
-      
-      Map<Column, Vector> vectors =
-          SliceOperators.selectVectors(node, rows, firstRows, count);
+
+      Map<Column, Vector> vectors = SliceOperators.selectVectors(node, rows, firstRows, count);
       vectors.put(
           definition.receiver(), ConstantVector.of(SqlType.BIGINT, receiverValues[worker], count));
 

@@ -1,10 +1,10 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -34,8 +34,7 @@ public final class SliceOperators {
       OperatorContext context) {
     return switch (node.step()) {
       case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
-      case SUMMARIZE ->
-          new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
+      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
       case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
     };
   }
@@ -83,8 +82,13 @@ public final class SliceOperators {
   }
 
   /** Returns the columns that totals copy from the rows {@code rows[0, count)} of {@code batch}. */
-  static Map<Column, Vector> selectVectors(RangeSlices node, Batch batch, int[] rows, int count) { List<Column> layout = node.input().getOutputColumns(); RangeSlices.Definition definition = node.definition();
-List<Column> columns = definition.merges().isEmpty() ? layout : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
+  static Map<Column, Vector> selectVectors(RangeSlices node, Batch batch, int[] rows, int count) {
+    List<Column> layout = node.input().getOutputColumns();
+    RangeSlices.Definition definition = node.definition();
+    List<Column> columns =
+        definition.merges().isEmpty()
+            ? layout
+            : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
     Map<Column, Vector> vectors = new HashMap<>();
     for (Column column : columns) {
       FlatVector values = FlatVector.create(column.type());

@@ -1,13 +1,11 @@
 package dev.convoy.execution.range;
 
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.sort.RowOrder;
-import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
@@ -20,9 +18,6 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +32,8 @@ final class SliceSummarizer {
   private final RangeSlices.Definition definition;
   private final BatchSource input;
   private final int worker;
-  private final RowOrder order; private final int[] groupRows = new int[MAX_GROUP_COUNT + Batch.MAX_ROW_COUNT];
+  private final RowOrder order;
+  private final int[] groupRows = new int[MAX_GROUP_COUNT + Batch.MAX_ROW_COUNT];
   private final List<Column> layout;
   private final SliceClassifier classifier;
   private final RowSelector selector;
@@ -51,27 +47,20 @@ final class SliceSummarizer {
   private boolean isEnded;
 
   /**
-   * The keys, the groups of a key id and a slice, and a row and the merged states of each
-   * group.
+   * The keys, the groups of a key id and a slice, and a row and the merged states of each group.
    */
   private record Totals(
-      GroupIdTable keys,
-      GroupIdTable groups,
-      BatchBuilder rows,
-      List<CallAccumulator> states) {}
+      GroupIdTable keys, GroupIdTable groups, BatchBuilder rows, List<CallAccumulator> states) {}
 
-  SliceSummarizer(
-      RangeSlices node,
-      BatchSource input,
-      int[] shardWorkers,
-      int worker) {
+  SliceSummarizer(RangeSlices node, BatchSource input, int[] shardWorkers, int worker) {
     this.node = node;
-    
+
     this.input = input;
     this.worker = worker;
     definition = node.definition();
     layout = node.getOutputColumns();
-    order = new RowOrder(layout, definition.order()); classifier = new SliceClassifier(node, shardWorkers);
+    order = new RowOrder(layout, definition.order());
+    classifier = new SliceClassifier(node, shardWorkers);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
     totals = createTotals();
   }
@@ -91,9 +80,9 @@ final class SliceSummarizer {
       if (!classifier.hasSpreadKeys()) {
         continue;
       }
-      
+
       Batch rightRows = selectRightRows(batch);
-       if (rightRows.getRowCount() > 0) {
+      if (rightRows.getRowCount() > 0) {
         addRightRows(rightRows);
       }
       int count =
@@ -101,7 +90,8 @@ final class SliceSummarizer {
               ? 0
               : classifier.selectRows(batch.getRowCount(), worker, false, rows);
       if (count > 0) {
-        return BatchSource.of(List.of(selector.selectRows(batch, rows, count))); }
+        return BatchSource.of(List.of(selector.selectRows(batch, rows, count)));
+      }
     }
     return totals.groups.getGroupCount() == 0 ? null : new BatchSlicer(removeTotals());
   }
@@ -144,22 +134,38 @@ final class SliceSummarizer {
     totals.groups.insertGroups(new Batch(runs.getRunCount(), runCodes), runs.getGroupIds());
   }
 
-/** Replaces the row of each group by the first one in the order of the join. */
-private void keepFirstRows(Batch selected) {
- FlatVector[] keys = order.getKeyVectors(selected);
- for (int run = 0; run < runs.getRunCount(); run++) {
-  int first = runs.getStarts()[run];
-  for (int row = first + 1; row < runs.getStarts()[run + 1]; row++) { first = order.compareRows(keys, row, keys, first) < 0 ? row : first; }
-  int group = runs.getGroupIds()[run];
-  if (order.compareRows(keys, first, order.getKeyVectors(totals.rows.toBatch()), groupRows[group]) < 0) { setGroupRow(group, selected, first); }
- } }
+  /** Replaces the row of each group by the first one in the order of the join. */
+  private void keepFirstRows(Batch selected) {
+    FlatVector[] keys = order.getKeyVectors(selected);
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int first = runs.getStarts()[run];
+      for (int row = first + 1; row < runs.getStarts()[run + 1]; row++) {
+        first = order.compareRows(keys, row, keys, first) < 0 ? row : first;
+      }
+      int group = runs.getGroupIds()[run];
+      if (order.compareRows(
+              keys, first, order.getKeyVectors(totals.rows.toBatch()), groupRows[group])
+          < 0) {
+        setGroupRow(group, selected, first);
+      }
+    }
+  }
 
-private void setGroupRow(int group, Batch selected, int row) { groupRows[group] = totals.rows.getRowCount(); totals.rows.appendRow(selected, row); }
+  private void setGroupRow(int group, Batch selected, int row) {
+    groupRows[group] = totals.rows.getRowCount();
+    totals.rows.appendRow(selected, row);
+  }
 
   private void addRightRows(Batch selected) {
-    int firstNewGroup = totals.groups.getGroupCount(); insertGroups(selected);
-for (int group = firstNewGroup; group < totals.groups.getGroupCount(); group++) { setGroupRow(group, selected, runs.getStarts()[totals.groups.getNewRows()[group - firstNewGroup]]); }
-if (definition.merges().isEmpty()) { keepFirstRows(selected); }
+    int firstNewGroup = totals.groups.getGroupCount();
+    insertGroups(selected);
+    for (int group = firstNewGroup; group < totals.groups.getGroupCount(); group++) {
+      setGroupRow(
+          group, selected, runs.getStarts()[totals.groups.getNewRows()[group - firstNewGroup]]);
+    }
+    if (definition.merges().isEmpty()) {
+      keepFirstRows(selected);
+    }
     for (CallAccumulator state : totals.states) {
       state.ensureGroupCount(totals.groups.getGroupCount());
       state.addRuns(selected, runs);
@@ -173,7 +179,8 @@ if (definition.merges().isEmpty()) { keepFirstRows(selected); }
 
   private Batch removeTotals() {
     int groupCount = totals.groups.getGroupCount();
-    Map<Column, Vector> vectors = SliceOperators.selectVectors(node, totals.rows.toBatch(), groupRows, groupCount);
+    Map<Column, Vector> vectors =
+        SliceOperators.selectVectors(node, totals.rows.toBatch(), groupRows, groupCount);
     for (int index = 0; index < totals.states.size(); index++) {
       Column state = definition.merges().get(index).output();
       FlatVector results = FlatVector.create(state.type());

@@ -78,8 +78,8 @@ public final class CostModel {
 
   private static final double REMOTE_STAGE_DELAY = 2_000_000;
 
-/** The further delay of a stage on very many nodes, which waits for the slowest of them. */
-private static final double STRAGGLER_DELAY = 40_000_000;
+  /** The further delay of a stage on very many nodes, which waits for the slowest of them. */
+  private static final double STRAGGLER_DELAY = 40_000_000;
 
   private static final double MAX_NOISE = 1e9;
 
@@ -95,8 +95,9 @@ private static final double STRAGGLER_DELAY = 40_000_000;
     this.workerCount = workerCount;
     this.nodeCount = Math.clamp(nodeCount, 1, workerCount);
     remoteFraction = 1 - 1.0 / this.nodeCount;
-    
-    loadWeight = LOCAL_LOAD_WEIGHT + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * getScale(this.nodeCount);
+
+    loadWeight =
+        LOCAL_LOAD_WEIGHT + (REMOTE_LOAD_WEIGHT - LOCAL_LOAD_WEIGHT) * getScale(this.nodeCount);
     noise = noiseSeed == 0 ? null : new SplittableRandom(noiseSeed);
     favorsIndexes = noiseSeed % 3 != 0;
   }
@@ -128,9 +129,11 @@ private static final double STRAGGLER_DELAY = 40_000_000;
   }
 
   /** Returns 0 for one node, and nearly 1 for very many. */
-private static double getScale(int nodeCount) { return (nodeCount - 1) / (nodeCount - 1 + MIDSIZE_NODE_COUNT); }
+  private static double getScale(int nodeCount) {
+    return (nodeCount - 1) / (nodeCount - 1 + MIDSIZE_NODE_COUNT);
+  }
 
-private double drawNoise() {
+  private double drawNoise() {
     return noise == null ? 0 : MAX_NOISE * Math.pow(noise.nextDouble(), 4);
   }
 
@@ -179,7 +182,8 @@ private double drawNoise() {
     int senderCount = getWidth(source);
     int receiverCount = getNodeCount(target);
     return LOCAL_STAGE_DELAY
-        + remoteFraction * REMOTE_STAGE_DELAY + STRAGGLER_DELAY * getScale(receiverCount)
+        + remoteFraction * REMOTE_STAGE_DELAY
+        + STRAGGLER_DELAY * getScale(receiverCount)
         + streamWork
             * (SERIAL_STREAM_FRACTION * (senderCount + receiverCount)
                 + NETWORK_LOAD_FACTOR * loadWeight * 2 * senderCount * receiverCount / workerCount);

@@ -59,9 +59,13 @@ public final class IndexMatcher {
     this.isEnabled = isEnabled;
   }
 
-  public boolean hasIndexes(TableDescriptor table) { return isEnabled && table.distribution() == TableDistribution.SHARDED && !catalog.getIndexes(table.tableId()).isEmpty(); }
+  public boolean hasIndexes(TableDescriptor table) {
+    return isEnabled
+        && table.distribution() == TableDistribution.SHARDED
+        && !catalog.getIndexes(table.tableId()).isEmpty();
+  }
 
-/** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
+  /** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
   public List<Match> findMatches(Scan scan, Set<Column> usedColumns) {
     if (!hasIndexes(scan.table())) {
       return List.of();

@@ -1,10 +1,5 @@
 package dev.convoy.optimizer.memo;
 
-import dev.convoy.plan.node.Assignment;
-import java.util.function.Function;
-import dev.convoy.plan.node.PlanCopier;
-import dev.convoy.plan.node.SpoolScan;
-import dev.convoy.plan.node.UnionAll;
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.evaluation.ExpressionFailures;
@@ -21,13 +16,17 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.Nullability;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -55,8 +55,9 @@ import org.jspecify.annotations.Nullable;
  * of either side move. The join is a mark join, or a left join with the counts of R. Invalid
  * without the filter: the select list must show those rows.
  *
- * <p>If R has an index, a second alternative keeps one row with NULL for each key of N on the right. Any subset of N
- * may then be removed from either side, so each worker uses the keys that it has found itself.
+ * <p>If R has an index, a second alternative keeps one row with NULL for each key of N on the
+ * right. Any subset of N may then be removed from either side, so each worker uses the keys that it
+ * has found itself.
  */
 final class ExcludeKeysWithNulls implements ExplorationRule {
   private static final double MIN_ROW_COUNT = 100_000;
@@ -64,9 +65,12 @@ final class ExcludeKeysWithNulls implements ExplorationRule {
 
   private final boolean keepsNulls;
 
-ExcludeKeysWithNulls(boolean keepsNulls) { this.keepsNulls = keepsNulls; }
+  ExcludeKeysWithNulls(boolean keepsNulls) {
+    this.keepsNulls = keepsNulls;
+  }
 
-@Override public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
+  @Override
+  public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     PlanNode input =
         expression instanceof Filter filter && !ExpressionFailures.canFail(filter.predicate())
             ? rewriteJoin(filter.input(), filter.predicate(), memo)
@@ -258,7 +262,9 @@ ExcludeKeysWithNulls(boolean keepsNulls) { this.keepsNulls = keepsNulls; }
                     Expressions.createConjunction(
                         List.of(copy.predicate(), new IsNull(getCopy.apply(value))))),
                 innerKeys.stream().map(getCopy).toList(),
-                List.of(), keepsNulls), memo);
+                List.of(),
+                keepsNulls),
+            memo);
     List<Expression> leftConjuncts = new ArrayList<>();
     List<Expression> rightConjuncts = new ArrayList<>();
     for (Comparison key : findKeys(join, memo)) {
@@ -267,12 +273,23 @@ ExcludeKeysWithNulls(boolean keepsNulls) { this.keepsNulls = keepsNulls; }
       rightConjuncts.add(
           new Comparison(ComparisonOperator.EQUAL, key.right(), nullKeys.getCopy(nullKey)));
     }
-    PlanNode remaining = new Join(JoinKind.ANTI, inner, nullKeys.readCopy(), Expressions.createConjunction(rightConjuncts), null);
-if (keepsNulls) {
- memo.markOptionalKeys(nullKeys.getSpoolId());
- remaining = addNullRows(remaining, (SpoolScan) nullKeys.readOriginal(), column -> innerKeys.contains(column) ? getCopy.apply(column) : null, memo);
-}
-return nullKeys.defineFor(
+    PlanNode remaining =
+        new Join(
+            JoinKind.ANTI,
+            inner,
+            nullKeys.readCopy(),
+            Expressions.createConjunction(rightConjuncts),
+            null);
+    if (keepsNulls) {
+      memo.markOptionalKeys(nullKeys.getSpoolId());
+      remaining =
+          addNullRows(
+              remaining,
+              (SpoolScan) nullKeys.readOriginal(),
+              column -> innerKeys.contains(column) ? getCopy.apply(column) : null,
+              memo);
+    }
+    return nullKeys.defineFor(
         join.withInputs(
             List.of(
                 new Join(
@@ -284,13 +301,25 @@ return nullKeys.defineFor(
                 createRight.apply(remaining))));
   }
 
-/** Appends a row for each of {@code keys}. A column for which {@code findKey} returns null is NULL. */
-private static PlanNode addNullRows(PlanNode rows, SpoolScan keys, Function<Column, @Nullable Column> findKey, Memo memo) {
- List<Column> columns = List.copyOf(memo.getEstimate(rows.getInputs().getFirst()).columns().keySet());
- PlanCopier.Copy copy = PlanCopier.copy(keys, memo.context.ids());
- List<Assignment> values = new ArrayList<>();
- for (Column column : columns) { Column key = findKey.apply(column);
-  values.add(new Assignment(memo.context.ids().createColumn(column.name(), column.type()), key == null ? new Constant(column.type(), null) : copy.getColumn(key))); }
- PlanNode nullRows = new Project(copy.plan(), values);
- return new UnionAll(List.of(rows, nullRows), columns, List.of(columns, nullRows.getOutputColumns())); }
+  /**
+   * Appends a row for each of {@code keys}. A column for which {@code findKey} returns null is
+   * NULL.
+   */
+  private static PlanNode addNullRows(
+      PlanNode rows, SpoolScan keys, Function<Column, @Nullable Column> findKey, Memo memo) {
+    List<Column> columns =
+        List.copyOf(memo.getEstimate(rows.getInputs().getFirst()).columns().keySet());
+    PlanCopier.Copy copy = PlanCopier.copy(keys, memo.context.ids());
+    List<Assignment> values = new ArrayList<>();
+    for (Column column : columns) {
+      Column key = findKey.apply(column);
+      values.add(
+          new Assignment(
+              memo.context.ids().createColumn(column.name(), column.type()),
+              key == null ? new Constant(column.type(), null) : copy.getColumn(key)));
+    }
+    PlanNode nullRows = new Project(copy.plan(), values);
+    return new UnionAll(
+        List.of(rows, nullRows), columns, List.of(columns, nullRows.getOutputColumns()));
+  }
 }

@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.memo;
 
-import java.util.HashSet;
-import dev.convoy.optimizer.index.IndexMatcher;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
@@ -9,6 +7,7 @@ import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.optimizer.physical.PlanningContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
@@ -26,6 +25,7 @@ import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,9 @@ final class Memo {
   static final String UNNESTED_FORM = "unnest";
 
   final PlanningContext context;
-  final CardinalityEstimator estimator; final IndexMatcher indexes; private final Set<Integer> optionalKeySpoolIds = new HashSet<>();
+  final CardinalityEstimator estimator;
+  final IndexMatcher indexes;
+  private final Set<Integer> optionalKeySpoolIds = new HashSet<>();
   private final IdentityHashMap<PlanNode, Group> groups = new IdentityHashMap<>();
   private final IdentityHashMap<PlanNode, Set<Scan>> scansByNode = new IdentityHashMap<>();
   private final Set<PlanNode> finalNodes = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -58,7 +60,10 @@ final class Memo {
   Memo(
       PlanNode root,
       PlanningContext context,
-      CardinalityEstimator estimator, IndexMatcher indexes, OptimizerSettings settings) { this.indexes = indexes;
+      CardinalityEstimator estimator,
+      IndexMatcher indexes,
+      OptimizerSettings settings) {
+    this.indexes = indexes;
     forcedStrategy = settings.strategy();
     this.context = context;
     this.estimator = estimator;
@@ -207,11 +212,15 @@ final class Memo {
   }
 
   /** Says that an anti join with the keys in this spool may ignore any of them. */
-void markOptionalKeys(int spoolId) { optionalKeySpoolIds.add(spoolId); }
+  void markOptionalKeys(int spoolId) {
+    optionalKeySpoolIds.add(spoolId);
+  }
 
-boolean hasOptionalKeys(int spoolId) { return optionalKeySpoolIds.contains(spoolId); }
+  boolean hasOptionalKeys(int spoolId) {
+    return optionalKeySpoolIds.contains(spoolId);
+  }
 
-void countTask() {
+  void countTask() {
     Cancellation.checkCancellation();
     taskCount++;
   }

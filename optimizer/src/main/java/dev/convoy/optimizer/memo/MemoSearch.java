@@ -64,7 +64,8 @@ public final class MemoSearch {
           new AggregateByRangeJoin(),
           new PropagateDomain(),
           new SplitOuterJoin(),
-          new ExcludeKeysWithNulls(false), new ExcludeKeysWithNulls(true),
+          new ExcludeKeysWithNulls(false),
+          new ExcludeKeysWithNulls(true),
           new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
           new PushAggregateBelowJoin(),
@@ -244,8 +245,12 @@ public final class MemoSearch {
 
   /** Batched apply sends the domain to the inner rows. A magic set partitions both. */
   private JoinMovement getMovement(Join join, SubqueryStrategy strategy) {
-    if (join.kind() == JoinKind.ANTI && join.right() instanceof SpoolScan keys && memo.hasOptionalKeys(keys.spoolId())) { return JoinMovement.OPTIONAL; }
-boolean isRightDomain = memo.getGroup(join.right()).isDomain;
+    if (join.kind() == JoinKind.ANTI
+        && join.right() instanceof SpoolScan keys
+        && memo.hasOptionalKeys(keys.spoolId())) {
+      return JoinMovement.OPTIONAL;
+    }
+    boolean isRightDomain = memo.getGroup(join.right()).isDomain;
     boolean isLeftDomain = memo.getGroup(join.left()).isDomain;
     if (isLeftDomain == isRightDomain
         || !(join.kind() == JoinKind.INNER || (join.kind() == JoinKind.SEMI && isRightDomain))) {

@@ -28,9 +28,11 @@ final class SpooledInput {
     columns.forEach(column -> copies.put(column, ids.createColumn(column.name(), column.type())));
   }
 
-  int getSpoolId() { return spoolId; }
+  int getSpoolId() {
+    return spoolId;
+  }
 
-Column getCopy(Column column) {
+  Column getCopy(Column column) {
     return copies.getOrDefault(column, column);
   }
 

@@ -1,9 +1,5 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.node.Aggregate;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import dev.convoy.types.TypeKind;
 import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
@@ -17,9 +13,13 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Costs the scan of an index, from the statistics of its table. */
 final class IndexScanPlanner {
@@ -33,19 +33,40 @@ final class IndexScanPlanner {
   private static final double MIN_KEY_FRACTION = 1.0 / 32;
 
   /** The work of aggregating the stored summaries of an index, relative to that for its rows. */
-static final double SUMMARY_FRACTION = 0.1;
+  static final double SUMMARY_FRACTION = 0.1;
 
-private IndexScanPlanner() {}
+  private IndexScanPlanner() {}
 
-/** Returns {@code rows} at a lower cost if it scans an index whose summaries by key and day answer {@code aggregate}; else null. */
-static @Nullable Candidate findSummaryScan(Aggregate aggregate, Candidate rows) {
- IndexMatcher.Match match = rows.index;
- if (match == null) { return null; }
- Predicate<Column> isKeyOrDay = column -> column.equals(match.findKeyColumn()) || column.type().kind() == TypeKind.DATE;
- boolean isSummarized = aggregate.keys().stream().allMatch(isKeyOrDay)
-   && Expressions.getColumns(match.scan().filter()).stream().allMatch(isKeyOrDay.or(column -> column.equals(match.findSortColumn())))
-   && aggregate.aggregates().stream().allMatch(call -> Set.of("count", "sum", "min", "max").contains(call.name()) && !call.isDistinct() && call.filter() == null);
- return isSummarized ? Candidate.createIndexScan(match, rows.distribution, rows.estimate, rows.busiestFraction, SUMMARY_FRACTION * rows.ownCost) : null; }
+  /**
+   * Returns {@code rows} at a lower cost if it scans an index whose summaries by key and day answer
+   * {@code aggregate}; else null.
+   */
+  static @Nullable Candidate findSummaryScan(Aggregate aggregate, Candidate rows) {
+    IndexMatcher.Match match = rows.index;
+    if (match == null) {
+      return null;
+    }
+    Predicate<Column> isKeyOrDay =
+        column -> column.equals(match.findKeyColumn()) || column.type().kind() == TypeKind.DATE;
+    boolean isSummarized =
+        aggregate.keys().stream().allMatch(isKeyOrDay)
+            && Expressions.getColumns(match.scan().filter()).stream()
+                .allMatch(isKeyOrDay.or(column -> column.equals(match.findSortColumn())))
+            && aggregate.aggregates().stream()
+                .allMatch(
+                    call ->
+                        Set.of("count", "sum", "min", "max").contains(call.name())
+                            && !call.isDistinct()
+                            && call.filter() == null);
+    return isSummarized
+        ? Candidate.createIndexScan(
+            match,
+            rows.distribution,
+            rows.estimate,
+            rows.busiestFraction,
+            SUMMARY_FRACTION * rows.ownCost)
+        : null;
+  }
 
   /**
    * {@code table} estimates the whole table, and {@code scanned} the rows that the scan returns.

@@ -54,7 +54,8 @@ record JoinPlacement(Candidate left, Candidate right) {
         }
       }
     }
-    if (movement == JoinMovement.ANY || movement == JoinMovement.OPTIONAL
+    if (movement == JoinMovement.ANY
+        || movement == JoinMovement.OPTIONAL
         || movement == JoinMovement.PARTITIONED
         || placements.isEmpty()) {
       for (Distribution target : PlanSet.getColocatingDistributions(leftKeys, left.model)) {

@@ -316,9 +316,10 @@ public final class KeyedPlanner {
 
   private static Candidate addAggregate(
       Aggregate aggregate, Candidate rows, RelationEstimate estimate, CostModel model) {
-Candidate summaries = IndexScanPlanner.findSummaryScan(aggregate, rows);
-Candidate input = summaries == null ? rows : summaries;
-double rowCount = input.estimate.rowCount() * (summaries == null ? 1 : IndexScanPlanner.SUMMARY_FRACTION);
+    Candidate summaries = IndexScanPlanner.findSummaryScan(aggregate, rows);
+    Candidate input = summaries == null ? rows : summaries;
+    double rowCount =
+        input.estimate.rowCount() * (summaries == null ? 1 : IndexScanPlanner.SUMMARY_FRACTION);
     double work = CostModel.getAccumulateWork(rowCount, aggregate.aggregates().size());
     if (!aggregate.keys().isEmpty()) {
       work +=

@@ -51,8 +51,11 @@ final class RelayPlanner {
         if (values.isEmpty()) {
           continue;
         }
-        if (movement == JoinMovement.OPTIONAL) { placements.add(new JoinPlacement(leftRows, rightRows)); continue; }
-if (kind != JoinKind.FULL && movement != JoinMovement.LEFT_TO_RIGHT) {
+        if (movement == JoinMovement.OPTIONAL) {
+          placements.add(new JoinPlacement(leftRows, rightRows));
+          continue;
+        }
+        if (kind != JoinKind.FULL && movement != JoinMovement.LEFT_TO_RIGHT) {
           placements.add(
               new JoinPlacement(leftRows, replicateKeys(rightRows, key.right(), values, model)));
         }

@@ -103,7 +103,11 @@ final class ColumnPruning {
         yield calls.isEmpty() && aggregate.keys().isEmpty()
             ? Plans.createSingleRow()
             : pruneInputs(
-                new Aggregate(aggregate.input(), removeConstantKeys(aggregate, required).stream().distinct().toList(), calls, aggregate.isPartial()),
+                new Aggregate(
+                    aggregate.input(),
+                    removeConstantKeys(aggregate, required).stream().distinct().toList(),
+                    calls,
+                    aggregate.isPartial()),
                 Set.of());
       }
       case Window window -> {

@@ -46,7 +46,6 @@ public record RangeSlices(PlanNode input, Step step, Definition definition) impl
       Column role,
       List<AggregateCall> merges,
       Column receiver) {
-    
 
     public Column position() {
       return order.getFirst().column();
