@@ -7,8 +7,8 @@ Figures are from a 32-core machine that other builds and benchmarks loaded heavi
 
 The executor is pull-based, so a session that blocks in `readBatch` and in `write` gets backpressure from TCP, and a suspended
 portal is an iterator that nobody calls. Netty would have needed a hand-off per batch and a state machine for `COPY`; it was not
-built. The cost of blocking: nobody reads the socket during a query, so a client that has gone is not noticed. A sweep therefore
-starts a second reader for reads that have run for 0.5 to 1 s. Short queries pay one set insertion.
+built. The cost of blocking: nobody reads the socket during a query, so a client that has gone is not noticed. A watcher
+does that for long commands: see [session_limits.md](session_limits.md).
 
 Measured: `SELECT 1` 0.28 ms, including its snapshot; a primary-key lookup in 4.5 million rows 0.9 ms, planned anew each time.
 That met the 2 ms target, so there is no plan cache in the session. `-M prepared` gained nothing (0.92 against 0.89 ms), which

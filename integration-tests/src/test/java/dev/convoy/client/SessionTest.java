@@ -7,9 +7,11 @@ import dev.convoy.bench.ParallelTasks;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,7 +145,7 @@ class SessionTest {
 
   @Test
   void refusesToRewriteATableThatWasWrittenMeanwhile() throws SQLException {
-    first.execute("BEGIN; ALTER TABLE session_accounts ADD COLUMN note text");
+    first.execute("BEGIN; ALTER TABLE session_accounts ADD COLUMN noise float8 DEFAULT random()");
     second.execute("INSERT INTO session_accounts VALUES (3, 30)");
     first.assertFails("40001", "COMMIT");
     assertThat(first.queryRows("SELECT * FROM session_accounts ORDER BY id"))
@@ -227,6 +229,13 @@ class SessionTest {
             "SET work_mem = '1GB'",
             "SHOW log_min_duration_statement",
             "TABLE pg_locks",
+            "SELECT relfrozenxid FROM pg_class",
+            "SET tenant.id = 1",
+            "SELECT current_timestamp(0)",
+            "SELECT INTERVAL '1 2' DAY TO HOUR",
+            "ALTER TABLE session_accounts FORCE ROW LEVEL SECURITY",
+            "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",
+            "COPY session_accounts TO PROGRAM 'true'",
             "TABLE information_schema.triggers",
             "SELECT a.ctid FROM session_accounts a",
             "SELECT xmax FROM session_accounts",
@@ -238,7 +247,43 @@ class SessionTest {
             "GRANT SELECT (id) ON session_accounts TO PUBLIC")) {
       first.assertFails("0A000", sql);
     }
+    first.assertFails("42703", "SELECT relfrozenxid FROM session_accounts");
     first.assertFails("42704", "SET work_memory = '1GB'");
     first.assertFails("42P01", "TABLE public.pg_locks");
+  }
+
+  @Test
+  void limitsTheCursorsOfLargeResultsButNotOfSmallOnes() throws SQLException {
+    IntFunction<String> openCursor =
+        number ->
+            "DECLARE c%d CURSOR FOR SELECT generate_series(1, 1000000000); FETCH c%d;"
+                .formatted(number, number);
+    first.execute("BEGIN");
+    assertThatThrownBy(
+            () -> {
+              for (int number = 0; number < 100; number++) {
+                first.execute("SAVEPOINT s; " + openCursor.apply(number));
+              }
+            })
+        .hasMessageContaining("large results that wait for their clients");
+    first.execute("ROLLBACK TO s; DECLARE small CURSOR FOR " + BALANCES);
+    assertThat(first.queryValue("FETCH small")).isEqualTo("1|10");
+    assertThat(first.queryValue("FETCH c0")).isEqualTo("2");
+  }
+
+  @Test
+  void logsEveryInsertOfAFailedBatchAsFailed() throws SQLException {
+    try (PreparedStatement insert =
+        first.connection().prepareStatement("INSERT INTO session_accounts VALUES (?, 0)")) {
+      for (int id : List.of(3, 1, 4)) {
+        insert.setInt(1, id);
+        insert.addBatch();
+      }
+      assertThatThrownBy(insert::executeBatch).hasMessageContaining("duplicate key");
+    }
+    assertThat(
+            first.queryRows(
+                "SELECT sqlstate, row_count FROM convoy.query_log WHERE pid = pg_backend_pid() AND query LIKE 'INSERT%$1%'"))
+        .containsExactly("23505|0", "23505|0", "23505|0");
   }
 }

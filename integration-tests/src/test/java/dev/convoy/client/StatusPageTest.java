@@ -34,6 +34,7 @@ class StatusPageTest {
       assertThat(loadPage(path))
           .contains(
               "<li><b>Scan</b> page_items",
+              "Execution by stage",
               "batched_apply",
               "chosen",
               "lost",

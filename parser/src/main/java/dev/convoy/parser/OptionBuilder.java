@@ -78,6 +78,9 @@ final class OptionBuilder {
     if (context.UNTIL() != null) {
       return new Option("valid_until", List.of(Lexemes.getString(context.string())));
     }
+    if (Lexemes.getName(context).equals("admin")) {
+      throw SqlException.createUnsupported("CREATE ROLE ... ADMIN");
+    }
     if (context.IDENTIFIER() != null
         && !Lexemes.getName(context)
             .matches("(no)?(login|superuser|inherit|createdb|createrole|replication|bypassrls)")) {

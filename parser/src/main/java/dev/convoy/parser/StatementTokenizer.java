@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.antlr.v4.runtime.CharStream;
 import org.antlr.v4.runtime.CharStreams;
@@ -63,7 +64,7 @@ final class StatementTokenizer {
     }
     if (token.getType() == PostgresLexer.UNSUPPORTED_QUOTE) {
       throw SqlException.createUnsupported(
-          token.getText().contains("&") ? "a Unicode escape with U&" : "a bit string");
+          "the string prefix " + token.getText().replaceAll("['\"]", "").toUpperCase(Locale.ROOT));
     }
     if (token.getType() == PostgresLexer.DOLLAR_STRING) {
       int[] delimiter = token.getText().codePoints().toArray();

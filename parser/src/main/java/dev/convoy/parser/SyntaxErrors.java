@@ -5,6 +5,7 @@ import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,14 +22,16 @@ final class SyntaxErrors {
       Pattern.compile(
           "(?:(?:CREATE|ALTER|DROP)(?: OR REPLACE)? (?:(?:TEMP|TEMPORARY|MATERIALIZED|RECURSIVE|FOREIGN|UNIQUE|DEFAULT) \\w+"
               + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|POLICY|PROCEDURE|PUBLICATION"
+              + "|ACCESS METHOD|CONVERSION|EVENT TRIGGER|LANGUAGE|ROUTINE|TEXT SEARCH|UNLOGGED SEQUENCE|USER MAPPING"
               + "|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TRIGGER|TYPE)"
-              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REFRESH|REINDEX|SECURITY LABEL|UNLISTEN"
-              + "|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND)|SET (?:ROLE|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
+              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REFRESH|REINDEX|SECURITY LABEL"
+              + "|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND)"
+              + "|SET (?:LOCAL |SESSION )?(?:ROLE|NAMES|SCHEMA|TIME ZONE INTERVAL|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
               + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD))\\b");
 
   private static final Pattern UNSUPPORTED_ACCESS_CLAUSE =
       Pattern.compile(
-          "\\b(?:(?:GRANT|ADMIN) OPTION|GRANTED BY|RENAME TO|MAPPING FOR"
+          "\\b(?:(?:GRANT|ADMIN) OPTION|GRANTED BY|RENAME TO"
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE|TABLESPACE|FOREIGN|LARGE OBJECT|PARAMETER)S?)\\b|\\(");
 
   /** By the word at which parsing stops, or that word and the one before it. */
@@ -41,7 +44,6 @@ final class SyntaxErrors {
           Map.entry("GENERATED", "a generated or identity column"),
           Map.entry(") PARTITION", "table partitioning"),
           Map.entry("INHERITS", "table inheritance"),
-          Map.entry("( LIKE", "CREATE TABLE (LIKE ...)"),
           Map.entry("TABLESAMPLE", "TABLESAMPLE"),
           Map.entry("VARIADIC", "VARIADIC"),
           Map.entry("FOR", "a locking clause (FOR UPDATE, FOR SHARE)"),
@@ -88,10 +90,9 @@ final class SyntaxErrors {
     }
     int index = offendingToken.getTokenIndex();
     String word = getWord(offendingToken);
-    if (word.equals("(")
-        && index + 1 < tokens.size()
-        && getWord(tokens.get(index + 1)).matches("INSERT|UPDATE|DELETE")) {
-      return SqlException.createUnsupported("a data-modifying statement in WITH or COPY");
+    Optional<String> construct = UnsupportedClauses.findConstruct(tokens, index);
+    if (construct.isPresent()) {
+      return SqlException.createUnsupported(construct.get());
     }
     String clause =
         index == 0
@@ -101,11 +102,7 @@ final class SyntaxErrors {
     if (clause != null) {
       return SqlException.createUnsupported(clause);
     }
-    if (command.startsWith("ALTER TABLE ")
-        && word.matches(
-            "SET|RESET|OWNER|TYPE|DATA|CONSTRAINT|INHERIT|ENABLE|DISABLE|ATTACH|DETACH|CLUSTER|REPLICA|VALIDATE|CASCADE")) {
-      return SqlException.createUnsupported("ALTER TABLE ... " + word);
-    }
+
     return new SqlException(
         SqlState.SYNTAX_ERROR,
         switch (word) {

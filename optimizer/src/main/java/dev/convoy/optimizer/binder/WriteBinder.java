@@ -55,6 +55,10 @@ final class WriteBinder {
     this.context = context;
     commonTables = new CommonTables(Scope.createRoot(context), with);
     scope = commonTables.getScope().createBlock();
+    if (context.findTable(targetItem.name()).isEmpty()
+        && context.findView(targetItem.name()).isPresent()) {
+      throw SqlException.createUnsupported("writing to the view \"" + targetItem.name() + "\"");
+    }
     table = context.getUserTable(targetItem.name());
     target = new TargetTable(context, table);
     targetName = targetItem.alias() == null ? table.name() : targetItem.alias().name();

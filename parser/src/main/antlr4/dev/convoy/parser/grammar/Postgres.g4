@@ -342,7 +342,7 @@ unreservedWord
 
 // Tokens
 
-ABORT: 'ABORT'; ADD: 'ADD'; ALL: 'ALL'; ALTER: 'ALTER'; ANALYZE: 'ANALYZE'; AND: 'AND'; ANY: 'ANY'; ARRAY: 'ARRAY';
+ABORT: 'ABORT'; ADD: 'ADD'; ALL: 'ALL'; ALTER: 'ALTER'; ANALYZE: 'ANALYZE' | 'ANALYSE'; AND: 'AND'; ANY: 'ANY'; ARRAY: 'ARRAY';
 AS: 'AS'; ASC: 'ASC'; ASYMMETRIC: 'ASYMMETRIC'; AT: 'AT'; AUTHORIZATION: 'AUTHORIZATION'; BEGIN: 'BEGIN';
 BETWEEN: 'BETWEEN'; BINARY: 'BINARY'; BOTH: 'BOTH'; BY: 'BY'; CASCADE: 'CASCADE'; CASE: 'CASE'; CAST: 'CAST';
 CHAR: 'CHAR'; CHARACTER: 'CHARACTER'; CHARACTERISTICS: 'CHARACTERISTICS'; CHECK: 'CHECK'; CLOSE: 'CLOSE';
@@ -416,8 +416,8 @@ NUMBER: (DIGIT+ ('.' DIGIT*)? | '.' DIGIT+) ('E' [+-]? DIGIT+)?;
 PARAMETER: '$' DIGIT+;
 STRING: QUOTED_TEXT (CONTINUATION QUOTED_TEXT)*;
 ESCAPE_STRING: 'E\'' (~['\\] | '\\' . | '\'\'')* '\'';
-// The start of a Unicode escape string or identifier, or of a bit string, which StatementTokenizer refuses.
-UNSUPPORTED_QUOTE: 'U&' ['"] | [BX] '\'';
+// The start of a Unicode escape string or identifier, or of a bit or national string, which StatementTokenizer refuses.
+UNSUPPORTED_QUOTE: 'U&' ['"] | [BNX] '\'';
 // Only the opening delimiters; StatementTokenizer finds the closing ones.
 DOLLAR_STRING: '$' (LETTER (LETTER | DIGIT)*)? '$';
 BLOCK_COMMENT: '/*';

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryLog {
 
-  private static final int MAX_RECENT_COUNT = 1000;
+  public static final int MAX_RECENT_COUNT = 1000;
   private static final long MAX_RECENT_BYTES = 16 << 20;
 
   private final Deque<StatementTrace> traces = new ArrayDeque<>();
@@ -86,9 +86,11 @@ public final class QueryLog {
    * Records that a finished statement has failed after all, because its writes were buffered or not
    * yet committed.
    */
-  void failFinishedTrace(StatementTrace trace, SqlException failure) {
-    trace.setFailure(failure);
-    errors.labelValues(failure.getState().getCode()).inc();
+  public void failFinishedTrace(StatementTrace trace, SqlException failure) {
+    if (trace.getState() == SqlState.SUCCESSFUL_COMPLETION) {
+      trace.setFailure(failure);
+      errors.labelValues(failure.getState().getCode()).inc();
+    }
   }
 
   void finishTrace(StatementTrace trace) {

@@ -132,6 +132,7 @@ public final class StatementTrace {
    */
   public void startRetry(int newRetryCount) {
     retryCount = newRetryCount;
+    statistics = CompletableFuture.completedFuture(QueryStatistics.EMPTY);
     Stream.of(Phase.SNAPSHOT, Phase.PLANNING, Phase.COMMIT)
         .forEach(phase -> phaseNanos.set(phase.ordinal(), 0));
     phaseNanos.set(Phase.RETRY.ordinal(), getDurationNanos() - getNanos(Phase.LOCK_WAIT));
@@ -178,7 +179,8 @@ public final class StatementTrace {
     long totalNanos = getDurationNanos();
     Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
     Arrays.stream(Phase.values()).forEach(phase -> nanos.put(phase, getNanos(phase)));
-    // STATS
+    nanos.put(Phase.QUEUE, counters.queueNanos());
+    nanos.merge(Phase.RETRY, counters.retryNanos(), Long::sum);
     nanos.put(
         Phase.EXECUTION,
         Math.max(0, totalNanos - nanos.values().stream().mapToLong(Long::longValue).sum()));
@@ -202,6 +204,15 @@ public final class StatementTrace {
 
   long getId() {
     return id;
+  }
+
+  String getUserName() {
+    return userName;
+  }
+
+  /** Completes shortly after the statement's query has ended on all nodes. */
+  CompletableFuture<?> getQueryEnd() {
+    return statistics;
   }
 
   String getSql() {

@@ -32,6 +32,7 @@ record StatementPage(StatementRecord statement) {
             formatStartTime(statement),
             statement.sql()),
         renderPhases(),
+        renderStages(),
         renderCounters(),
         renderPlan());
   }
@@ -47,6 +48,23 @@ record StatementPage(StatementRecord statement) {
                         phase.getTitle(),
                         formatDuration(statement.getNanos(phase)),
                         renderShare(statement.getNanos(phase)))));
+  }
+
+  private Html renderStages() {
+    List<QueryStatistics.Stage> stages = statement.statistics().stages();
+    return stages.isEmpty()
+        ? Html.of("")
+        : Html.createTable(
+            "Execution by stage",
+            List.of("Stage", "CPU on all nodes", "Slowest task", ""),
+            stages.stream()
+                .map(
+                    stage ->
+                        Html.createRow(
+                            stage.description(),
+                            formatDuration(stage.cpuNanos()),
+                            formatDuration(stage.elapsedNanos()),
+                            renderShare(stage.elapsedNanos()))));
   }
 
   private Html renderShare(long nanos) {

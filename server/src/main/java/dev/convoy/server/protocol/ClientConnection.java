@@ -220,7 +220,7 @@ final class ClientConnection {
   private void sendFatalError(SqlException error) {
     try {
       MessageWriter writer = new MessageWriter(socket.getOutputStream());
-      writer.writeError("FATAL", UnimplementedNames.classifyFailure(error), null);
+      writer.writeError("FATAL", UnimplementedNames.classifyFailure(error, ""), null);
       writer.flush();
     } catch (IOException failure) {
       LOGGER.debug(

@@ -8,6 +8,7 @@ import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
 import dev.convoy.server.session.Successor;
+import dev.convoy.server.session.TransactionStatus;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
@@ -272,7 +273,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       portal = new Portal(query, readParameters(message, query), message.readFormats());
       session.getObjects().addPortal(portalName, portal);
     } catch (SqlException failure) {
-      session.logRejectedQuery(query, failure);
+
       analyzePendingParse();
       throw failure;
     }
@@ -305,13 +306,18 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
           && query.getParameterType(parameters.size()).kind() == TypeKind.UNKNOWN) {
         var _ = session.describeQuery(query);
       }
-      parameters.add(
-          ParameterDecoder.decodeValue(
-              query,
-              parameters.size(),
-              length == -1 ? null : message.readBytes(length),
-              isBinary,
-              session.getFormatContext()));
+      try {
+        parameters.add(
+            ParameterDecoder.decodeValue(
+                query,
+                parameters.size(),
+                length == -1 ? null : message.readBytes(length),
+                isBinary,
+                session.getFormatContext()));
+      } catch (SqlException failure) {
+        session.logRejectedQuery(query, failure);
+        throw failure;
+      }
     }
     return parameters;
   }
@@ -368,7 +374,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     try {
       switch (session.startPortal(portal, successor)) {
         case StatementResult.Command(String tag) -> writer.writeCommandComplete(tag);
-        case StatementResult.Rows rows -> sendRows(portal, rows, maxRowCount, sendsDescription);
+        case StatementResult.Rows rows ->
+            sendRows(portal, rows, maxRowCount, successor, sendsDescription);
       }
     } finally {
       watcher.setInputInUse(false);
@@ -377,7 +384,11 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   }
 
   private void sendRows(
-      Portal portal, StatementResult.Rows rows, long maxRowCount, boolean sendsDescription)
+      Portal portal,
+      StatementResult.Rows rows,
+      long maxRowCount,
+      Successor successor,
+      boolean sendsDescription)
       throws IOException {
     ResultSender sender = new ResultSender(writer, watcher);
     if (rows.copyFormatters() != null) {
@@ -390,7 +401,10 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     long rowCount =
         sender.sendDataRows(
-            portal.fetchRows(maxRowCount),
+            portal.fetchRows(
+                maxRowCount,
+                successor == Successor.SYNC
+                    && session.getTransactionStatus() == TransactionStatus.IDLE),
             rows.columns().types(),
             portal.getBinaryColumns(),
             session.getFormatContext());

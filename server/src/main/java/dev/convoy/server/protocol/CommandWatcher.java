@@ -18,6 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class CommandWatcher implements AutoCloseable {
   private static final Duration SWEEP_PERIOD = Duration.ofMillis(250);
+  private static final Duration PAUSE_THRESHOLD = Duration.ofSeconds(1);
   private static final Set<CommandWatcher> WATCHERS = ConcurrentHashMap.newKeySet();
 
   static {
@@ -46,6 +47,7 @@ final class CommandWatcher implements AutoCloseable {
   private volatile long startNanos;
   private boolean isInputInUse;
   private boolean canUseSession;
+  private long writeStartNanos;
 
   CommandWatcher(MessageReader reader, Session session) {
     this.reader = reader;
@@ -93,6 +95,7 @@ final class CommandWatcher implements AutoCloseable {
 
   private synchronized void setCanUseSession(boolean canUse) {
     canUseSession = canUse;
+    writeStartNanos = System.nanoTime();
   }
 
   private void startInspection() {
@@ -113,6 +116,13 @@ final class CommandWatcher implements AutoCloseable {
   private synchronized void inspectCommand() {
     if (isRunning && !isInputInUse && reader.isClosedByClient()) {
       canceller.cancel(SessionActivity.createDisconnectionFailure());
+    }
+    if (canUseSession && System.nanoTime() - writeStartNanos > PAUSE_THRESHOLD.toNanos()) {
+      try {
+        session.pauseResults();
+      } catch (SqlException failure) {
+        canceller.cancel(failure);
+      }
     }
     SqlException reason = canceller.getReason();
     if (canUseSession && reason != null) {

@@ -10,6 +10,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
+import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.Authorizer;
@@ -30,6 +31,8 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.function.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +53,8 @@ final class DataStatementRunner {
   private final TransactionState transactions;
   // The context of a run of pipelined INSERT statements, whose rows are not flushed yet.
   private @Nullable StatementContext batchContext;
+  // The last statements of that run, which fail with it.
+  private final Deque<StatementTrace> batchTraces = new ArrayDeque<>();
   // The index that the current statement has created.
   private @Nullable IndexDescriptor createdIndex;
 
@@ -75,6 +80,7 @@ final class DataStatementRunner {
             ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
             : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
 
+    batchTraces.clear();
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
       Authorizer authorizer =
@@ -94,6 +100,7 @@ final class DataStatementRunner {
   <T> T withBinder(Function<Binder, T> action) {
     batchContext = null;
     try (Snapshot snapshot = transactions.acquireCatalogSnapshot()) {
+      batchTraces.clear();
       return action.apply(
           new Binder(
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
@@ -244,11 +251,14 @@ final class DataStatementRunner {
       batchContext = null;
       activity.getCanceller().watchWrites(transactions.getTransaction());
       transactions.getTransaction().flush();
+      batchTraces.clear();
     }
   }
 
-  void discardBatch() {
+  void discardBatch(SqlException failure) {
     batchContext = null;
+    batchTraces.forEach(trace -> node.queryLog().getLocalLog().failFinishedTrace(trace, failure));
+    batchTraces.clear();
   }
 
   /**
@@ -294,6 +304,11 @@ final class DataStatementRunner {
     StatementResult result = new RowWriter(context).runWrite(write);
     if (successor != Successor.STATEMENT) {
       flushBatch();
+    } else {
+      if (batchTraces.size() == QueryLog.MAX_RECENT_COUNT) {
+        batchTraces.removeFirst();
+      }
+      batchTraces.addLast(trace);
     }
     return result;
   }

@@ -21,6 +21,7 @@ public final class Portal implements AutoCloseable {
   private @Nullable StatementResult result;
   private @Nullable Batch batch;
   private int batchOffset;
+  private Runnable pauseListener = () -> {};
 
   /**
    * {@code binaryColumns} is empty for all text, or has one element for all columns or one for
@@ -49,12 +50,26 @@ public final class Portal implements AutoCloseable {
     return result;
   }
 
-  void setResult(StatementResult result) {
+  /**
+   * Call when the client has stopped reading. Raises 53200 if the node cannot hold the query's
+   * buffers.
+   */
+  void pause() {
+    if (batch != null) {
+      pauseListener.run();
+    }
+  }
+
+  void setResult(StatementResult result, Runnable pauseListener) {
+    this.pauseListener = pauseListener;
     this.result = result;
   }
 
-  /** Returns a view of the next {@code maxRowCount} rows. Closing it leaves the portal open. */
-  public BatchSource fetchRows(long maxRowCount) {
+  /**
+   * Returns a view of the next {@code maxRowCount} rows. Closing it leaves the portal open. {@code
+   * isLastFetch} says that the portal is closed right afterwards.
+   */
+  public BatchSource fetchRows(long maxRowCount, boolean isLastFetch) {
     StatementResult.Rows rows = (StatementResult.Rows) requireNonNull(result);
     return new BatchSource() {
       private long remainingCount = maxRowCount;
@@ -66,6 +81,9 @@ public final class Portal implements AutoCloseable {
                 ? null
                 : readRows(rows, (int) Math.min(remainingCount, Batch.MAX_ROW_COUNT));
         remainingCount -= next == null ? 0 : next.getRowCount();
+        if (next != null && remainingCount == 0 && !isLastFetch) {
+          pause();
+        }
         return next;
       }
 

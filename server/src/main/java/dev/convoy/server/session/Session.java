@@ -26,11 +26,7 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -40,8 +36,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the statements of one client. After any exception, the caller calls {@link #handleFailure}.
@@ -56,6 +50,8 @@ public final class Session implements AutoCloseable {
   private final TransactionState transactions;
   private final DataStatementRunner dataRunner;
   private final ControlStatementRunner controlRunner;
+  private final PreparedStatementRunner preparedRunner;
+  private final CursorRunner cursorRunner;
 
   public Session(
       NodeServices node, SessionActivity activity, Settings settings, ClientChannel client) {
@@ -68,6 +64,8 @@ public final class Session implements AutoCloseable {
             node.cluster(), settings, objects, new TemporaryTables(activity.getTemporarySchema()));
     dataRunner = new DataStatementRunner(node, activity, client, transactions);
     controlRunner = new ControlStatementRunner(transactions, settings, client, this::isSuperuser);
+    preparedRunner = new PreparedStatementRunner(this, objects);
+    cursorRunner = new CursorRunner(this, objects, transactions);
   }
 
   public SessionActivity getActivity() {
@@ -112,19 +110,19 @@ public final class Session implements AutoCloseable {
     activity.getCanceller().finishCommand();
   }
 
-  private <T> T callInCommand(Supplier<T> action) {
+  private <T> T callInCommand(String sql, Supplier<T> action) {
     try {
       return activity
           .getCanceller()
           .callInCommand(getSettings().getMilliseconds(Setting.STATEMENT_TIMEOUT), action);
     } catch (SqlException failure) {
-      throw UnimplementedNames.classifyFailure(failure);
+      throw UnimplementedNames.classifyFailure(failure, sql);
     }
   }
 
   public List<ParsedStatement> parseStatements(String sql) {
     try (var _ = memory.reserveForParsing(sql)) {
-      return callInCommand(() -> SqlParser.parseStatements(sql));
+      return callInCommand(sql, () -> SqlParser.parseStatements(sql));
     } catch (RuntimeException | VirtualMachineError failure) {
       SqlException exception = SqlException.from(failure);
       String loggedSql = PasswordRedaction.redactUnparsedText(sql);
@@ -138,11 +136,21 @@ public final class Session implements AutoCloseable {
 
   /** Infers the parameter types of {@code query}, and returns its result columns, if it has any. */
   public Optional<ResultColumns> describeQuery(PreparedQuery query) {
+    try {
+      return analyzeQuery(query);
+    } catch (SqlException failure) {
+      logRejectedQuery(query, failure);
+      throw failure;
+    }
+  }
+
+  /** As {@link #describeQuery}, within a statement that logs its own failure. */
+  Optional<ResultColumns> analyzeQuery(PreparedQuery query) {
     ParsedStatement parsed = query.getParsed();
     Optional<ResultColumns> columns =
         parsed == null
             ? Optional.empty()
-            : callInCommand(() -> describeStatement(parsed.statement(), query));
+            : callInCommand(parsed.sql(), () -> describeStatement(parsed.statement(), query));
     columns.ifPresent(query::checkResultTypes);
     return columns;
   }
@@ -181,8 +189,9 @@ public final class Session implements AutoCloseable {
     checkAllowed(portal.getQuery());
     StatementResult result = portal.getResult();
     if (result == null) {
-      result = runTraced(parsed, portal.getParameters(), successor);
-      portal.setResult(result);
+      StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
+      result = runTraced(parsed, portal.getParameters(), trace, successor);
+      portal.setResult(result, () -> node.pausedResults().addResult(trace));
       if (result instanceof StatementResult.Rows rows) {
         portal.getQuery().checkResultTypes(rows.columns());
       }
@@ -211,7 +220,7 @@ public final class Session implements AutoCloseable {
 
   private void commitImplicitTransaction() {
     if (dataRunner.isInBatch()) {
-      var _ = callInCommand(() -> runCommand("INSERT", dataRunner::flushBatch));
+      var _ = callInCommand("", () -> runCommand("INSERT", dataRunner::flushBatch));
     }
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
@@ -222,9 +231,17 @@ public final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * Call when the client does not read. Raises 53200 if the node cannot hold the buffers of the
+   * open results.
+   */
+  public void pauseResults() {
+    objects.getOpenPortals().forEach(Portal::pause);
+  }
+
   public void handleFailure(SqlException failure) {
     activity.failRunningTrace(failure);
-    dataRunner.discardBatch();
+    dataRunner.discardBatch(failure);
     objects.closePortal("");
     transactions.fail();
     publishIdleStatus();
@@ -254,15 +271,18 @@ public final class Session implements AutoCloseable {
   }
 
   private StatementResult runTraced(
-      ParsedStatement parsed, List<Constant> parameters, Successor successor) {
-    StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      StatementTrace trace,
+      Successor successor) {
     StatementResult result;
     try {
       transactions.startStatement(SessionActivity.toMicroseconds(trace.getStartTime()));
       if (!(parsed.statement() instanceof Statement.Insert)) {
         dataRunner.flushBatch();
       }
-      result = callInCommand(() -> runStatement(parsed, parameters, trace, successor));
+      result =
+          callInCommand(parsed.sql(), () -> runStatement(parsed, parameters, trace, successor));
     } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(trace, failure);
     }
@@ -321,16 +341,20 @@ public final class Session implements AutoCloseable {
       case Statement.Discard(String target) ->
           runCommand("DISCARD " + target.toUpperCase(Locale.ROOT), () -> discardState(target));
       case Statement.Prepare prepare ->
-          runCommand("PREPARE", () -> prepareStatement(prepare, parsed));
+          runCommand("PREPARE", () -> preparedRunner.prepareStatement(prepare, parsed));
       case Statement.Execute execute ->
           dataRunner.runBindable(
-              getPreparedStatement(execute), evaluateArguments(execute), trace, successor);
-      case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
+              preparedRunner.getPreparedStatement(execute),
+              preparedRunner.evaluateArguments(execute),
+              trace,
+              successor);
+      case Statement.Deallocate deallocate -> preparedRunner.deallocateStatement(deallocate.name());
       case Statement.DeclareCursor declare ->
-          runCommand("DECLARE CURSOR", () -> declareCursor(declare, parsed, parameters));
-      case Statement.Fetch fetch -> fetchRows(fetch);
+          runCommand(
+              "DECLARE CURSOR", () -> cursorRunner.declareCursor(declare, parsed, parameters));
+      case Statement.Fetch fetch -> cursorRunner.fetchRows(fetch);
       case Statement.CloseCursor close ->
-          runCommand("CLOSE CURSOR", () -> closeCursor(close.name()));
+          runCommand("CLOSE CURSOR", () -> cursorRunner.closeCursor(close.name()));
       case Statement.Unlisten _ -> new StatementResult.Command("UNLISTEN");
       case Statement.AccessControl statement ->
           dataRunner.runWrite(
@@ -347,7 +371,9 @@ public final class Session implements AutoCloseable {
         switch (explain.statement()) {
           case Statement.Bindable statement -> context.bindStatement(statement, parameters);
           case Statement.Execute execute ->
-              context.bindStatement(getPreparedStatement(execute), evaluateArguments(execute));
+              context.bindStatement(
+                  preparedRunner.getPreparedStatement(execute),
+                  preparedRunner.evaluateArguments(execute));
           default -> throw SqlException.createUnsupported("EXPLAIN of this kind of statement");
         };
     return new QueryRunner(context).runExplain(bound, explain.options());
@@ -384,96 +410,17 @@ public final class Session implements AutoCloseable {
         yield Optional.empty();
       }
       case Statement.ShowSetting show -> Optional.of(controlRunner.showSetting(show).columns());
-      case Statement.Execute execute -> describeQuery(objects.getPreparedQuery(execute.name()));
+      case Statement.Execute execute -> analyzeQuery(objects.getPreparedQuery(execute.name()));
       case Statement.Fetch fetch when !fetch.isMove() ->
           describePortal(objects.getPortal(fetch.name()));
       default -> Optional.empty();
     };
   }
 
-  private <T> T withBinder(Function<Binder, T> action) {
+  <T> T withBinder(Function<Binder, T> action) {
     transactions.checkNotFailed();
     transactions.startStatement(SessionActivity.toMicroseconds(Instant.now()));
     return dataRunner.withBinder(action);
-  }
-
-  private void prepareStatement(Statement.Prepare prepare, ParsedStatement parsed) {
-    PreparedQuery query =
-        new PreparedQuery(
-            parsed.withStatement(prepare.statement()),
-            prepare.parameterTypes().stream().map(Binder::resolveType).toList());
-    var _ = describeQuery(query);
-    objects.addPreparedQuery(prepare.name(), query);
-  }
-
-  private Statement.Bindable getPreparedStatement(Statement.Execute execute) {
-    ParsedStatement parsed = objects.getPreparedQuery(execute.name()).getParsed();
-    if (parsed == null || !(parsed.statement() instanceof Statement.Bindable statement)) {
-      throw SqlException.createUnsupported("EXECUTE of this kind of statement");
-    }
-    return statement;
-  }
-
-  private List<Constant> evaluateArguments(Statement.Execute execute) {
-    List<SqlType> types = objects.getPreparedQuery(execute.name()).getParameterTypes();
-    if (types.size() != execute.arguments().size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR,
-          "prepared statement \"%s\" expects %d parameters but got %d"
-              .formatted(execute.name(), types.size(), execute.arguments().size()));
-    }
-    return withBinder(
-        binder ->
-            IntStream.range(0, types.size())
-                .mapToObj(
-                    index ->
-                        binder.evaluateArgument(execute.arguments().get(index), types.get(index)))
-                .toList());
-  }
-
-  private StatementResult deallocateStatement(@Nullable String name) {
-    if (name == null) {
-      return runCommand("DEALLOCATE ALL", objects::removeAllPreparedQueries);
-    }
-    var _ = objects.getPreparedQuery(name);
-    return runCommand("DEALLOCATE", () -> objects.removePreparedQuery(name));
-  }
-
-  private void declareCursor(
-      Statement.DeclareCursor declare, ParsedStatement parsed, List<Constant> parameters) {
-    transactions.checkInBlock("DECLARE CURSOR");
-    Portal cursor =
-        new Portal(
-            new PreparedQuery(parsed.withStatement(declare.query()), List.of()),
-            parameters,
-            List.of());
-    objects.addPortal(declare.name(), cursor);
-    var _ = startPortal(cursor, Successor.UNKNOWN);
-  }
-
-  private StatementResult fetchRows(Statement.Fetch fetch) {
-    Portal cursor = objects.getPortal(fetch.name());
-    if (!(cursor.getResult() instanceof StatementResult.Rows rows)) {
-      throw SqlException.createUnsupported("FETCH from a portal that is not a started query");
-    }
-    BatchSource source = cursor.fetchRows(fetch.rowCount());
-    if (!fetch.isMove()) {
-      return new StatementResult.Rows(rows.columns(), source, rowCount -> "FETCH " + rowCount);
-    }
-    long rowCount = 0;
-    for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      rowCount += batch.getRowCount();
-    }
-    return new StatementResult.Command("MOVE " + rowCount);
-  }
-
-  private void closeCursor(@Nullable String name) {
-    if (name == null) {
-      objects.closeAllPortals();
-    } else {
-      var _ = objects.getPortal(name);
-      objects.closePortal(name);
-    }
   }
 
   private void discardState(String target) {

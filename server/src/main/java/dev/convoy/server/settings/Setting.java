@@ -47,10 +47,17 @@ public enum Setting {
   STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", onlyMatching("on", "on|true")),
   SEARCH_PATH("search_path", "\"$user\", public", value -> value),
   CLIENT_MIN_MESSAGES(
-      "client_min_messages", "notice", oneOf("debug", "log", "notice", "warning", "error")),
+      "client_min_messages",
+      "notice",
+      oneOf(
+          "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning",
+          "error")),
   // Accepted for drivers and dump files. They change nothing.
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
-  SYNCHRONOUS_COMMIT("synchronous_commit", "on", Setting::normalizeBoolean),
+  SYNCHRONOUS_COMMIT(
+      "synchronous_commit",
+      "on",
+      value -> value.matches("local|remote_write|remote_apply") ? value : normalizeBoolean(value)),
   CHECK_FUNCTION_BODIES("check_function_bodies", "on", Setting::normalizeBoolean),
   ROW_SECURITY("row_security", "on", Setting::normalizeBoolean),
   JIT("jit", "off", Setting::normalizeBoolean),
@@ -97,6 +104,9 @@ public enum Setting {
    * Returns the parameter called {@code name}, in any letter case. Raises 42704 if there is none.
    */
   public static Setting getByName(String name) {
+    if (name.contains(".") && !name.toLowerCase(Locale.ROOT).startsWith("convoy.")) {
+      throw SqlException.createUnsupported("the custom parameter \"" + name + "\"");
+    }
     return Arrays.stream(values())
         .filter(setting -> setting.parameterName.equalsIgnoreCase(name))
         .findFirst()
@@ -123,9 +133,11 @@ public enum Setting {
     }
     try {
       return normalizer.apply(value);
-    } catch (IllegalArgumentException exception) {
+    } catch (IllegalArgumentException | UnsupportedOperationException exception) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
+          exception instanceof UnsupportedOperationException
+              ? SqlState.FEATURE_NOT_SUPPORTED
+              : SqlState.INVALID_PARAMETER_VALUE,
           "invalid value for parameter \"%s\": \"%s\" (%s)"
               .formatted(parameterName, value, exception.getMessage()),
           exception);
@@ -145,7 +157,7 @@ public enum Setting {
   private static UnaryOperator<String> onlyMatching(String onlyValue, String spellingPattern) {
     return value -> {
       if (!value.toLowerCase(Locale.ROOT).matches("'?(" + spellingPattern + ")'?")) {
-        throw new IllegalArgumentException("only " + onlyValue + " is supported");
+        throw new UnsupportedOperationException("only " + onlyValue + " is supported");
       }
       return onlyValue;
     };

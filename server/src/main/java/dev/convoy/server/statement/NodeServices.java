@@ -7,6 +7,7 @@ import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.ClusterQueryLog;
+import dev.convoy.server.activity.PausedResults;
 import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
@@ -24,7 +25,8 @@ public record NodeServices(
     Workload workload,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
-    QueryResources sessionMemory)
+    QueryResources sessionMemory,
+    PausedResults pausedResults)
     implements AutoCloseable {
   private static final double SESSION_HEAP_FRACTION = 0.1;
 
@@ -49,7 +51,8 @@ public record NodeServices(
         new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
-        resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)));
+        resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
+        new PausedResults(Runtime.getRuntime().maxMemory()));
   }
 
   @Override

@@ -6,9 +6,11 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
 
+import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.StatementRecord;
 import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.types.SqlType;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -96,7 +98,18 @@ final class StatementTables {
           DOUBLE,
           row -> toMilliseconds(row.getNanos(phase)));
     }
-    return table;
+    return table.addColumn(
+        "stages",
+        SqlType.createArray(TEXT),
+        row -> row.statistics().stages().stream().map(StatementTables::formatStage).toList());
+  }
+
+  private static String formatStage(QueryStatistics.Stage stage) {
+    return "%s: %s ms, CPU %s ms"
+        .formatted(
+            stage.description(),
+            toMilliseconds(stage.elapsedNanos()),
+            toMilliseconds(stage.cpuNanos()));
   }
 
   private static double toMilliseconds(long nanos) {

@@ -25,7 +25,10 @@ public final class UnimplementedNames {
           SqlState.UNDEFINED_TABLE,
           SqlState.UNDEFINED_COLUMN);
 
-  /** Each paragraph of the file is a kind of object, followed by names in lower case. */
+  /**
+   * Each paragraph of the file is a kind of object followed by names, or a catalog table followed
+   * by its missing columns.
+   */
   private static final Map<String, Set<String>> NAMES_BY_KIND =
       Arrays.stream(
               Resources.readText(UnimplementedNames.class, "unimplemented_names.txt").split("\n\n"))
@@ -38,9 +41,9 @@ public final class UnimplementedNames {
 
   /**
    * Returns 0A000 if {@code failure} says that one of these objects does not exist, and else {@code
-   * failure}.
+   * failure}. {@code sql} is the statement that has failed, or empty.
    */
-  public static SqlException classifyFailure(SqlException failure) {
+  public static SqlException classifyFailure(SqlException failure, String sql) {
     Matcher matcher = UNKNOWN_NAME.matcher(failure.getMessage());
     if (!UNKNOWN_NAME_STATES.contains(failure.getState()) || !matcher.matches()) {
       return failure;
@@ -49,7 +52,17 @@ public final class UnimplementedNames {
     boolean isQualifierIgnored = kind.equals("column") || matcher.group(2).equals("pg_catalog.");
     String name =
         ((isQualifierIgnored ? "" : matcher.group(2)) + matcher.group(3)).toLowerCase(Locale.ROOT);
-    return NAMES_BY_KIND.getOrDefault(kind, Set.of()).contains(name)
+    boolean isUnimplemented =
+        NAMES_BY_KIND.entrySet().stream()
+            .filter(entry -> entry.getValue().contains(name))
+            .map(Map.Entry::getKey)
+            .anyMatch(
+                key ->
+                    key.equals(kind)
+                        || (kind.equals("column")
+                            && key.startsWith("pg_")
+                            && sql.toLowerCase(Locale.ROOT).contains(key)));
+    return isUnimplemented
         ? SqlException.createUnsupported("PostgreSQL's " + kind + " " + name)
         : failure;
   }

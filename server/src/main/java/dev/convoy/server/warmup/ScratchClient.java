@@ -41,7 +41,7 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
       try (Portal portal =
           new Portal(new PreparedQuery(statement, List.of()), List.of(), List.of())) {
         if (session.startPortal(portal, Successor.SYNC) instanceof StatementResult.Rows) {
-          formatRows(portal.fetchRows(Long.MAX_VALUE));
+          formatRows(portal.fetchRows(Long.MAX_VALUE, true));
         }
       }
       session.synchronize();

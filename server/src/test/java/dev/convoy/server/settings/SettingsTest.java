@@ -31,7 +31,7 @@ class SettingsTest {
     "statement_timeout, 5 years, 22023",
     "convoy.subquery_strategy, fast, 22023",
     "timezone, Mars/Base, 22023",
-    "client_encoding, LATIN1, 22023",
+    "client_encoding, LATIN1, 0A000",
     "server_version, 16, 55P02",
     "no_such_setting, 1, 42704",
     "transaction_isolation, serializable, 0A000"
