@@ -109,6 +109,13 @@ class IndexMaintenanceTest {
   }
 
   @Test
+  void fillsAnIndexThatFollowsRolledBackWritesToANewTable() throws SQLException {
+    client.execute("BEGIN; TRUNCATE indexed_events; SAVEPOINT empty; " + createInsert(1, 10));
+    client.execute("ROLLBACK TO empty; " + CREATE_INDEXES + "; " + createInsert(11, 20));
+    assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @Test
   void buildsAnIndexAfterTheTransactionThatCreatesIt() throws SQLException {
     client.execute(createInsert(1, 3000));
     client.execute("BEGIN; " + createInsert(4000, 5000) + "; " + CREATE_INDEXES);

@@ -407,6 +407,8 @@ final class GatewayTransaction implements Transaction {
     schemaChanges.subList(savepoint.schemaChangeCount(), schemaChanges.size()).clear();
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());
+    maintainedIndexes.retainTables(tableChanges.keySet());
+    memory.releaseShare();
   }
 
   @Override
@@ -463,6 +465,8 @@ final class GatewayTransaction implements Transaction {
     Participants current = participants;
     if (current != null && !isCommitSent) {
       gateway.recordAbort(current.getTransaction());
+      // An encoding that is still running may buffer rows for an index.
+      var _ = current.drain().thenRun(memory::releaseShare);
       current
           .abort()
           .orTimeout(ABORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)

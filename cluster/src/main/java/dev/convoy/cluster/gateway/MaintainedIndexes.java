@@ -65,7 +65,7 @@ final class MaintainedIndexes {
     listStaleIndexes(schema).forEach(index -> indexIds.add(index.descriptor().getIndexId()));
     initialStates.keySet().stream()
         .filter(
-            indexId -> countSpreadKeys(latestSchema, indexId) > countSpreadKeys(schema, indexId))
+            indexId -> countSpreadKeys(latestSchema, indexId) != countSpreadKeys(schema, indexId))
         .forEach(indexIds::add);
     return indexIds;
   }
@@ -89,8 +89,12 @@ final class MaintainedIndexes {
         .toList();
   }
 
+  /** Returns -1 for a missing index. */
   private static int countSpreadKeys(Schema schema, long indexId) {
-    return schema.findIndex(indexId).map(index -> index.descriptor().spreadKeys().size()).orElse(0);
+    return schema
+        .findIndex(indexId)
+        .map(index -> index.descriptor().spreadKeys().size())
+        .orElse(-1);
   }
 
   /** The build of an index that this transaction creates copies the transaction's rows too. */

@@ -6,6 +6,7 @@ import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.StoredSchema;
+import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -139,6 +140,24 @@ final class CatalogState {
         .filter(Objects::nonNull)
         .mapToLong(IndexBuild::startVersion)
         .reduce(retainedVersion, Math::min);
+  }
+
+  /**
+   * Returns the changes that replace each index by one that is built anew, and allocates its id.
+   */
+  List<SchemaChange> planIndexRebuilds() {
+    List<SchemaChange> changes = new ArrayList<>();
+    for (IndexState state : schema.indexes().values()) {
+      IndexDescriptor index = state.descriptor();
+      changes.add(new SchemaChange.DropIndex(index.getIndexId()));
+      changes.add(
+          new SchemaChange.CreateIndex(
+              schema.findTable(index.tableId()).orElseThrow(),
+              index
+                  .withStorage(index.tableId(), index.storage().withTableId(allocateTableId()))
+                  .withReadiness(false)));
+    }
+    return changes;
   }
 
   void setStatistics(MetadataCommand.SetStatistics command, long index) {

@@ -14,7 +14,9 @@ import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardEntry;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -126,8 +128,7 @@ public final class MetadataState implements ReplicatedState {
         return new MetadataReply.AllocatedId(lineage.allocateShardEra());
       }
       case MetadataCommand.FenceShard(int shardId, long era) -> lineage.fenceShard(shardId, era);
-      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) ->
-          commitLog.acceptLoss(shardIds);
+      case MetadataCommand.AcceptShardLoss(List<Integer> shardIds) -> acceptLoss(shardIds);
     }
     return DONE;
   }
@@ -143,7 +144,7 @@ public final class MetadataState implements ReplicatedState {
           getTopology().withVersion(getTopology().version() + eraCount * SKIPPED_VERSION_COUNT);
     }
     if (isLossAccepted) {
-      commitLog.acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList());
+      acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList());
     }
   }
 
@@ -222,6 +223,17 @@ public final class MetadataState implements ReplicatedState {
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 
+  /**
+   * A table row and its index rows are on different shards, so a loss makes all indexes invalid.
+   */
+  private void acceptLoss(List<Integer> shardIds) {
+    commitLog.acceptLoss(shardIds);
+    List<SchemaChange> rebuilds = catalog.planIndexRebuilds();
+    if (!rebuilds.isEmpty()) {
+      var _ = commit(new CommitRequest(new TransactionId(0, 0), List.of(), List.of(), rebuilds));
+    }
+  }
+
   private void removeNode(int nodeId, boolean isAbandoned) {
     Topology current = getTopology();
     if (current.retiredNodeIds().contains(nodeId)) {
@@ -232,7 +244,7 @@ public final class MetadataState implements ReplicatedState {
       if (current.metadataGroup().nodeIds().contains(nodeId)) {
         skipNumbers(1);
       }
-      commitLog.acceptLoss(
+      acceptLoss(
           current.listHostedGroupIds(nodeId).stream()
               .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)
               .toList());

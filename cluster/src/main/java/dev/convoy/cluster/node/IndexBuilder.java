@@ -44,10 +44,14 @@ final class IndexBuilder {
   private static final Duration AWAIT_DURATION = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-  /** Failures that the loss of a node or a conflict causes. Any other ends the build. */
+  /**
+   * Failures that a lost node, a replica under repair or a conflict causes. Any other ends the
+   * build.
+   */
   private static final Set<SqlState> TRANSIENT_STATES =
       Set.of(
           SqlState.CONNECTION_FAILURE,
+          SqlState.DATA_CORRUPTED,
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.CANNOT_CONNECT_NOW,

@@ -220,20 +220,22 @@ public record Schema(
     requireUnchanged(!ordinals.contains(-1), table.name());
     TableDescriptor storage = index.storage();
     putIndex(
-        state.withDescriptor(
-            index
-                .withTableOrdinals(ordinals)
-                .withStorage(
-                    table.tableId(),
-                    new TableDescriptor(
-                        storage.tableId(),
-                        storage.schema(),
-                        storage.name(),
-                        ordinals.stream().map(table.columns()::get).toList(),
-                        storage.distribution(),
-                        storage.shardKey(),
-                        storage.primaryKey(),
-                        storage.sortKey()))));
+        state
+            .withAlteredTable(previous, table)
+            .withDescriptor(
+                index
+                    .withTableOrdinals(ordinals)
+                    .withStorage(
+                        table.tableId(),
+                        new TableDescriptor(
+                            storage.tableId(),
+                            storage.schema(),
+                            storage.name(),
+                            ordinals.stream().map(table.columns()::get).toList(),
+                            storage.distribution(),
+                            storage.shardKey(),
+                            storage.primaryKey(),
+                            storage.sortKey()))));
   }
 
   private static void rejectRenaming(IndexDescriptor index, String oldName, String newName) {

@@ -7,6 +7,8 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -20,27 +22,7 @@ final class IndexBuildTest {
   void resumesABuildAfterAllNodesRestart(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory, 3, 4, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
-      TableDescriptor table = accounts.table();
-      TableDescriptor storage =
-          new TableDescriptor(
-              0,
-              IndexDescriptor.STORAGE_SCHEMA,
-              "by_balance",
-              table.columns().reversed(),
-              TableDistribution.SHARDED,
-              0,
-              List.of(),
-              List.of(0));
-      IndexDescriptor index;
-      try (Transaction transaction = accounts.begin(1)) {
-        accounts.insert(transaction, 0, ROW_COUNT, id -> id % 2 == 0 ? 0 : id);
-        index =
-            transaction.createIndex(
-                table,
-                new IndexDescriptor(
-                    table.tableId(), storage, List.of(1, 0), 1, null, List.of(), false));
-        transaction.commit();
-      }
+      IndexDescriptor index = createIndex(accounts, ROW_COUNT);
       TestCluster.waitUntil(
           "a unit is copied",
           () -> {
@@ -51,13 +33,7 @@ final class IndexBuildTest {
       cluster.stop(1, 2, 3);
       cluster.start(1, 2, 3);
       cluster.waitUntilUp();
-      TestCluster.waitUntil(
-          "the index is ready",
-          () -> {
-            try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
-              return snapshot.getCatalog().findIndex("by_balance").orElseThrow().isReady();
-            }
-          });
+      waitUntilReady(cluster);
       try (Snapshot snapshot = cluster.getNode(3).acquireSnapshot()) {
         assertThat(snapshot.getCatalog().findIndex("by_balance").orElseThrow().spreadKeys())
             .containsExactly(0L);
@@ -69,5 +45,71 @@ final class IndexBuildTest {
             .isEqualTo(LongStream.range(0, ROW_COUNT).toArray());
       }
     }
+  }
+
+  @Test
+  void rebuildsAnIndexAfterTheLossOfAShardIsAccepted(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      var _ = createIndex(accounts, 300);
+      waitUntilReady(cluster);
+      cluster.stop(1);
+      cluster.eraseDisk(1);
+      cluster.start(1);
+      TestCluster.waitUntil(
+          "the loss is accepted",
+          () -> {
+            try {
+              return !cluster.getNode(2).acceptDataLoss().isEmpty();
+            } catch (SqlException _) {
+              return false;
+            }
+          });
+      cluster.waitUntilUp();
+      waitUntilReady(cluster);
+      try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+        TableDescriptor storage =
+            snapshot.getCatalog().findIndex("by_balance").orElseThrow().storage();
+        assertThat(cluster.scanTable(snapshot, storage, List.of(1, 0)))
+            .hasSizeBetween(1, 299)
+            .containsExactlyInAnyOrderElementsOf(
+                cluster.scanTable(snapshot, accounts.table(), List.of(0, 1)));
+      }
+    }
+  }
+
+  /** Inserts rows, half of which have the balance 0, and commits an index by balance. */
+  private static IndexDescriptor createIndex(Accounts accounts, int rowCount) {
+    TableDescriptor table = accounts.table();
+    TableDescriptor storage =
+        new TableDescriptor(
+            0,
+            IndexDescriptor.STORAGE_SCHEMA,
+            "by_balance",
+            table.columns().reversed(),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of(0));
+    try (Transaction transaction = accounts.begin(1)) {
+      accounts.insert(transaction, 0, rowCount, id -> id % 2 == 0 ? 0 : id + 1);
+      IndexDescriptor index =
+          transaction.createIndex(
+              table,
+              new IndexDescriptor(
+                  table.tableId(), storage, List.of(1, 0), 1, null, List.of(), false));
+      transaction.commit();
+      return index;
+    }
+  }
+
+  private static void waitUntilReady(TestCluster cluster) {
+    TestCluster.waitUntil(
+        "the index is ready",
+        () -> {
+          try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
+            return snapshot.getCatalog().findIndex("by_balance").orElseThrow().isReady();
+          }
+        });
   }
 }
