@@ -6,5 +6,6 @@ public enum PhysicalType {
   DOUBLE,
   TEXT,
   NUMERIC,
-  OBJECT
+  INTERVAL,
+OBJECT
 }

@@ -65,7 +65,8 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case REAL, DOUBLE -> PhysicalType.DOUBLE;
       case TEXT, VARCHAR, UNKNOWN -> PhysicalType.TEXT;
       case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
-      case INTERVAL, UUID, ARRAY -> PhysicalType.OBJECT;
+      case INTERVAL -> PhysicalType.INTERVAL;
+case UUID, ARRAY -> PhysicalType.OBJECT;
     };
   }
 
@@ -77,7 +78,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
     return switch (getPhysicalType()) {
       case LONG ->
           (isInteger() && other.isInteger()) || (kind == other.kind && scale == other.scale);
-      case DOUBLE, TEXT, NUMERIC -> true;
+      case DOUBLE, TEXT, NUMERIC, INTERVAL -> true;
       case OBJECT ->
           kind == other.kind
               && (elementType == null

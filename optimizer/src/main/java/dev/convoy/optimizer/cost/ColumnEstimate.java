@@ -144,7 +144,7 @@ public record ColumnEstimate(
       case LONG -> type.kind() == TypeKind.BOOLEAN ? 1 : 3;
       case NUMERIC -> 4;
       case DOUBLE -> 8;
-      case TEXT, OBJECT -> 20;
+      case TEXT, INTERVAL, OBJECT -> 20;
     };
   }
 

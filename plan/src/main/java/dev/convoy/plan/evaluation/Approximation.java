@@ -1,5 +1,6 @@
 package dev.convoy.plan.evaluation;
 
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
@@ -25,7 +26,7 @@ import java.util.Set;
  * Evaluates numeric arithmetic in doubles, with a bound on the distance from the exact result. The
  * bound is not finite if a value overflows or a divisor may be zero, also for a NULL result.
  *
- * <p>Each step adds {@code |value| * 2^-50}. That covers three roundings of a double (2^-53 each)
+ * <p>Each step adds {@code |value| * 2^-50}. That covers five roundings of a double (2^-53 each)
  * and the rounding of a numeric quotient, which keeps at least 16 digits (2^-54).
  */
 final class Approximation {
@@ -47,7 +48,8 @@ final class Approximation {
   private final Source source;
   private final boolean isConstant;
   private final DoubleVector result = new DoubleVector(SqlType.DOUBLE);
-  private double[] errors = new double[0];
+  private final Decimal128 wideValue = new Decimal128();
+private double[] errors = new double[0];
 
   Approximation(Expression expression, ExpressionCompiler compiler) {
     Expression node = expression;
@@ -134,7 +136,7 @@ final class Approximation {
       for (int row = 0; row < rowCount; row++) {
         values[row] =
             scales[row] == NumericVector.WIDE
-                ? convertWide(numerics.getDecimal(row))
+                ? convertWide(numerics, row)
                 : unscaled[row] / ScaledLongs.getDoublePowerOfTen(scales[row]);
       }
     } else {
@@ -149,11 +151,8 @@ final class Approximation {
     }
   }
 
-  private static double convertWide(BigDecimal value) {
-    return value.scale() <= Byte.MAX_VALUE
-        ? value.unscaledValue().doubleValue() / ScaledLongs.getDoublePowerOfTen(value.scale())
-        : value.doubleValue();
-  }
+  private double convertWide(NumericVector numerics, int row) {
+return numerics.tryLoad(row, wideValue) ? wideValue.toApproximateDouble() : numerics.getDecimal(row).doubleValue(); }
 
   private void add(
       double[] left, double[] leftErrors, double sign, double[] right, double[] rightErrors) {

@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteWriter;
@@ -135,7 +136,7 @@ final class ColumnWriter {
             row -> uuids.getValue(row) instanceof UUID uuid ? uuid.getMostSignificantBits() : 0);
         yield new Encoding(ColumnFormat.UUID, codes, Chunk.NONE);
       }
-      case ObjectVector _, LongVector _ -> new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
+      case ObjectVector _, IntervalVector _, LongVector _ -> new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
     };
   }
 

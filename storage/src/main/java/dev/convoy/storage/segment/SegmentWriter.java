@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -24,7 +25,7 @@ public final class SegmentWriter {
       byteCount +=
           switch (rows.getVector(i).flatten()) {
             case TextVector text -> 4L * rows.getRowCount() + text.getOffsets()[rows.getRowCount()];
-            case ObjectVector _ -> 48L * rows.getRowCount();
+            case ObjectVector _, IntervalVector _ -> 48L * rows.getRowCount();
             case FlatVector _ -> 8L * rows.getRowCount();
           };
     }

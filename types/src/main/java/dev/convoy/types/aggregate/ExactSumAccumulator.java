@@ -1,5 +1,6 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * scaled long plus a remainder, which exists only after an overflow or a change of scale.
  */
 public final class ExactSumAccumulator implements Accumulator {
-  private static final int REMAINDER_BYTES = 104;
+  
   private static final int LONG_RUN_LENGTH = 128;
   // A batch of values with this many digits cannot overflow a long.
   private static final int MAX_SMALL_PRECISION = 15;
@@ -43,8 +44,10 @@ public final class ExactSumAccumulator implements Accumulator {
   // The scaled sum of group g at 2 * g and its count of values at 2 * g + 1, in one cache line.
   private long[] states = new long[0];
   private byte[] scales = new byte[0];
-  private @Nullable BigDecimal[] remainders = new BigDecimal[0];
-  private int remainderCount;
+  // A group beyond its rows has the remainder 0.
+private final NumericVector remainders = new NumericVector(SqlType.NUMERIC);
+private final Decimal128 addend = new Decimal128();
+private final Decimal128 total = new Decimal128();
   private long[] prefixSums = new long[0];
 
   ExactSumAccumulator(SqlType argumentType, Result result) {
@@ -129,10 +132,9 @@ public final class ExactSumAccumulator implements Accumulator {
   }
 
   private void addRunSum(int groupId, long sum, long count, int scale) {
-    if (hasScalePerRow && count > 0) {
-      setScale(groupId, (byte) scale);
-    }
-    addScaled(groupId, sum, count);
+    if (!hasScalePerRow || count == 0 || scales[groupId] == scale) { addScaled(groupId, sum, count); }
+else if (getCount(groupId) == 0) { scales[groupId] = (byte) scale; addScaled(groupId, sum, count); }
+else { addend.setValue(sum, scale); addRemainder(groupId, addend); states[2 * groupId + 1] += count; }
   }
 
   /** Returns the scale of all rows, or WIDE if they differ. */
@@ -199,11 +201,10 @@ public final class ExactSumAccumulator implements Accumulator {
       }
       int groupId = groupIds[row];
       if (rowScales[row] == NumericVector.WIDE) {
-        addRemainder(groupId, vector.getDecimal(row));
+        addRemainder(groupId, vector, row);
         states[2 * groupId + 1]++;
       } else {
-        setScale(groupId, rowScales[row]);
-        addScaled(groupId, values[row], 1);
+        addRunSum(groupId, values[row], 1, rowScales[row]);
       }
     }
   }
@@ -221,34 +222,39 @@ public final class ExactSumAccumulator implements Accumulator {
     states[2 * groupId + 1] += count;
   }
 
-  private void setScale(int groupId, byte scale) {
-    if (scales[groupId] != scale) {
-      if (states[2 * groupId + 1] > 0) {
-        moveToRemainder(groupId);
-      }
-      scales[groupId] = scale;
-    }
-  }
-
   private void moveToRemainder(int groupId) {
-    addRemainder(groupId, BigDecimal.valueOf(states[2 * groupId], getScale(groupId)));
-    states[2 * groupId] = 0;
-  }
+addend.setValue(states[2 * groupId], getScale(groupId));
+addRemainder(groupId, addend);
+states[2 * groupId] = 0;
+}
 
-  private void addRemainder(int groupId, BigDecimal value) {
-    if (groupId >= remainders.length) {
-      remainders = Arrays.copyOf(remainders, states.length / 2);
-    }
-    BigDecimal remainder = remainders[groupId];
-    remainderCount += remainder == null ? 1 : 0;
-    remainders[groupId] = remainder == null ? value : remainder.add(value);
-  }
+private void addRemainder(int groupId, NumericVector source, int row) {
+if (source.tryLoad(row, addend)) { addRemainder(groupId, addend); } else { addRemainder(groupId, source.getDecimal(row)); }
+}
 
-  private @Nullable BigDecimal findRemainder(int groupId) {
-    return groupId < remainders.length ? remainders[groupId] : null;
-  }
+private void addRemainder(int groupId, Decimal128 value) {
+ensureRemainder(groupId);
+long high = value.getHigh();
+long low = value.getLow();
+int scale = value.getScale();
+if (remainders.tryLoad(groupId, total) && total.tryAdd(value)) { remainders.setDecimal(groupId, total); }
+else { value.setValue(high, low, scale); addRemainder(groupId, value.toBigDecimal()); }
+}
 
-  private int getScale(int groupId) {
+private void addRemainder(int groupId, BigDecimal value) {
+ensureRemainder(groupId);
+remainders.setDecimal(groupId, remainders.getDecimal(groupId).add(value));
+}
+
+private void ensureRemainder(int groupId) {
+if (groupId >= remainders.getRowCount()) {
+// The vector is never cleared, so its new rows are zeros.
+remainders.extend(states.length / 2 - remainders.getRowCount());
+}}
+
+private boolean hasRemainder(int groupId) { return groupId < remainders.getRowCount() && (remainders.getUnscaled()[groupId] != 0 || remainders.getScales()[groupId] != 0); }
+
+private int getScale(int groupId) {
     return hasScalePerRow ? scales[groupId] : typeScale;
   }
 
@@ -258,8 +264,7 @@ public final class ExactSumAccumulator implements Accumulator {
 
   BigDecimal getSum(int groupId) {
     BigDecimal sum = BigDecimal.valueOf(states[2 * groupId], getScale(groupId));
-    BigDecimal remainder = findRemainder(groupId);
-    return remainder == null ? sum : sum.add(remainder);
+    return hasRemainder(groupId) ? sum.add(remainders.getDecimal(groupId)) : sum;
   }
 
   @Override
@@ -269,14 +274,8 @@ public final class ExactSumAccumulator implements Accumulator {
     if (count == 0) {
       return;
     }
-    BigDecimal remainder = other.findRemainder(sourceGroupId);
-    if (hasScalePerRow) {
-      setScale(groupId, other.scales[sourceGroupId]);
-    }
-    addScaled(groupId, other.states[2 * sourceGroupId], count);
-    if (remainder != null) {
-      addRemainder(groupId, remainder);
-    }
+    if (other.hasRemainder(sourceGroupId)) { addRemainder(groupId, other.remainders, sourceGroupId); }
+addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(sourceGroupId));
   }
 
   @Override
@@ -286,10 +285,7 @@ public final class ExactSumAccumulator implements Accumulator {
     if (hasScalePerRow) {
       scales[groupId] = 0;
     }
-    if (findRemainder(groupId) != null) {
-      remainders[groupId] = null;
-      remainderCount--;
-    }
+    if (hasRemainder(groupId)) { total.setValue(0, 0); remainders.setDecimal(groupId, total); }
   }
 
   @Override
@@ -318,7 +314,7 @@ public final class ExactSumAccumulator implements Accumulator {
   }
 
   private long getBigintSum(int groupId) {
-    if (findRemainder(groupId) == null) {
+    if (!hasRemainder(groupId)) {
       return states[2 * groupId];
     }
     BigInteger sum = getSum(groupId).toBigInteger();
@@ -329,23 +325,19 @@ public final class ExactSumAccumulator implements Accumulator {
   }
 
   private void storeNumeric(int groupId, NumericVector output, int row) {
-    long sum = states[2 * groupId];
-    if (result == Result.AVERAGE && getCount(groupId) > 0) {
-      output.setDecimal(
-          row, Decimals.divide(getSum(groupId), BigDecimal.valueOf(getCount(groupId))));
-    } else if (findRemainder(groupId) == null) {
-      output.getUnscaled()[row] = sum;
-      output.getScales()[row] = (byte) getScale(groupId);
-    } else {
-      output.setDecimal(row, getSum(groupId));
-    }
+    long count = getCount(groupId);
+boolean divides = result == Result.AVERAGE && count > 0;
+total.setValue(states[2 * groupId], getScale(groupId));
+boolean fits = !hasRemainder(groupId) || (remainders.tryLoad(groupId, addend) && total.tryAdd(addend));
+addend.setValue(count, 0);
+if (fits && (!divides || total.tryDivide(addend))) { output.setDecimal(row, total); }
+else { output.setDecimal(row, divides ? Decimals.divide(getSum(groupId), BigDecimal.valueOf(count)) : getSum(groupId)); }
   }
 
   @Override
   public long getRetainedBytes() {
     return 8L * states.length
         + scales.length
-        + 4L * remainders.length
-        + (long) REMAINDER_BYTES * remainderCount;
+        + remainders.getRetainedBytes();
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.numeric.Decimal128;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
@@ -155,14 +156,14 @@ final class ArithmeticOperators {
         call -> call.hasValue(1) && call.getDecimal(1).signum() != 0;
     table
         .define("/", NUMERIC, pair, call -> Decimals.divide(call.getDecimal(0), call.getDecimal(1)))
-        .markFailingUnless(hasSafeDivisor);
+        .markFailingUnless(hasSafeDivisor).withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryDivide));
     table
         .define(
             "% mod",
             NUMERIC,
             pair,
             call -> call.getDecimal(0).subtract(divideIntegral(call).multiply(call.getDecimal(1))))
-        .markFailingUnless(hasSafeDivisor);
+        .markFailingUnless(hasSafeDivisor).withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryTakeRemainder));
     table
         .define("div", NUMERIC, pair, ArithmeticOperators::divideIntegral)
         .markFailingUnless(hasSafeDivisor);
@@ -175,16 +176,14 @@ final class ArithmeticOperators {
         .withFastPath(
             call ->
                 hasLongResult(call)
-                    ? LongPaths.createLinear(0, -1, 0, Long.MIN_VALUE, Long.MAX_VALUE)
-                    : null);
+                    ? LongPaths.createLinear(0, -1, 0, Long.MIN_VALUE, Long.MAX_VALUE) : NumericPaths.createOperation((value, _) -> { value.negateIf(true); return true; }));
     table
         .define("@ abs", NUMERIC, List.of(NUMERIC), call -> call.getDecimal(0).abs())
         .withResultType(call -> call.getType(0))
         .withFastPath(
             call ->
                 hasLongResult(call)
-                    ? LongPaths.createMapping(0, Long.MIN_VALUE, Long.MAX_VALUE, Math::abs)
-                    : null);
+                    ? LongPaths.createMapping(0, Long.MIN_VALUE, Long.MAX_VALUE, Math::abs) : NumericPaths.createOperation((value, _) -> { value.negateIf(value.getSign() < 0); return true; }));
   }
 
   static boolean hasLongResult(Arguments call) {
@@ -213,7 +212,7 @@ final class ArithmeticOperators {
 
   private static FastPath createNumericAddition(Arguments call, int sign) {
     if (!hasLongResult(call)) {
-      return NumericPaths.createAddition(sign);
+      return NumericPaths.createOperation(sign > 0 ? Decimal128::tryAdd : Decimal128::trySubtract);
     }
     int scale = call.getResultType().scale();
     return LongPaths.createWeightedSum(

@@ -212,8 +212,7 @@ public final class Casts {
       return null;
     }
     return switch (target.getPhysicalType()) {
-      case LONG ->
-          source.getPhysicalType() == PhysicalType.LONG ? createRescaling(source, target) : null;
+      case LONG -> createRescaling(source, target);
       case NUMERIC ->
           target.precision() < 0
               ? NumericPaths.createWidening(-1)
@@ -222,7 +221,7 @@ public final class Casts {
                   : NumericPaths.createWidening(target.scale());
       case DOUBLE ->
           target.kind() == TypeKind.DOUBLE ? NumericPaths.createDoubleConversion() : null;
-      case TEXT, OBJECT -> null;
+      case TEXT, INTERVAL, OBJECT -> null;
     };
   }
 
@@ -231,7 +230,8 @@ public final class Casts {
         target.isInteger()
             ? NumberRanges.getMaximum(target)
             : ScaledLongs.getPowerOfTen(target.precision()) - 1;
-    long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
+    if (source.getPhysicalType() != PhysicalType.LONG) { return NumericPaths.createNarrowing(target.scale(), maximum); }
+long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
     if (target.scale() >= source.scale()) {
       return LongPaths.createLinear(0, factor, 0, -maximum / factor, maximum / factor);
     }

@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.kernel.IntervalPaths;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -188,7 +189,8 @@ final class DateTimeFunctions {
   private static void registerFields(FunctionTable table) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       boolean isDate = type.equals(DATE);
-      Predicate<Arguments> hasIntegerField =
+      Predicate<Arguments> hasEpochField = call -> !isDate && hasField(call, TimeField.EPOCH::equals);
+Predicate<Arguments> hasIntegerField =
           call ->
               !type.equals(INTERVAL)
                   && hasField(call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
@@ -198,7 +200,7 @@ final class DateTimeFunctions {
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
           .withFastPath(
-              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : null);
+              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : hasEpochField.test(call) ? IntervalPaths.createEpoch() : null);
       table
           .define(
               "date_part",
@@ -212,8 +214,7 @@ final class DateTimeFunctions {
           .withFastPath(
               call ->
                   hasIntegerField.test(call)
-                      ? DoublePaths.convertResults(createExtraction(call))
-                      : null);
+                      ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT) : hasEpochField.test(call) ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC) : null);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.kernel.IntervalPaths;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -62,7 +63,7 @@ final class DateTimeOperators {
               INTERVAL,
               List.of(type, type),
               call -> Timestamps.subtract(call.getLong(0), call.getLong(1)))
-          .markFailing();
+          .markFailing().withFastPath(_ -> IntervalPaths.createTimestampDifference());
       for (SqlType firstEnd : List.of(type, INTERVAL)) {
         for (SqlType secondEnd : List.of(type, INTERVAL)) {
           table
@@ -185,8 +186,7 @@ final class DateTimeOperators {
         .markFailingUnless(call -> hasSmallInterval(call, offsetIndex))
         .withFastPath(
             call -> {
-              if (!hasSmallInterval(call, offsetIndex)) {
-                return null;
+              if (!hasSmallInterval(call, offsetIndex)) { return isDate || !(call.getZoneOf(index) instanceof ZoneOffset) ? null : IntervalPaths.createTimestampShift(index, symbol.equals("+") ? 1 : -1);
               }
               Interval interval = applySign.apply(call.getInterval(offsetIndex));
               ZoneId zone = call.getZoneOf(index);

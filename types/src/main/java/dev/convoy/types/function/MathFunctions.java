@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.kernel.NumericPaths;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
@@ -96,7 +97,7 @@ final class MathFunctions {
     defineTotal(table, "ceil ceiling", Math::ceil);
     defineTotal(table, "floor", Math::floor);
     defineRounding(table, "round", List.of(NUMERIC, INTEGER), RoundingMode.HALF_UP)
-        .withFastPath(MathFunctions::createRoundingPath);
+        ;
     defineRounding(table, "trunc", List.of(NUMERIC, INTEGER), RoundingMode.DOWN);
     defineRounding(table, "ceil ceiling", List.of(NUMERIC), RoundingMode.CEILING);
     defineRounding(table, "floor", List.of(NUMERIC), RoundingMode.FLOOR);
@@ -111,7 +112,7 @@ final class MathFunctions {
             parameters,
             call -> Decimals.round(call.getDecimal(0), getDigitCount(call), mode))
         .requireOnly(1)
-        .withResultType(MathFunctions::deriveRoundedType);
+        .withResultType(MathFunctions::deriveRoundedType).withFastPath(call -> createRoundingPath(getDigitCount(call), mode));
   }
 
   private static long getDigitCount(Arguments call) {
@@ -129,17 +130,8 @@ final class MathFunctions {
         : SqlType.createNumeric(type.precision() - type.scale() + 1 + (int) scale, (int) scale);
   }
 
-  private static @Nullable FastPath createRoundingPath(Arguments call) {
-    int shift = call.getType(0).scale() - call.getResultType().scale();
-    if (!ArithmeticOperators.hasLongResult(call)
-        || call.getType(0).getPhysicalType() != PhysicalType.LONG
-        || shift < 0) {
-      return null;
-    }
-    long divisor = ScaledLongs.getPowerOfTen(shift);
-    return LongPaths.createMapping(
-        0, Long.MIN_VALUE, Long.MAX_VALUE, value -> ScaledLongs.divideRounded(value, divisor));
-  }
+  private static @Nullable FastPath createRoundingPath(long scale, RoundingMode mode) {
+return scale < 0 || scale > Byte.MAX_VALUE ? null : NumericPaths.createOperation((value, _) -> value.tryRound((int) scale, mode)); }
 
   private static void registerPowers(FunctionTable table) {
     defineTotal(table, "cbrt ||/", Math::cbrt);

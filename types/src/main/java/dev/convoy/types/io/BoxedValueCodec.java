@@ -76,7 +76,9 @@ public final class BoxedValueCodec {
   }
 
   public static @Nullable Object read(ByteReader input) {
-    int tag = input.readByte();
+    return readTagged(input.readByte(), input); }
+
+static @Nullable Object readTagged(int tag, ByteReader input) {
     return switch (tag) {
       case NULL -> null;
       case BOOLEAN -> input.readBoolean();

@@ -24,12 +24,12 @@ public final class ComparisonPaths {
   public static FastPath create(PhysicalType type, int orderMask) {
     return switch (type) {
       case LONG -> createForLongs(orderMask);
-      case NUMERIC -> createForNumerics(orderMask);
+      
       case TEXT ->
           testOrder(orderMask, -1) == testOrder(orderMask, 1)
               ? createTextEquality(testOrder(orderMask, 1))
               : createGeneral(orderMask);
-      case DOUBLE, OBJECT -> createGeneral(orderMask);
+      case DOUBLE, NUMERIC, INTERVAL, OBJECT -> createGeneral(orderMask);
     };
   }
 
@@ -53,32 +53,6 @@ public final class ComparisonPaths {
             whenEqual
                 ^ (LongPaths.isLess(left[row], right[row]) & flipIfLess)
                 ^ (LongPaths.isLess(right[row], left[row]) & flipIfGreater);
-      }
-      return true;
-    };
-  }
-
-  private static FastPath createForNumerics(int orderMask) {
-    NumericOperand left = new NumericOperand();
-    NumericOperand right = new NumericOperand();
-    return (arguments, result) -> {
-      left.load(arguments[0]);
-      right.load(arguments[1]);
-      long[] values = ((LongVector) result).getValues();
-      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
-        int scale = Math.max(left.getScales()[row], right.getScales()[row]);
-        long leftValue =
-            NumericPaths.rescale(left.getUnscaled()[row], left.getScales()[row], scale);
-        long rightValue =
-            NumericPaths.rescale(right.getUnscaled()[row], right.getScales()[row], scale);
-        if (ScaledLongs.isCompact(leftValue) && ScaledLongs.isCompact(rightValue)) {
-          values[row] = testOrder(orderMask, Long.signum(leftValue - rightValue));
-        } else if (!result.isNull(row)) {
-          values[row] =
-              testOrder(
-                  orderMask,
-                  BoxedValues.compare(arguments[0].getValue(row), arguments[1].getValue(row)));
-        }
       }
       return true;
     };

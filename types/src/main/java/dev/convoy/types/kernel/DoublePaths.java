@@ -1,5 +1,6 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.LongVector;
@@ -51,14 +52,14 @@ public final class DoublePaths {
     };
   }
 
-  /** Converts the integer results of {@code path} to doubles. */
-  public static FastPath convertResults(FastPath path) {
-    LongVector[] integers = {new LongVector(SqlType.BIGINT)};
+  /** Converts the results of {@code path}, which have an integer or numeric {@code type}, to doubles. */
+public static FastPath convertResults(FastPath path, SqlType type) {
+FlatVector[] numbers = {FlatVector.create(type)};
     FastPath conversion = NumericPaths.createDoubleConversion();
     return (arguments, result) -> {
-      integers[0].reset(result.getRowCount());
-      FlatOperand.mergeNulls(result, integers[0]);
-      return path.tryApply(arguments, integers[0]) && conversion.tryApply(integers, result);
+      numbers[0].reset(result.getRowCount());
+      FlatOperand.mergeNulls(result, numbers[0]);
+      return path.tryApply(arguments, numbers[0]) && conversion.tryApply(numbers, result);
     };
   }
 

@@ -1,5 +1,9 @@
 package dev.convoy.types.kernel;
 
+import java.util.Arrays;
+import dev.convoy.types.vector.LongVector;
+import java.math.RoundingMode;
+import dev.convoy.types.numeric.Decimal128;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
@@ -10,44 +14,41 @@ import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
 
-/** Fast paths for numerics with a scale per row. Rows of more than 18 digits use BigDecimal. */
+/** Fast paths for numerics with a scale per row. They decline values beyond {@link Decimal128}. */
 public final class NumericPaths {
   // A magnitude of at most 2 to this power is below ScaledLongs.MAGNITUDE_LIMIT.
   private static final int MAX_COMPACT_BIT_COUNT = 59;
 
-  private NumericPaths() {}
+  /** Replaces {@code left} by the result; returns false to decline. {@code right} is the second argument, if any. */
+public interface Operation { boolean tryApply(Decimal128 left, Decimal128 right); }
 
-  /** Returns {@code left + sign * right}. */
-  public static FastPath createAddition(int sign) {
-    NumericOperand left = new NumericOperand();
-    NumericOperand right = new NumericOperand();
-    return (arguments, output) -> {
-      left.load(arguments[0]);
-      right.load(arguments[1]);
-      NumericVector result = (NumericVector) output;
-      long[] values = result.getUnscaled();
-      byte[] scales = result.getScales();
-      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
-        int scale = Math.max(left.getScales()[row], right.getScales()[row]);
-        long augend = rescale(left.getUnscaled()[row], left.getScales()[row], scale);
-        long addend = rescale(right.getUnscaled()[row], right.getScales()[row], scale);
-        long sum = augend + sign * addend;
-        if (ScaledLongs.isCompact(augend)
-            && ScaledLongs.isCompact(addend)
-            && ScaledLongs.isCompact(sum)) {
-          values[row] = sum;
-          scales[row] = (byte) scale;
-        } else if (!result.isNull(row)) {
-          BigDecimal operand = getDecimal(arguments[1], row);
-          result.setDecimal(
-              row, getDecimal(arguments[0], row).add(sign > 0 ? operand : operand.negate()));
-        }
-      }
-      return true;
-    };
-  }
+private NumericPaths() {}
 
-  public static FastPath createProduct() {
+/** Applies {@code operation} to integers or numerics. If the result is stored as a long, it must have the scale of its type. */
+public static FastPath createOperation(Operation operation) {
+NumericOperand leftOperand = new NumericOperand();
+NumericOperand rightOperand = new NumericOperand();
+Decimal128 left = new Decimal128();
+Decimal128 right = new Decimal128();
+return (arguments, result) -> {
+boolean isBinary = arguments.length > 1;
+leftOperand.load(arguments[0]);
+if (isBinary) { rightOperand.load(arguments[1]); }
+for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+if (result.isNull(row)) { continue; }
+if (!leftOperand.tryLoadRow(row, left) || (isBinary && !rightOperand.tryLoadRow(row, right)) || !operation.tryApply(left, right)) { return false; }
+if (result instanceof NumericVector numerics) { numerics.setDecimal(row, left); } else { ((LongVector) result).getValues()[row] = left.getLow(); }
+}
+return true;
+};}
+
+/** Rounds to an integer type, or to a numeric type of at most 18 digits. */
+public static FastPath createNarrowing(int scale, long maximum) {
+return createOperation((value, _) -> value.tryRound(scale, RoundingMode.HALF_UP) && value.isCompact() && Math.abs(value.getLow()) <= maximum);
+}
+
+public static FastPath createProduct() {
+FastPath general = createOperation(Decimal128::tryMultiply);
     NumericOperand left = new NumericOperand();
     NumericOperand right = new NumericOperand();
     return (arguments, output) -> {
@@ -67,23 +68,9 @@ public final class NumericPaths {
         multiplyValues(leftValues, rightValues, values, rowCount);
         return true;
       }
-      for (int row = 0; row < rowCount; row++) {
-        long product = ScaledLongs.multiplyOrSaturate(leftValues[row], rightValues[row]);
-        byte scale = (byte) (leftScales[row] + rightScales[row]);
-        if (product != ScaledLongs.MAGNITUDE_LIMIT
-            && (leftScales[row] | rightScales[row] | scale) >= 0) {
-          values[row] = product;
-          scales[row] = scale;
-        } else if (!result.isNull(row)) {
-          result.setDecimal(
-              row,
-              Decimals.checkRange(
-                  getDecimal(arguments[0], row).multiply(getDecimal(arguments[1], row))));
-        }
-      }
-      return true;
-    };
-  }
+      // NULL rows need a valid scale too.
+Arrays.fill(scales, 0, rowCount, (byte) 0);
+return general.tryApply(arguments, output); }; }
 
   /**
    * Returns an {@code n} such that no magnitude exceeds {@code 2^n}. The loops from here to {@link
@@ -146,9 +133,7 @@ public final class NumericPaths {
       double[] values = ((DoubleVector) result).getValues();
       for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
         if (source.getScales()[row] != NumericVector.WIDE) {
-          values[row] = ScaledLongs.toDouble(source.getUnscaled()[row], source.getScales()[row]);
-        } else if (!result.isNull(row)) {
-          return false;
+          values[row] = ScaledLongs.toDouble(source.getUnscaled()[row], source.getScales()[row]); } else if (!result.isNull(row)) { values[row] = ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
         }
       }
       return true;
@@ -169,7 +154,5 @@ public final class NumericPaths {
         : ScaledLongs.multiplyOrSaturate(unscaled, ScaledLongs.getPowerOfTen(shift));
   }
 
-  private static BigDecimal getDecimal(Vector vector, int row) {
-    return (BigDecimal) requireNonNull(vector.getValue(row));
-  }
+  
 }

@@ -17,7 +17,9 @@ public final class Decimals {
   private static final int MAX_SCALE = 16_383;
 
   /** PostgreSQL chooses scales from its representation, which has four digits per group. */
-  private static final int GROUP_DIGITS = 4;
+  static final int GROUP_DIGITS = 4;
+
+private static final int GROUP_BITS = 14;
 
   private Decimals() {}
 
@@ -30,14 +32,17 @@ public final class Decimals {
   }
 
   public static int selectDivisionScale(BigDecimal dividend, BigDecimal divisor) {
-    int weight = getWeight(dividend) - getWeight(divisor);
-    if (getLeadingGroup(dividend) <= getLeadingGroup(divisor)) {
-      weight--;
-    }
-    return clampScale(
-        MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS,
-        Math.max(dividend.scale(), divisor.scale()));
-  }
+    return selectDivisionScale(getLeadingGroup(dividend), getLeadingGroup(divisor), Math.max(dividend.scale(), divisor.scale())); }
+
+/** The groups are results of {@link #encodeLeadingGroup}. */
+static int selectDivisionScale(int dividendGroup, int divisorGroup, int operandScale) {
+// The difference of the weights, less one unless the dividend's digits are greater.
+int weight = (dividendGroup - divisorGroup - 1) >> GROUP_BITS;
+return clampScale(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, operandScale);
+}
+
+/** Encodes the first non-zero group of a number, which stands for {@code digits * 10000^weight}. */
+static int encodeLeadingGroup(int weight, int digits) { return (weight << GROUP_BITS) + digits; }
 
   /** Returns the square root at the scale that {@code sqrt(numeric)} chooses. Raises 2201F. */
   public static BigDecimal sqrt(BigDecimal value) {
@@ -114,6 +119,7 @@ public final class Decimals {
   }
 
   private static int getLeadingGroup(BigDecimal value) {
-    return value.abs().scaleByPowerOfTen(-GROUP_DIGITS * getWeight(value)).intValue();
+    int weight = getWeight(value);
+return encodeLeadingGroup(weight, value.abs().scaleByPowerOfTen(-GROUP_DIGITS * weight).intValue());
   }
 }

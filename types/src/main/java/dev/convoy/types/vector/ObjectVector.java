@@ -4,7 +4,7 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import java.util.Arrays;
 
-/** Intervals, UUIDs and arrays, as boxed values. */
+/** UUIDs, padded texts and arrays, as boxed values. */
 public final class ObjectVector extends FlatVector {
 
   private Object[] values = new Object[0];

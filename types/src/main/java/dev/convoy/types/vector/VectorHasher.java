@@ -113,7 +113,8 @@ public final class VectorHasher {
           numerics.getScales()[row] == NumericVector.WIDE
               ? hashDecimal(numerics.getDecimal(row))
               : hashScaled(numerics.getUnscaled()[row], numerics.getScales()[row]);
-      case ObjectVector objects -> hashObject(objects.getValues()[row]);
+      case IntervalVector intervals -> hashLong(intervals.getSpan(row));
+case ObjectVector objects -> hashObject(objects.getValues()[row]);
     };
   }
 
