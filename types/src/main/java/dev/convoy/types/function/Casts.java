@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.kernel.FloatCastPaths;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.PaddedText;
@@ -143,7 +144,10 @@ public final class Casts {
         : TextFormat.format(source, value, context);
   }
 
-  private static long convertToInteger(Object value, SqlType target) {
+  /** Returns whether a cast to text gives the output form of a value. */
+static boolean isCastAsOutput(SqlType source) { return source.kind() != TypeKind.BOOLEAN && source.kind() != TypeKind.CHAR; }
+
+private static long convertToInteger(Object value, SqlType target) {
     return switch (value) {
       case Boolean flag -> flag ? 1 : 0;
       case BigDecimal decimal ->
@@ -194,7 +198,10 @@ public final class Casts {
   }
 
   private static @Nullable FastPath createFastPath(SqlType source, SqlType target, Arguments call) {
-    if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, target)) {
+    if (TypeCoercion.isString(target) && target.precision() < 0 && isCastAsOutput(target) && isCastAsOutput(source)) { return ConcatenationFunctions.createFormattingPath(call); }
+if (source.equals(SqlType.BOOLEAN) && target.isInteger()) { return LongPaths.createLinear(0, 1, 0, Long.MIN_VALUE, Long.MAX_VALUE); }
+if (source.equals(SqlType.DOUBLE) && (target.isInteger() || target.kind() == TypeKind.NUMERIC)) { return FloatCastPaths.create(target); }
+if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, target)) {
       return null;
     }
     if (TypeCoercion.isSameCategory(source, SqlType.DATE)) {
@@ -226,11 +233,8 @@ public final class Casts {
   }
 
   private static FastPath createRescaling(SqlType source, SqlType target) {
-    long maximum =
-        target.isInteger()
-            ? NumberRanges.getMaximum(target)
-            : ScaledLongs.getPowerOfTen(target.precision()) - 1;
-    if (source.getPhysicalType() != PhysicalType.LONG) { return NumericPaths.createNarrowing(target.scale(), maximum); }
+    long maximum = NumberRanges.getMaxStoredValue(target);
+    if (source.getPhysicalType() != PhysicalType.LONG) { return NumericPaths.createOperation((value, _) -> value.tryNarrow(target.scale(), maximum)); }
 long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
     if (target.scale() >= source.scale()) {
       return LongPaths.createLinear(0, factor, 0, -maximum / factor, maximum / factor);

@@ -200,7 +200,7 @@ Predicate<Arguments> hasIntegerField =
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
           .withFastPath(
-              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : hasEpochField.test(call) ? IntervalPaths.createEpoch() : null);
+              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : hasEpochField.test(call) ? IntervalPaths.createEpoch() : type.equals(INTERVAL) && hasField(call, TimeField.DAY::equals) ? IntervalPaths.createDayExtraction() : null);
       table
           .define(
               "date_part",

@@ -111,14 +111,14 @@ final class DateTimeOperators {
             INTERVAL,
             List.of(INTERVAL, DOUBLE),
             call -> Intervals.multiply(call.getInterval(0), call.getDouble(1)))
-        .markFailing();
+        .markFailing().withFastPath(_ -> IntervalPaths.createProduct(0));
     table
         .define(
             "*",
             INTERVAL,
             List.of(DOUBLE, INTERVAL),
             call -> Intervals.multiply(call.getInterval(1), call.getDouble(0)))
-        .markFailing();
+        .markFailing().withFastPath(_ -> IntervalPaths.createProduct(1));
     table
         .define(
             "/",

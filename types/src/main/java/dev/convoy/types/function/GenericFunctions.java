@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.kernel.NumericPaths;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -282,8 +283,7 @@ final class GenericFunctions {
             call ->
                 ArithmeticOperators.hasLongResult(call)
                         && call.getType(0).hasSameRepresentation(call.getType(1))
-                    ? LongPaths.createNullIf()
-                    : null);
+                    ? LongPaths.createNullIf() : call.getResultType().kind() == TypeKind.NUMERIC ? NumericPaths.createNullIf() : null);
   }
 
   private static long countValues(Arguments call) {

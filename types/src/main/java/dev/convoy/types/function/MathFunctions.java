@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.kernel.NumericPaths;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -87,7 +88,7 @@ final class MathFunctions {
               INTEGER,
               List.of(type, type, type, INTEGER),
               MathFunctions::computeBucket)
-          .markFailing();
+          .markFailing().withFastPath(call -> type.equals(NUMERIC) ? createBucketPath(call) : null);
     }
   }
 
@@ -308,4 +309,17 @@ return scale < 0 || scale > Byte.MAX_VALUE ? null : NumericPaths.createOperation
             .longValue()
         + 1;
   }
+
+/** The fast path of {@code width_bucket} for numerics, with constant ascending bounds. */
+private static @Nullable FastPath createBucketPath(Arguments call) {
+Decimal128 width = new Decimal128();
+if (!call.hasValue(1) || !call.hasValue(2) || !call.hasValue(3) || call.getLong(3) <= 0 || call.getLong(3) == Integer.MAX_VALUE || !width.trySetValue(call.getDecimal(2).subtract(call.getDecimal(1))) || width.getSign() <= 0 || !width.isCompact()) { return null; }
+long count = call.getLong(3);
+Decimal128 factor = new Decimal128();
+factor.setValue(count, 0);
+return NumericPaths.createOperation((value, low) -> {
+boolean fits = value.trySubtract(low) && value.tryMultiply(factor) && value.tryRound(width.getScale(), RoundingMode.FLOOR) && value.isCompact();
+value.setValue(Math.clamp(Math.floorDiv(value.getLow(), width.getLow()) + 1, 0, count + 1), 0);
+return fits;
+});}
 }

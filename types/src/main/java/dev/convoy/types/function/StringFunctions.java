@@ -34,8 +34,6 @@ final class StringFunctions {
   private static final int COMPARISONS_PER_CHECKPOINT = 1 << 26;
   private static final List<SqlType> ONE_TEXT = List.of(TEXT);
   private static final List<SqlType> TWO_TEXTS = List.of(TEXT, TEXT);
-  private static final Pattern FORMAT_SPECIFIER =
-      Pattern.compile("%(?:([1-9]\\d{0,5})\\$)?(-?)(\\d{0,6})(.?)");
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private StringFunctions() {}
@@ -44,7 +42,7 @@ final class StringFunctions {
     registerInspection(table);
     registerSlicing(table);
     registerEditing(table);
-    registerConcatenation(table);
+    ConcatenationFunctions.register(table);
     table
         .define("chr", TEXT, List.of(INTEGER), call -> createCharacter(call.getLong(0)))
         .markFailing();
@@ -55,7 +53,7 @@ final class StringFunctions {
     table.define("quote_ident", TEXT, ONE_TEXT, call -> quoteIdentifier(call.getText(0)));
     table.define("quote_literal", TEXT, ONE_TEXT, call -> quoteLiteral(call.getText(0)));
     table
-        .define("quote_nullable", TEXT, ONE_TEXT, call -> formatArgument(call, 0, "L"))
+        .define("quote_nullable", TEXT, ONE_TEXT, call -> ConcatenationFunctions.formatArgument(call, 0, "L"))
         .acceptNulls();
   }
 
@@ -82,7 +80,7 @@ final class StringFunctions {
         ONE_TEXT,
         call -> call.getText(0).isEmpty() ? 0L : call.getText(0).codePointAt(0));
     table.define(
-        "starts_with ^@", BOOLEAN, TWO_TEXTS, call -> call.getText(0).startsWith(call.getText(1)));
+        "starts_with ^@", BOOLEAN, TWO_TEXTS, call -> call.getText(0).startsWith(call.getText(1))).withFastPath(call -> call.hasValue(1) ? TextPaths.createPrefixTest(call.getText(1).getBytes(UTF_8)) : null);
     table.define(
         "strpos position",
         INTEGER,
@@ -90,7 +88,7 @@ final class StringFunctions {
         call -> {
           int index = findText(call.getText(0), call.getText(1), 0);
           return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
-        });
+        }).withFastPath(call -> hasShortTarget(call) ? TextPaths.createSearch(call.getText(1).getBytes(UTF_8)) : null);
   }
 
   private static void registerSlicing(FunctionTable table) {
@@ -131,7 +129,7 @@ final class StringFunctions {
             Strings.slice(
                 call.getText(0),
                 (call.getLong(1) < 0 ? 0 : Strings.getLength(call.getText(0))) - call.getLong(1),
-                MAX_LENGTH));
+                MAX_LENGTH)).withFastPath(call -> call.hasValue(1) && call.getLong(1) >= 0 ? TextPaths.createSuffix(call.getLong(1)) : null);
     table
         .define(
             "btrim trim",
@@ -151,16 +149,16 @@ final class StringFunctions {
             TEXT,
             List.of(TEXT, TEXT, INTEGER),
             call -> getPart(split(call), call.getLong(2)))
-        .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0);
+        .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0).withFastPath(call -> hasShortTarget(call) && call.hasValue(2) && call.getLong(2) > 0 ? TextPaths.createSplitting(call.getText(1).getBytes(UTF_8), call.getLong(2)) : null);
   }
 
   private static void registerEditing(FunctionTable table) {
     table
         .define("lower", TEXT, ONE_TEXT, call -> toLowerCase(call.getText(0)))
-        .withFastPath(call -> TextPaths.createCaseShift('A', 'a'));
+        .withFastPath(call -> TextPaths.createCaseShift('A'));
     table
         .define("upper", TEXT, ONE_TEXT, call -> shiftLetters(call.getText(0), 'a', 'A'))
-        .withFastPath(call -> TextPaths.createCaseShift('a', 'A'));
+        .withFastPath(call -> TextPaths.createCaseShift('a'));
     table.define("initcap", TEXT, ONE_TEXT, call -> capitalizeWords(call.getText(0)));
     table.define(
         "reverse", TEXT, ONE_TEXT, call -> new StringBuilder(call.getText(0)).reverse().toString());
@@ -208,54 +206,6 @@ final class StringFunctions {
         .markFailing();
   }
 
-  private static void registerConcatenation(FunctionTable table) {
-    table.defineTemplate(
-        "||",
-        types -> {
-          List<SqlType> operands = typeUnknownsAsText(types);
-          boolean isValid =
-              operands.size() == 2
-                  && operands.stream().anyMatch(TypeCoercion::isString)
-                  && operands.stream().allMatch(type -> type.elementType() == null);
-          return isValid
-              ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
-                  .withFastPath(
-                      call ->
-                          operands.stream()
-                                  .allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)
-                              ? TextPaths.createConcatenation()
-                              : null)
-              : null;
-        });
-    table.defineTemplate(
-        "concat",
-        types ->
-            types.isEmpty()
-                ? null
-                : new Overload(TEXT, typeUnknownsAsText(types), call -> joinArguments(call, 0, ""))
-                    .acceptNulls());
-    table.defineTemplate(
-        "concat_ws",
-        types ->
-            types.size() < 2
-                ? null
-                : new Overload(
-                        TEXT,
-                        typeAfterText(types),
-                        call -> call.hasValue(0) ? joinArguments(call, 1, call.getText(0)) : null)
-                    .acceptNulls());
-    table.defineTemplate(
-        "format",
-        types ->
-            types.isEmpty()
-                ? null
-                : new Overload(
-                        TEXT,
-                        typeAfterText(types),
-                        call -> call.hasValue(0) ? formatArguments(call) : null)
-                    .acceptNulls()
-                    .markFailing());
-  }
 
   static List<SqlType> typeUnknownsAsText(List<SqlType> types) {
     return types.stream().map(type -> type.kind() == TypeKind.UNKNOWN ? TEXT : type).toList();
@@ -283,66 +233,16 @@ final class StringFunctions {
     return parts;
   }
 
-  private static List<SqlType> typeAfterText(List<SqlType> types) {
-    List<SqlType> parameters = new ArrayList<>(typeUnknownsAsText(types));
-    parameters.set(0, TEXT);
-    return parameters;
-  }
 
-  private static String castToText(Arguments call, int index) {
-    return Casts.convertToText(
-        requireNonNull(call.getValue(index)), call.getType(index), call.getContext());
-  }
 
-  private static String joinArguments(Arguments call, int start, String separator) {
-    return IntStream.range(start, call.getCount())
-        .filter(call::hasValue)
-        .mapToObj(call::formatValue)
-        .collect(Collectors.joining(separator));
-  }
 
-  private static String formatArguments(Arguments call) {
-    Matcher specifier = FORMAT_SPECIFIER.matcher(call.getText(0));
-    StringBuilder result = new StringBuilder();
-    int index = 0;
-    while (specifier.find()) {
-      String text = "%";
-      if (!specifier.group().equals("%%")) {
-        index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
-        text = formatArgument(call, index, specifier.group(4));
-        String padding =
-            repeat(call, " ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
-        text = specifier.group(2).isEmpty() ? padding + text : text + padding;
-      }
-      specifier.appendReplacement(result, Matcher.quoteReplacement(text));
-    }
-    return specifier.appendTail(result).toString();
-  }
 
-  private static String formatArgument(Arguments call, int index, String conversion) {
-    if (index >= call.getCount()) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
-    }
-    if (conversion.equals("I") && !call.hasValue(index)) {
-      throw new SqlException(
-          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
-    }
-    return switch (conversion) {
-      case "s" -> call.formatValue(index);
-      case "I" -> quoteIdentifier(call.formatValue(index));
-      case "L" -> call.hasValue(index) ? quoteLiteral(call.formatValue(index)) : "NULL";
-      default ->
-          throw new SqlException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "unrecognized format() type specifier \"" + conversion + "\"");
-    };
-  }
 
-  private static String quoteIdentifier(String name) {
+  static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  private static String quoteLiteral(String text) {
+  static String quoteLiteral(String text) {
     return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
@@ -437,7 +337,7 @@ final class StringFunctions {
         : Strings.slice(repeat(call, fill, width / Strings.getLength(fill) + 1), 0, width);
   }
 
-  private static String repeat(Arguments call, String text, long count) {
+  static String repeat(Arguments call, String text, long count) {
     if (text.length() * count > MAX_LENGTH) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -499,4 +399,7 @@ final class StringFunctions {
       Cancellation.checkCancellation();
     }
   }
+
+/** A search for a short second argument takes nearly linear time. */
+private static boolean hasShortTarget(Arguments call) { return call.hasValue(1) && !call.getText(1).isEmpty() && call.getText(1).length() <= 256; }
 }

@@ -43,6 +43,33 @@ if ((intervals.getMonths()[row] != 0 || !intervals.hasExactSpan(row) || values[r
 return true;
 });}
 
+/** Multiplies the interval at {@code index} by doubles. Declines fractions and large products. */
+public static FastPath createProduct(int index) {
+FlatOperand intervalOperand = new FlatOperand();
+FlatOperand factorOperand = new FlatOperand();
+return (arguments, result) -> {
+IntervalVector intervals = (IntervalVector) intervalOperand.flatten(arguments[index]);
+double[] factors = factorOperand.getDoubles(arguments[1 - index]);
+for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+double months = factors[row] * intervals.getMonths()[row];
+double days = factors[row] * intervals.getDays()[row];
+double microseconds = factors[row] * intervals.getMicroseconds()[row];
+if (!(factors[row] == Math.rint(factors[row]) && Math.abs(months) + Math.abs(days) < 0x1p31 && Math.abs(microseconds) < 0x1p53) && !result.isNull(row)) { return false; }
+((IntervalVector) result).setInterval(row, (long) months, (long) days, (long) microseconds);
+}
+return true;
+};}
+
+/** Returns the days of the second argument as a numeric. */
+public static FastPath createDayExtraction() {
+FlatOperand operand = new FlatOperand();
+return (arguments, result) -> {
+NumericVector days = (NumericVector) result;
+System.arraycopy(((IntervalVector) operand.flatten(arguments[1])).getDays(), 0, days.getUnscaled(), 0, days.getRowCount());
+Arrays.fill(days.getScales(), 0, days.getRowCount(), (byte) 0);
+return true;
+};}
+
 /** Returns the epoch of the second argument, a timestamp or an interval, as a numeric of scale 6. */
 public static FastPath createEpoch() {
 FlatOperand operand = new FlatOperand();

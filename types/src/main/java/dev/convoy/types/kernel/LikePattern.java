@@ -1,5 +1,7 @@
 package dev.convoy.types.kernel;
 
+import static dev.convoy.types.kernel.TextPaths.LONGS;
+import static dev.convoy.types.kernel.TextPaths.LOW_BITS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.types.Cancellation;
@@ -18,9 +20,7 @@ public final class LikePattern {
   /** A trailing escape character, which is an error only if matching reaches it. */
   private static final int DANGLING_ESCAPE = 258;
 
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  
 
   private static final int CHECKPOINT_BYTES = 1 << 18;
 

@@ -42,10 +42,22 @@ if (result instanceof NumericVector numerics) { numerics.setDecimal(row, left); 
 return true;
 };}
 
-/** Rounds to an integer type, or to a numeric type of at most 18 digits. */
-public static FastPath createNarrowing(int scale, long maximum) {
-return createOperation((value, _) -> value.tryRound(scale, RoundingMode.HALF_UP) && value.isCompact() && Math.abs(value.getLow()) <= maximum);
+
+
+public static FastPath createNullIf() {
+FastPath subtraction = createOperation(Decimal128::trySubtract);
+NumericVector differences = new NumericVector(SqlType.NUMERIC);
+return (arguments, result) -> {
+differences.reset(result.getRowCount());
+FlatOperand.mergeNulls(result, differences);
+if (!subtraction.tryApply(arguments, differences) || !arguments[0].getType().hasSameRepresentation(result.getType())) { return false; }
+result.clear();
+result.appendAll(arguments[0]);
+for (int row = 0; row < result.getRowCount(); row++) {
+if (differences.getUnscaled()[row] == 0 && differences.getScales()[row] != NumericVector.WIDE && !differences.isNull(row)) { result.setNull(row); }
 }
+return true;
+};}
 
 public static FastPath createProduct() {
 FastPath general = createOperation(Decimal128::tryMultiply);

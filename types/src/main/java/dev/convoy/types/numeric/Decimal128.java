@@ -118,6 +118,9 @@ negateIf(isNegative);
 return true;
 }
 
+/** Rounds half up, and returns whether the unscaled magnitude is then compact and at most {@code maximum}. */
+public boolean tryNarrow(int newScale, long maximum) { return tryRound(newScale, RoundingMode.HALF_UP) && isCompact() && Math.abs(low) <= maximum; }
+
 private boolean tryRaiseScale(int minScale) {
 if (minScale <= scale) { return true; }
 boolean isNegative = removeSign();

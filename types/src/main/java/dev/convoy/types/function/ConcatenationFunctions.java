@@ -1,0 +1,137 @@
+package dev.convoy.types.function;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.regex.Pattern;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.SqlType;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.ArrayList;
+import dev.convoy.types.format.Strings;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.kernel.TextPaths;
+import dev.convoy.types.kernel.FastPath;
+import java.util.stream.IntStream;
+import java.util.regex.Matcher;
+import static java.util.Objects.requireNonNull;
+import static dev.convoy.types.SqlType.TEXT;
+import static dev.convoy.types.function.StringFunctions.repeat;
+import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
+import static dev.convoy.types.function.StringFunctions.quoteLiteral;
+import static dev.convoy.types.function.StringFunctions.typeUnknownsAsText;
+
+/** The functions that join the text of values of any type. */
+final class ConcatenationFunctions {
+  private static final Pattern FORMAT_SPECIFIER =
+      Pattern.compile("%(?:([1-9]\\d{0,5})\\$)?(-?)(\\d{0,6})(.?)");
+
+private ConcatenationFunctions() {}
+
+  static void register(FunctionTable table) {
+    table.defineTemplate(
+        "||",
+        types -> {
+          List<SqlType> operands = typeUnknownsAsText(types);
+          boolean isValid =
+              operands.size() == 2
+                  && operands.stream().anyMatch(TypeCoercion::isString)
+                  && operands.stream().allMatch(type -> type.elementType() == null);
+          return isValid
+              ? new Overload(TEXT, operands, call -> castToText(call, 0) + castToText(call, 1))
+                  .withFastPath(
+                      call ->
+                          operands.stream()
+                                  .allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)
+                              ? TextPaths.createConcatenation() : operands.stream().allMatch(Casts::isCastAsOutput) ? createFormattingPath(call) : null)
+              : null;
+        });
+    table.defineTemplate(
+        "concat",
+        types ->
+            types.isEmpty()
+                ? null
+                : new Overload(TEXT, typeUnknownsAsText(types), call -> joinArguments(call, 0, ""))
+                    .acceptNulls().withFastPath(ConcatenationFunctions::createFormattingPath));
+    table.defineTemplate(
+        "concat_ws",
+        types ->
+            types.size() < 2
+                ? null
+                : new Overload(
+                        TEXT,
+                        typeAfterText(types),
+                        call -> call.hasValue(0) ? joinArguments(call, 1, call.getText(0)) : null)
+                    .acceptNulls());
+    table.defineTemplate(
+        "format",
+        types ->
+            types.isEmpty()
+                ? null
+                : new Overload(
+                        TEXT,
+                        typeAfterText(types),
+                        call -> call.hasValue(0) ? formatArguments(call) : null)
+                    .acceptNulls()
+                    .markFailing());
+  }
+
+  private static List<SqlType> typeAfterText(List<SqlType> types) {
+    List<SqlType> parameters = new ArrayList<>(typeUnknownsAsText(types));
+    parameters.set(0, TEXT);
+    return parameters;
+  }
+
+  private static String castToText(Arguments call, int index) {
+    return Casts.convertToText(
+        requireNonNull(call.getValue(index)), call.getType(index), call.getContext());
+  }
+
+  private static String joinArguments(Arguments call, int start, String separator) {
+    return IntStream.range(start, call.getCount())
+        .filter(call::hasValue)
+        .mapToObj(call::formatValue)
+        .collect(Collectors.joining(separator));
+  }
+
+  private static String formatArguments(Arguments call) {
+    Matcher specifier = FORMAT_SPECIFIER.matcher(call.getText(0));
+    StringBuilder result = new StringBuilder();
+    int index = 0;
+    while (specifier.find()) {
+      String text = "%";
+      if (!specifier.group().equals("%%")) {
+        index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
+        text = formatArgument(call, index, specifier.group(4));
+        String padding =
+            repeat(call, " ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
+        text = specifier.group(2).isEmpty() ? padding + text : text + padding;
+      }
+      specifier.appendReplacement(result, Matcher.quoteReplacement(text));
+    }
+    return specifier.appendTail(result).toString();
+  }
+
+  static String formatArgument(Arguments call, int index, String conversion) {
+    if (index >= call.getCount()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "too few arguments for format()");
+    }
+    if (conversion.equals("I") && !call.hasValue(index)) {
+      throw new SqlException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+    }
+    return switch (conversion) {
+      case "s" -> call.formatValue(index);
+      case "I" -> quoteIdentifier(call.formatValue(index));
+      case "L" -> call.hasValue(index) ? quoteLiteral(call.formatValue(index)) : "NULL";
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unrecognized format() type specifier \"" + conversion + "\"");
+    };
+  }
+
+/** Concatenates the output forms of the arguments. */
+static FastPath createFormattingPath(Arguments call) {
+return TextPaths.createFormatting(call.getSignature().argumentTypes().stream().map(type -> TextFormat.createWriter(type, call.getContext())).toList(), call.getSignature().isStrict()); }
+}
