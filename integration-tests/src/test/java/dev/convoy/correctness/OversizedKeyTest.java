@@ -73,6 +73,16 @@ class OversizedKeyTest {
         operator);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "k, percentile_cont(0.37) WITHIN GROUP (ORDER BY amount DESC), percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY position) FILTER (WHERE kind > 'a'), mode() WITHIN GROUP (ORDER BY kind), sum(id) FROM oversized_events GROUP BY k",
+        "string_agg(kind, '' ORDER BY position, id), array_agg(DISTINCT amount) FILTER (WHERE id % 3 = 0), count(DISTINCT position), count(*) FROM oversized_events"
+      })
+  void evaluatesOrderedAggregates(String query) throws IOException, SQLException {
+    assertMatchesReference("SELECT " + query, "Aggregate");
+  }
+
   private static void assertMatchesReference(String sql, String operator)
       throws IOException, SQLException {
     try (SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1));

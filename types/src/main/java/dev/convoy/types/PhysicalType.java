@@ -7,5 +7,5 @@ public enum PhysicalType {
   TEXT,
   NUMERIC,
   INTERVAL,
-OBJECT
+  OBJECT
 }

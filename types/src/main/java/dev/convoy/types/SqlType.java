@@ -66,7 +66,7 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
       case TEXT, VARCHAR, UNKNOWN -> PhysicalType.TEXT;
       case CHAR -> scale == 0 ? PhysicalType.TEXT : PhysicalType.OBJECT;
       case INTERVAL -> PhysicalType.INTERVAL;
-case UUID, ARRAY -> PhysicalType.OBJECT;
+      case UUID, ARRAY -> PhysicalType.OBJECT;
     };
   }
 

@@ -4,14 +4,11 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.HashTables;
 import dev.convoy.execution.hash.SpillPartitions;
-import dev.convoy.execution.operator.BatchSlicer;
-import dev.convoy.execution.range.KeyedPartitions;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
-import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
@@ -54,22 +51,9 @@ public final class AggregateOperator implements BatchSource {
     if (canFlush) {
       return new PartialAggregateOperator(node, input, context);
     }
-    if (node.keys().isEmpty()
-        || node.aggregates().stream()
-            .allMatch(
-                call -> call.order().isEmpty() && !AggregateRegistry.isHolistic(call.name()))) {
-      return new AggregateOperator(node, input, context, 0);
-    }
-    // These states keep their rows, so the input is partitioned before any group is started.
-    KeyedPartitions.Side side =
-        new KeyedPartitions.Side(node.input().getOutputColumns(), node.keys());
-    return new KeyedPartitions(
-            side,
-            side,
-            (rows, _) -> new AggregateOperator(node, new BatchSlicer(rows), context, 1),
-            null,
-            context)
-        .process(input, BatchSource.of(List.of()));
+    return node.aggregates().stream().anyMatch(SortingAggregation::needsSorting)
+        ? SortingAggregation.create(node, input, context)
+        : new AggregateOperator(node, input, context, 0);
   }
 
   @Override

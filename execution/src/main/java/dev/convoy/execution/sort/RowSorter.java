@@ -1,20 +1,20 @@
 package dev.convoy.execution.sort;
 
-import dev.convoy.types.SqlType;
-import java.math.RoundingMode;
-import dev.convoy.types.vector.IntervalVector;
-import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -201,7 +201,8 @@ public final class RowSorter {
     }
     FlatVector vector = vectors[keyIndex];
     boolean hasExactKeys = loadKeys(vector, from, to, textDepth);
-if (!hasExactKeys && !(vector instanceof NumericVector numerics && loadRoundedKeys(numerics, from, to))) {
+    if (!hasExactKeys
+        && !(vector instanceof NumericVector numerics && loadRoundedKeys(numerics, from, to))) {
       sortByComparison(from, to);
       return;
     }
@@ -209,27 +210,42 @@ if (!hasExactKeys && !(vector instanceof NumericVector numerics && loadRoundedKe
     for (int i = from; inversion != 0 && i < to; i++) {
       keys[i] = ~keys[i];
     }
-    if (hasExactKeys) { sortLoadedKeys(from, to, keyIndex, textDepth); return; }
-radixSorter.sort(keys, rows, from, to);
-for (int start = from, end = from + 1; end <= to; end++) {
-if (end == to || keys[end] != keys[start]) { if (end - start > 1) { sortByComparison(start, end); } start = end; }
-}}
+    if (hasExactKeys) {
+      sortLoadedKeys(from, to, keyIndex, textDepth);
+      return;
+    }
+    radixSorter.sort(keys, rows, from, to);
+    for (int start = from, end = from + 1; end <= to; end++) {
+      if (end == to || keys[end] != keys[start]) {
+        if (end - start > 1) {
+          sortByComparison(start, end);
+        }
+        start = end;
+      }
+    }
+  }
 
-/** Loads keys that may be equal for different numerics. Returns false if a value is too large. */
-private boolean loadRoundedKeys(NumericVector numerics, int from, int to) {
-Decimal128 value = new Decimal128();
-double maxMagnitude = 1;
-for (int i = from; i < to; i++) {
-if (!numerics.tryLoad(rows[i], value)) { return false; }
-maxMagnitude = Math.max(maxMagnitude, Math.abs(value.toApproximateDouble()));
-}
-int scale = SqlType.MAX_LONG_PRECISION - 1 - (int) Math.log10(maxMagnitude);
-for (int i = from; i < to; i++) {
-if (scale < 0 || !numerics.tryLoad(rows[i], value) || !value.tryRound(scale, RoundingMode.DOWN)) { return false; }
-keys[i] = value.getLow();
-}
-return true;
-}
+  /** Loads keys that may be equal for different numerics. Returns false if a value is too large. */
+  private boolean loadRoundedKeys(NumericVector numerics, int from, int to) {
+    Decimal128 value = new Decimal128();
+    double maxMagnitude = 1;
+    for (int i = from; i < to; i++) {
+      if (!numerics.tryLoad(rows[i], value)) {
+        return false;
+      }
+      maxMagnitude = Math.max(maxMagnitude, Math.abs(value.toApproximateDouble()));
+    }
+    int scale = SqlType.MAX_LONG_PRECISION - 1 - (int) Math.log10(maxMagnitude);
+    for (int i = from; i < to; i++) {
+      if (scale < 0
+          || !numerics.tryLoad(rows[i], value)
+          || !value.tryRound(scale, RoundingMode.DOWN)) {
+        return false;
+      }
+      keys[i] = value.getLow();
+    }
+    return true;
+  }
 
   /** Sorts by {@code keys}, which end up in order, and then each run of ties by the rest. */
   private void sortLoadedKeys(int from, int to, int keyIndex, int textDepth) {
@@ -285,8 +301,15 @@ return true;
           keys[i] = numerics.getUnscaled()[rows[i]];
         }
       }
-      case IntervalVector intervals -> { for (int i = from; i < to; i++) { if (!intervals.hasExactSpan(rows[i])) { return false; } keys[i] = intervals.getSpan(rows[i]); } }
-case ObjectVector _ -> {
+      case IntervalVector intervals -> {
+        for (int i = from; i < to; i++) {
+          if (!intervals.hasExactSpan(rows[i])) {
+            return false;
+          }
+          keys[i] = intervals.getSpan(rows[i]);
+        }
+      }
+      case ObjectVector _ -> {
         return false;
       }
     }

@@ -68,6 +68,7 @@ public final class MemoSearch {
           new ExcludeKeysWithNulls(true),
           new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
+          new SplitOrderedSetAggregate(),
           new PushAggregateBelowJoin(),
           new BypassJoin(),
           new PushLimitBelowJoin(),

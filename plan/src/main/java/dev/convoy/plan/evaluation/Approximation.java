@@ -1,6 +1,5 @@
 package dev.convoy.plan.evaluation;
 
-import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
@@ -10,6 +9,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.kernel.FlatOperand;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
@@ -18,7 +18,6 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.Vector;
-import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -49,7 +48,7 @@ final class Approximation {
   private final boolean isConstant;
   private final DoubleVector result = new DoubleVector(SqlType.DOUBLE);
   private final Decimal128 wideValue = new Decimal128();
-private double[] errors = new double[0];
+  private double[] errors = new double[0];
 
   Approximation(Expression expression, ExpressionCompiler compiler) {
     Expression node = expression;
@@ -152,7 +151,10 @@ private double[] errors = new double[0];
   }
 
   private double convertWide(NumericVector numerics, int row) {
-return numerics.tryLoad(row, wideValue) ? wideValue.toApproximateDouble() : numerics.getDecimal(row).doubleValue(); }
+    return numerics.tryLoad(row, wideValue)
+        ? wideValue.toApproximateDouble()
+        : numerics.getDecimal(row).doubleValue();
+  }
 
   private void add(
       double[] left, double[] leftErrors, double sign, double[] right, double[] rightErrors) {

@@ -1,12 +1,12 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
@@ -136,7 +136,8 @@ final class ColumnWriter {
             row -> uuids.getValue(row) instanceof UUID uuid ? uuid.getMostSignificantBits() : 0);
         yield new Encoding(ColumnFormat.UUID, codes, Chunk.NONE);
       }
-      case ObjectVector _, IntervalVector _, LongVector _ -> new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
+      case ObjectVector _, IntervalVector _, LongVector _ ->
+          new Encoding(ColumnFormat.BOXED, codes, Chunk.NONE);
     };
   }
 

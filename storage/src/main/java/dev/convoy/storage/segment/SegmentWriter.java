@@ -1,9 +1,9 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.convoy.types.aggregate;
 
-import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * scaled long plus a remainder, which exists only after an overflow or a change of scale.
  */
 public final class ExactSumAccumulator implements Accumulator {
-  
+
   private static final int LONG_RUN_LENGTH = 128;
   // A batch of values with this many digits cannot overflow a long.
   private static final int MAX_SMALL_PRECISION = 15;
@@ -45,9 +45,9 @@ public final class ExactSumAccumulator implements Accumulator {
   private long[] states = new long[0];
   private byte[] scales = new byte[0];
   // A group beyond its rows has the remainder 0.
-private final NumericVector remainders = new NumericVector(SqlType.NUMERIC);
-private final Decimal128 addend = new Decimal128();
-private final Decimal128 total = new Decimal128();
+  private final NumericVector remainders = new NumericVector(SqlType.NUMERIC);
+  private final Decimal128 addend = new Decimal128();
+  private final Decimal128 total = new Decimal128();
   private long[] prefixSums = new long[0];
 
   ExactSumAccumulator(SqlType argumentType, Result result) {
@@ -132,9 +132,16 @@ private final Decimal128 total = new Decimal128();
   }
 
   private void addRunSum(int groupId, long sum, long count, int scale) {
-    if (!hasScalePerRow || count == 0 || scales[groupId] == scale) { addScaled(groupId, sum, count); }
-else if (getCount(groupId) == 0) { scales[groupId] = (byte) scale; addScaled(groupId, sum, count); }
-else { addend.setValue(sum, scale); addRemainder(groupId, addend); states[2 * groupId + 1] += count; }
+    if (!hasScalePerRow || count == 0 || scales[groupId] == scale) {
+      addScaled(groupId, sum, count);
+    } else if (getCount(groupId) == 0) {
+      scales[groupId] = (byte) scale;
+      addScaled(groupId, sum, count);
+    } else {
+      addend.setValue(sum, scale);
+      addRemainder(groupId, addend);
+      states[2 * groupId + 1] += count;
+    }
   }
 
   /** Returns the scale of all rows, or WIDE if they differ. */
@@ -223,38 +230,50 @@ else { addend.setValue(sum, scale); addRemainder(groupId, addend); states[2 * gr
   }
 
   private void moveToRemainder(int groupId) {
-addend.setValue(states[2 * groupId], getScale(groupId));
-addRemainder(groupId, addend);
-states[2 * groupId] = 0;
-}
+    addend.setValue(states[2 * groupId], getScale(groupId));
+    addRemainder(groupId, addend);
+    states[2 * groupId] = 0;
+  }
 
-private void addRemainder(int groupId, NumericVector source, int row) {
-if (source.tryLoad(row, addend)) { addRemainder(groupId, addend); } else { addRemainder(groupId, source.getDecimal(row)); }
-}
+  private void addRemainder(int groupId, NumericVector source, int row) {
+    if (source.tryLoad(row, addend)) {
+      addRemainder(groupId, addend);
+    } else {
+      addRemainder(groupId, source.getDecimal(row));
+    }
+  }
 
-private void addRemainder(int groupId, Decimal128 value) {
-ensureRemainder(groupId);
-long high = value.getHigh();
-long low = value.getLow();
-int scale = value.getScale();
-if (remainders.tryLoad(groupId, total) && total.tryAdd(value)) { remainders.setDecimal(groupId, total); }
-else { value.setValue(high, low, scale); addRemainder(groupId, value.toBigDecimal()); }
-}
+  private void addRemainder(int groupId, Decimal128 value) {
+    ensureRemainder(groupId);
+    long high = value.getHigh();
+    long low = value.getLow();
+    int scale = value.getScale();
+    if (remainders.tryLoad(groupId, total) && total.tryAdd(value)) {
+      remainders.setDecimal(groupId, total);
+    } else {
+      value.setValue(high, low, scale);
+      addRemainder(groupId, value.toBigDecimal());
+    }
+  }
 
-private void addRemainder(int groupId, BigDecimal value) {
-ensureRemainder(groupId);
-remainders.setDecimal(groupId, remainders.getDecimal(groupId).add(value));
-}
+  private void addRemainder(int groupId, BigDecimal value) {
+    ensureRemainder(groupId);
+    remainders.setDecimal(groupId, remainders.getDecimal(groupId).add(value));
+  }
 
-private void ensureRemainder(int groupId) {
-if (groupId >= remainders.getRowCount()) {
-// The vector is never cleared, so its new rows are zeros.
-remainders.extend(states.length / 2 - remainders.getRowCount());
-}}
+  private void ensureRemainder(int groupId) {
+    if (groupId >= remainders.getRowCount()) {
+      // The vector is never cleared, so its new rows are zeros.
+      remainders.extend(states.length / 2 - remainders.getRowCount());
+    }
+  }
 
-private boolean hasRemainder(int groupId) { return groupId < remainders.getRowCount() && (remainders.getUnscaled()[groupId] != 0 || remainders.getScales()[groupId] != 0); }
+  private boolean hasRemainder(int groupId) {
+    return groupId < remainders.getRowCount()
+        && (remainders.getUnscaled()[groupId] != 0 || remainders.getScales()[groupId] != 0);
+  }
 
-private int getScale(int groupId) {
+  private int getScale(int groupId) {
     return hasScalePerRow ? scales[groupId] : typeScale;
   }
 
@@ -274,8 +293,10 @@ private int getScale(int groupId) {
     if (count == 0) {
       return;
     }
-    if (other.hasRemainder(sourceGroupId)) { addRemainder(groupId, other.remainders, sourceGroupId); }
-addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(sourceGroupId));
+    if (other.hasRemainder(sourceGroupId)) {
+      addRemainder(groupId, other.remainders, sourceGroupId);
+    }
+    addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(sourceGroupId));
   }
 
   @Override
@@ -285,7 +306,10 @@ addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(source
     if (hasScalePerRow) {
       scales[groupId] = 0;
     }
-    if (hasRemainder(groupId)) { total.setValue(0, 0); remainders.setDecimal(groupId, total); }
+    if (hasRemainder(groupId)) {
+      total.setValue(0, 0);
+      remainders.setDecimal(groupId, total);
+    }
   }
 
   @Override
@@ -326,18 +350,22 @@ addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(source
 
   private void storeNumeric(int groupId, NumericVector output, int row) {
     long count = getCount(groupId);
-boolean divides = result == Result.AVERAGE && count > 0;
-total.setValue(states[2 * groupId], getScale(groupId));
-boolean fits = !hasRemainder(groupId) || (remainders.tryLoad(groupId, addend) && total.tryAdd(addend));
-addend.setValue(count, 0);
-if (fits && (!divides || total.tryDivide(addend))) { output.setDecimal(row, total); }
-else { output.setDecimal(row, divides ? Decimals.divide(getSum(groupId), BigDecimal.valueOf(count)) : getSum(groupId)); }
+    boolean divides = result == Result.AVERAGE && count > 0;
+    total.setValue(states[2 * groupId], getScale(groupId));
+    boolean fits =
+        !hasRemainder(groupId) || (remainders.tryLoad(groupId, addend) && total.tryAdd(addend));
+    addend.setValue(count, 0);
+    if (fits && (!divides || total.tryDivide(addend))) {
+      output.setDecimal(row, total);
+    } else {
+      output.setDecimal(
+          row,
+          divides ? Decimals.divide(getSum(groupId), BigDecimal.valueOf(count)) : getSum(groupId));
+    }
   }
 
   @Override
   public long getRetainedBytes() {
-    return 8L * states.length
-        + scales.length
-        + remainders.getRetainedBytes();
+    return 8L * states.length + scales.length + remainders.getRetainedBytes();
   }
 }

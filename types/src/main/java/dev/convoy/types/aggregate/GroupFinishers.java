@@ -2,11 +2,9 @@ package dev.convoy.types.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.types.Interval;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.time.Intervals;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.ConstantVector;
@@ -28,11 +26,8 @@ final class GroupFinishers {
     return switch (name) {
       case "string_agg" -> GroupFinishers::appendConcatenation;
       case "array_agg" -> GroupFinishers::appendArray;
-      case "mode" -> GroupFinishers::appendMode;
-      case "percentile_cont" ->
-          (arguments, rows, output) -> appendPercentiles(arguments, rows, true, output);
-      case "percentile_disc" ->
-          (arguments, rows, output) -> appendPercentiles(arguments, rows, false, output);
+      case "mode", "percentile_cont", "percentile_disc" ->
+          (arguments, rows, output) -> appendOrderedSet(name, arguments, rows, output);
       default -> throw new IllegalArgumentException("not a holistic aggregate: " + name);
     };
   }
@@ -91,22 +86,29 @@ final class GroupFinishers {
   private static void appendConcatenation(Batch arguments, int[] rows, FlatVector output) {
     TextVector values = (TextVector) arguments.getVector(0);
     TextVector delimiters = (TextVector) arguments.getVector(1);
-    StringBuilder text = null;
+    TextVector result = (TextVector) output;
+    boolean isFirst = true;
     for (int row : rows) {
       if (values.isNull(row)) {
         continue;
       }
-      if (text == null) {
-        text = new StringBuilder();
-      } else if (!delimiters.isNull(row)) {
-        text.append(delimiters.getString(row));
+      if (isFirst) {
+        result.appendRow(values, row);
+        isFirst = false;
+        continue;
       }
-      text.append(values.getString(row));
+      if (!delimiters.isNull(row)) {
+        result.extendLastRow(delimiters, row);
+      }
+      result.extendLastRow(values, row);
     }
-    output.appendValue(text == null ? null : text.toString());
+    if (isFirst) {
+      result.appendNull();
+    }
   }
 
   private static void appendArray(Batch arguments, int[] rows, FlatVector output) {
+    ValueMemory.checkAllocation(rows.length * BoxedValues.estimateBytes(0L));
     List<@Nullable Object> elements = new ArrayList<>(rows.length);
     for (int row : rows) {
       elements.add(arguments.getVector(0).getValue(row));
@@ -114,66 +116,31 @@ final class GroupFinishers {
     output.appendValue(rows.length == 0 ? null : elements);
   }
 
-  private static void appendMode(Batch arguments, int[] allRows, FlatVector output) {
-    FlatVector values = arguments.getVector(0).flatten();
-    int[] rows = removeNulls(values, allRows);
-    int longestStart = 0;
-    int longestLength = 0;
-    int start = 0;
-    for (int i = 0; i < rows.length; i++) {
-      if (values.compareRows(rows[start], values, rows[i]) != 0) {
-        start = i;
-      }
-      if (i - start >= longestLength) {
-        longestStart = start;
-        longestLength = i - start + 1;
-      }
+  private record SelectedValues(FlatVector values, int[] rows) implements OrderedSets.SortedValues {
+    @Override
+    public int getRowCount() {
+      return rows.length;
     }
-    output.appendValue(rows.length == 0 ? null : values.getValue(rows[longestStart]));
-  }
 
-  private static void appendPercentiles(
-      Batch arguments, int[] allRows, boolean isContinuous, FlatVector output) {
-    FlatVector values = arguments.getVector(1).flatten();
-    int[] rows = removeNulls(values, allRows);
-    Object fractions = allRows.length == 0 ? null : arguments.getVector(0).getValue(allRows[0]);
-    if (fractions instanceof List<?> list) {
-      List<@Nullable Object> percentiles = new ArrayList<>();
-      for (Object fraction : list) {
-        percentiles.add(computePercentile(values, rows, (Double) fraction, isContinuous));
-      }
-      output.appendValue(rows.length == 0 ? null : percentiles);
-    } else {
-      output.appendValue(computePercentile(values, rows, (Double) fractions, isContinuous));
+    @Override
+    public Object getValue(int row) {
+      return requireNonNull(values.getValue(rows[row]));
+    }
+
+    @Override
+    public boolean equalsPreviousRow(int row) {
+      return values.compareRows(rows[row], values, rows[row - 1]) == 0;
     }
   }
 
-  private static @Nullable Object computePercentile(
-      FlatVector values, int[] rows, @Nullable Double fraction, boolean isContinuous) {
-    if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
-      throw new SqlException(
-          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "percentile value " + fraction + " is not between 0 and 1");
-    }
-    if (fraction == null || rows.length == 0) {
-      return null;
-    }
-    if (!isContinuous) {
-      return values.getValue(rows[Math.max(1, (int) Math.ceil(fraction * rows.length)) - 1]);
-    }
-    double position = fraction * (rows.length - 1);
-    double proportion = position - Math.floor(position);
-    Object lower = requireNonNull(values.getValue(rows[(int) position]));
-    if (proportion == 0) {
-      return lower;
-    }
-    Object upper = requireNonNull(values.getValue(rows[(int) position + 1]));
-    return lower instanceof Interval interval
-        ? Intervals.add(
-            Intervals.multiply(
-                Intervals.add((Interval) upper, Intervals.negate(interval)), proportion),
-            interval)
-        : (Double) lower + proportion * ((Double) upper - (Double) lower);
+  private static void appendOrderedSet(
+      String name, Batch arguments, int[] rows, FlatVector output) {
+    FlatVector values = arguments.getVector(arguments.getColumnCount() - 1).flatten();
+    output.appendValue(
+        OrderedSets.computeResult(
+            name,
+            rows.length == 0 ? null : arguments.getVector(0).getValue(rows[0]),
+            new SelectedValues(values, removeNulls(values, rows))));
   }
 
   private static int[] removeNulls(FlatVector values, int[] rows) {

@@ -35,8 +35,9 @@ public final class DateTimeTemplate {
   private static final List<String> ROMAN_MONTHS =
       List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
   private static final Pattern NUMBER = Pattern.compile("\\s*(\\d{1,9})");
-  private static final Pattern TIME_FIELD = Pattern.compile("(HH|MI|SS|MS|US|FF|TZ|OF|[AP]\\.?M).*");
-private static final int NAME_WIDTH = 9;
+  private static final Pattern TIME_FIELD =
+      Pattern.compile("(HH|MI|SS|MS|US|FF|TZ|OF|[AP]\\.?M).*");
+  private static final int NAME_WIDTH = 9;
 
   /**
    * A field, or literal text if {@code field} is empty. {@code text} is spelled as in the template.
@@ -44,11 +45,11 @@ private static final int NAME_WIDTH = 9;
   private record Token(String field, String text, boolean isPadded, String ordinal) {}
 
   private final List<Token> tokens = new ArrayList<>();
-private final boolean[] readsTime;
-// The last formatted date, and the text of each token and of the template for it.
-private long formattedDate = Long.MIN_VALUE;
-private final String[] tokenTexts;
-private @Nullable String dateText;
+  private final boolean[] readsTime;
+  // The last formatted date, and the text of each token and of the template for it.
+  private long formattedDate = Long.MIN_VALUE;
+  private final String[] tokenTexts;
+  private @Nullable String dateText;
 
   public DateTimeTemplate(String template) {
     Matcher token = TOKEN.matcher(template);
@@ -68,9 +69,11 @@ private @Nullable String dateText;
             .forEach(text -> tokens.add(new Token("", text, false, "")));
       }
     }
-tokenTexts = tokens.stream().map(Token::text).toArray(String[]::new);
-readsTime = new boolean[tokens.size()];
-for (int i = 0; i < readsTime.length; i++) { readsTime[i] = TIME_FIELD.matcher(tokens.get(i).field()).matches(); }
+    tokenTexts = tokens.stream().map(Token::text).toArray(String[]::new);
+    readsTime = new boolean[tokens.size()];
+    for (int i = 0; i < readsTime.length; i++) {
+      readsTime[i] = TIME_FIELD.matcher(tokens.get(i).field()).matches();
+    }
   }
 
   /** Formats a timestamp, or a timestamptz if {@code zone} is given. Infinity gives NULL. */
@@ -80,12 +83,17 @@ for (int i = 0; i < readsTime.length; i++) { readsTime[i] = TIME_FIELD.matcher(t
     }
     long local = zone == null ? timestamp : Timestamps.toLocal(timestamp, zone);
     boolean isNewDate = Timestamps.toDate(local) != formattedDate;
-if (!isNewDate && dateText != null) { return dateText; }
-StringBuilder result = new StringBuilder();
-boolean hasTime = false;
-for (int i = 0; i < tokenTexts.length; i++) {
-Token token = tokens.get(i);
-if (readsTime[i] || (isNewDate && !token.field().isEmpty())) { tokenTexts[i] = switch (token.field()) { case "TZ" ->
+    if (!isNewDate && dateText != null) {
+      return dateText;
+    }
+    StringBuilder result = new StringBuilder();
+    boolean hasTime = false;
+    for (int i = 0; i < tokenTexts.length; i++) {
+      Token token = tokens.get(i);
+      if (readsTime[i] || (isNewDate && !token.field().isEmpty())) {
+        tokenTexts[i] =
+            switch (token.field()) {
+              case "TZ" ->
                   zone == null
                       ? ""
                       : matchCase(TimeZones.getAbbreviation(zoneName, timestamp), token.text());
@@ -93,14 +101,19 @@ if (readsTime[i] || (isNewDate && !token.field().isEmpty())) { tokenTexts[i] = s
                   formatOffset(
                       token.field(),
                       (int) ((local - timestamp) / Timestamps.MICROSECONDS_PER_SECOND));
-              default -> readsTime[i] ? formatTimeField(token, Timestamps.getTime(local)) : formatDateField(token, local); }; }
-hasTime |= readsTime[i];
-result.append(tokenTexts[i]);
-}
-String text = tokens.isEmpty() ? null : result.toString();
-formattedDate = Timestamps.toDate(local);
-dateText = hasTime ? null : text;
-return text;
+              default ->
+                  readsTime[i]
+                      ? formatTimeField(token, Timestamps.getTime(local))
+                      : formatDateField(token, local);
+            };
+      }
+      hasTime |= readsTime[i];
+      result.append(tokenTexts[i]);
+    }
+    String text = tokens.isEmpty() ? null : result.toString();
+    formattedDate = Timestamps.toDate(local);
+    dateText = hasTime ? null : text;
+    return text;
   }
 
   public @Nullable String formatInterval(Interval interval) {

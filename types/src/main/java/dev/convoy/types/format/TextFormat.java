@@ -52,8 +52,10 @@ public final class TextFormat {
 
   /** Returns the text of a non-NULL boxed value. */
   public static String format(SqlType type, Object value, EvaluationContext context) {
-    if (value instanceof String text) { return Strings.pad(text, type); }
-ByteWriter output = new ByteWriter(48);
+    if (value instanceof String text) {
+      return Strings.pad(text, type);
+    }
+    ByteWriter output = new ByteWriter(48);
     createWriter(type, context).writeValue(FlatVector.of(type, List.of(value)), 0, output);
     return new String(output.getBuffer(), 0, output.getSize(), UTF_8);
   }

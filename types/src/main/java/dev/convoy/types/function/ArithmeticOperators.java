@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.numeric.Decimal128;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
@@ -14,6 +13,7 @@ import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.kernel.NumericPaths;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.numeric.NumberRanges;
 import dev.convoy.types.numeric.ScaledLongs;
@@ -156,14 +156,16 @@ final class ArithmeticOperators {
         call -> call.hasValue(1) && call.getDecimal(1).signum() != 0;
     table
         .define("/", NUMERIC, pair, call -> Decimals.divide(call.getDecimal(0), call.getDecimal(1)))
-        .markFailingUnless(hasSafeDivisor).withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryDivide));
+        .markFailingUnless(hasSafeDivisor)
+        .withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryDivide));
     table
         .define(
             "% mod",
             NUMERIC,
             pair,
             call -> call.getDecimal(0).subtract(divideIntegral(call).multiply(call.getDecimal(1))))
-        .markFailingUnless(hasSafeDivisor).withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryTakeRemainder));
+        .markFailingUnless(hasSafeDivisor)
+        .withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryTakeRemainder));
     table
         .define("div", NUMERIC, pair, ArithmeticOperators::divideIntegral)
         .markFailingUnless(hasSafeDivisor);
@@ -176,14 +178,24 @@ final class ArithmeticOperators {
         .withFastPath(
             call ->
                 hasLongResult(call)
-                    ? LongPaths.createLinear(0, -1, 0, Long.MIN_VALUE, Long.MAX_VALUE) : NumericPaths.createOperation((value, _) -> { value.negateIf(true); return true; }));
+                    ? LongPaths.createLinear(0, -1, 0, Long.MIN_VALUE, Long.MAX_VALUE)
+                    : NumericPaths.createOperation(
+                        (value, _) -> {
+                          value.negateIf(true);
+                          return true;
+                        }));
     table
         .define("@ abs", NUMERIC, List.of(NUMERIC), call -> call.getDecimal(0).abs())
         .withResultType(call -> call.getType(0))
         .withFastPath(
             call ->
                 hasLongResult(call)
-                    ? LongPaths.createMapping(0, Long.MIN_VALUE, Long.MAX_VALUE, Math::abs) : NumericPaths.createOperation((value, _) -> { value.negateIf(value.getSign() < 0); return true; }));
+                    ? LongPaths.createMapping(0, Long.MIN_VALUE, Long.MAX_VALUE, Math::abs)
+                    : NumericPaths.createOperation(
+                        (value, _) -> {
+                          value.negateIf(value.getSign() < 0);
+                          return true;
+                        }));
   }
 
   static boolean hasLongResult(Arguments call) {

@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.kernel.FloatCastPaths;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.PaddedText;
@@ -11,6 +10,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.Strings;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.FloatCastPaths;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.numeric.Decimals;
@@ -145,9 +145,11 @@ public final class Casts {
   }
 
   /** Returns whether a cast to text gives the output form of a value. */
-static boolean isCastAsOutput(SqlType source) { return source.kind() != TypeKind.BOOLEAN && source.kind() != TypeKind.CHAR; }
+  static boolean isCastAsOutput(SqlType source) {
+    return source.kind() != TypeKind.BOOLEAN && source.kind() != TypeKind.CHAR;
+  }
 
-private static long convertToInteger(Object value, SqlType target) {
+  private static long convertToInteger(Object value, SqlType target) {
     return switch (value) {
       case Boolean flag -> flag ? 1 : 0;
       case BigDecimal decimal ->
@@ -198,10 +200,20 @@ private static long convertToInteger(Object value, SqlType target) {
   }
 
   private static @Nullable FastPath createFastPath(SqlType source, SqlType target, Arguments call) {
-    if (TypeCoercion.isString(target) && target.precision() < 0 && isCastAsOutput(target) && isCastAsOutput(source)) { return ConcatenationFunctions.createFormattingPath(call); }
-if (source.equals(SqlType.BOOLEAN) && target.isInteger()) { return LongPaths.createLinear(0, 1, 0, Long.MIN_VALUE, Long.MAX_VALUE); }
-if (source.equals(SqlType.DOUBLE) && (target.isInteger() || target.kind() == TypeKind.NUMERIC)) { return FloatCastPaths.create(target); }
-if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, target)) {
+    if (TypeCoercion.isString(target)
+        && target.precision() < 0
+        && isCastAsOutput(target)
+        && isCastAsOutput(source)) {
+      return ConcatenationFunctions.createFormattingPath(call);
+    }
+    if (source.equals(SqlType.BOOLEAN) && target.isInteger()) {
+      return LongPaths.createLinear(0, 1, 0, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+    if (source.equals(SqlType.DOUBLE)
+        && (target.isInteger() || target.kind() == TypeKind.NUMERIC)) {
+      return FloatCastPaths.create(target);
+    }
+    if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, target)) {
       return null;
     }
     if (TypeCoercion.isSameCategory(source, SqlType.DATE)) {
@@ -234,8 +246,10 @@ if (source.equals(SqlType.UNKNOWN) || !TypeCoercion.isSameCategory(source, targe
 
   private static FastPath createRescaling(SqlType source, SqlType target) {
     long maximum = NumberRanges.getMaxStoredValue(target);
-    if (source.getPhysicalType() != PhysicalType.LONG) { return NumericPaths.createOperation((value, _) -> value.tryNarrow(target.scale(), maximum)); }
-long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
+    if (source.getPhysicalType() != PhysicalType.LONG) {
+      return NumericPaths.createOperation((value, _) -> value.tryNarrow(target.scale(), maximum));
+    }
+    long factor = ScaledLongs.getPowerOfTen(Math.abs(target.scale() - source.scale()));
     if (target.scale() >= source.scale()) {
       return LongPaths.createLinear(0, factor, 0, -maximum / factor, maximum / factor);
     }

@@ -1,32 +1,33 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import java.util.regex.Pattern;
-import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.SqlType;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.ArrayList;
-import dev.convoy.types.format.Strings;
-import dev.convoy.types.PhysicalType;
-import dev.convoy.types.kernel.TextPaths;
-import dev.convoy.types.kernel.FastPath;
-import java.util.stream.IntStream;
-import java.util.regex.Matcher;
-import static java.util.Objects.requireNonNull;
 import static dev.convoy.types.SqlType.TEXT;
-import static dev.convoy.types.function.StringFunctions.repeat;
 import static dev.convoy.types.function.StringFunctions.quoteIdentifier;
 import static dev.convoy.types.function.StringFunctions.quoteLiteral;
+import static dev.convoy.types.function.StringFunctions.repeat;
 import static dev.convoy.types.function.StringFunctions.typeUnknownsAsText;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.Strings;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.TextPaths;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The functions that join the text of values of any type. */
 final class ConcatenationFunctions {
   private static final Pattern FORMAT_SPECIFIER =
       Pattern.compile("%(?:([1-9]\\d{0,5})\\$)?(-?)(\\d{0,6})(.?)");
 
-private ConcatenationFunctions() {}
+  private ConcatenationFunctions() {}
 
   static void register(FunctionTable table) {
     table.defineTemplate(
@@ -43,7 +44,10 @@ private ConcatenationFunctions() {}
                       call ->
                           operands.stream()
                                   .allMatch(type -> type.getPhysicalType() == PhysicalType.TEXT)
-                              ? TextPaths.createConcatenation() : operands.stream().allMatch(Casts::isCastAsOutput) ? createFormattingPath(call) : null)
+                              ? TextPaths.createConcatenation()
+                              : operands.stream().allMatch(Casts::isCastAsOutput)
+                                  ? createFormattingPath(call)
+                                  : null)
               : null;
         });
     table.defineTemplate(
@@ -52,7 +56,8 @@ private ConcatenationFunctions() {}
             types.isEmpty()
                 ? null
                 : new Overload(TEXT, typeUnknownsAsText(types), call -> joinArguments(call, 0, ""))
-                    .acceptNulls().withFastPath(ConcatenationFunctions::createFormattingPath));
+                    .acceptNulls()
+                    .withFastPath(ConcatenationFunctions::createFormattingPath));
     table.defineTemplate(
         "concat_ws",
         types ->
@@ -131,7 +136,12 @@ private ConcatenationFunctions() {}
     };
   }
 
-/** Concatenates the output forms of the arguments. */
-static FastPath createFormattingPath(Arguments call) {
-return TextPaths.createFormatting(call.getSignature().argumentTypes().stream().map(type -> TextFormat.createWriter(type, call.getContext())).toList(), call.getSignature().isStrict()); }
+  /** Concatenates the output forms of the arguments. */
+  static FastPath createFormattingPath(Arguments call) {
+    return TextPaths.createFormatting(
+        call.getSignature().argumentTypes().stream()
+            .map(type -> TextFormat.createWriter(type, call.getContext()))
+            .toList(),
+        call.getSignature().isStrict());
+  }
 }

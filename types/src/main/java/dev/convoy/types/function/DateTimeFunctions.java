@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.kernel.IntervalPaths;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -19,6 +18,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.format.DateTimeTemplate;
 import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.IntervalPaths;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.time.Intervals;
@@ -189,8 +189,9 @@ final class DateTimeFunctions {
   private static void registerFields(FunctionTable table) {
     for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       boolean isDate = type.equals(DATE);
-      Predicate<Arguments> hasEpochField = call -> !isDate && hasField(call, TimeField.EPOCH::equals);
-Predicate<Arguments> hasIntegerField =
+      Predicate<Arguments> hasEpochField =
+          call -> !isDate && hasField(call, TimeField.EPOCH::equals);
+      Predicate<Arguments> hasIntegerField =
           call ->
               !type.equals(INTERVAL)
                   && hasField(call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
@@ -200,7 +201,14 @@ Predicate<Arguments> hasIntegerField =
           .withResultType(
               call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
           .withFastPath(
-              call -> ArithmeticOperators.hasLongResult(call) ? createExtraction(call) : hasEpochField.test(call) ? IntervalPaths.createEpoch() : type.equals(INTERVAL) && hasField(call, TimeField.DAY::equals) ? IntervalPaths.createDayExtraction() : null);
+              call ->
+                  ArithmeticOperators.hasLongResult(call)
+                      ? createExtraction(call)
+                      : hasEpochField.test(call)
+                          ? IntervalPaths.createEpoch()
+                          : type.equals(INTERVAL) && hasField(call, TimeField.DAY::equals)
+                              ? IntervalPaths.createDayExtraction()
+                              : null);
       table
           .define(
               "date_part",
@@ -214,7 +222,10 @@ Predicate<Arguments> hasIntegerField =
           .withFastPath(
               call ->
                   hasIntegerField.test(call)
-                      ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT) : hasEpochField.test(call) ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC) : null);
+                      ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT)
+                      : hasEpochField.test(call)
+                          ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC)
+                          : null);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.kernel.IntervalPaths;
 import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -15,6 +14,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.IntervalPaths;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
@@ -63,7 +63,8 @@ final class DateTimeOperators {
               INTERVAL,
               List.of(type, type),
               call -> Timestamps.subtract(call.getLong(0), call.getLong(1)))
-          .markFailing().withFastPath(_ -> IntervalPaths.createTimestampDifference());
+          .markFailing()
+          .withFastPath(_ -> IntervalPaths.createTimestampDifference());
       for (SqlType firstEnd : List.of(type, INTERVAL)) {
         for (SqlType secondEnd : List.of(type, INTERVAL)) {
           table
@@ -111,14 +112,16 @@ final class DateTimeOperators {
             INTERVAL,
             List.of(INTERVAL, DOUBLE),
             call -> Intervals.multiply(call.getInterval(0), call.getDouble(1)))
-        .markFailing().withFastPath(_ -> IntervalPaths.createProduct(0));
+        .markFailing()
+        .withFastPath(_ -> IntervalPaths.createProduct(0));
     table
         .define(
             "*",
             INTERVAL,
             List.of(DOUBLE, INTERVAL),
             call -> Intervals.multiply(call.getInterval(1), call.getDouble(0)))
-        .markFailing().withFastPath(_ -> IntervalPaths.createProduct(1));
+        .markFailing()
+        .withFastPath(_ -> IntervalPaths.createProduct(1));
     table
         .define(
             "/",
@@ -186,7 +189,10 @@ final class DateTimeOperators {
         .markFailingUnless(call -> hasSmallInterval(call, offsetIndex))
         .withFastPath(
             call -> {
-              if (!hasSmallInterval(call, offsetIndex)) { return isDate || !(call.getZoneOf(index) instanceof ZoneOffset) ? null : IntervalPaths.createTimestampShift(index, symbol.equals("+") ? 1 : -1);
+              if (!hasSmallInterval(call, offsetIndex)) {
+                return isDate || !(call.getZoneOf(index) instanceof ZoneOffset)
+                    ? null
+                    : IntervalPaths.createTimestampShift(index, symbol.equals("+") ? 1 : -1);
               }
               Interval interval = applySign.apply(call.getInterval(offsetIndex));
               ZoneId zone = call.getZoneOf(index);

@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.kernel.NumericPaths;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
@@ -21,6 +20,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.NumberTemplate;
 import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.math.BigDecimal;
@@ -81,6 +81,7 @@ final class GenericFunctions {
             types.size() != 1
                 ? null
                 : new Overload(BIGINT, types, call -> computeRepresentation(call.getValue(0))));
+    Coarsening.register(table);
     table.defineTemplate("key_hash", GenericFunctions::createKeyHash);
     // Returns its first argument. The second tells the optimizer for which fraction of rows that is
     // true.
@@ -283,7 +284,10 @@ final class GenericFunctions {
             call ->
                 ArithmeticOperators.hasLongResult(call)
                         && call.getType(0).hasSameRepresentation(call.getType(1))
-                    ? LongPaths.createNullIf() : call.getResultType().kind() == TypeKind.NUMERIC ? NumericPaths.createNullIf() : null);
+                    ? LongPaths.createNullIf()
+                    : call.getResultType().kind() == TypeKind.NUMERIC
+                        ? NumericPaths.createNullIf()
+                        : null);
   }
 
   private static long countValues(Arguments call) {

@@ -1,24 +1,21 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.numeric.Decimal128;
-import dev.convoy.types.kernel.NumericPaths;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.NUMERIC;
 
 import dev.convoy.types.BoxedValues;
-import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
-import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.kernel.NumericPaths;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.DecimalPowers;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.numeric.NumberRanges;
-import dev.convoy.types.numeric.ScaledLongs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -88,7 +85,8 @@ final class MathFunctions {
               INTEGER,
               List.of(type, type, type, INTEGER),
               MathFunctions::computeBucket)
-          .markFailing().withFastPath(call -> type.equals(NUMERIC) ? createBucketPath(call) : null);
+          .markFailing()
+          .withFastPath(call -> type.equals(NUMERIC) ? createBucketPath(call) : null);
     }
   }
 
@@ -97,8 +95,7 @@ final class MathFunctions {
     defineTotal(table, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
     defineTotal(table, "ceil ceiling", Math::ceil);
     defineTotal(table, "floor", Math::floor);
-    defineRounding(table, "round", List.of(NUMERIC, INTEGER), RoundingMode.HALF_UP)
-        ;
+    defineRounding(table, "round", List.of(NUMERIC, INTEGER), RoundingMode.HALF_UP);
     defineRounding(table, "trunc", List.of(NUMERIC, INTEGER), RoundingMode.DOWN);
     defineRounding(table, "ceil ceiling", List.of(NUMERIC), RoundingMode.CEILING);
     defineRounding(table, "floor", List.of(NUMERIC), RoundingMode.FLOOR);
@@ -113,7 +110,8 @@ final class MathFunctions {
             parameters,
             call -> Decimals.round(call.getDecimal(0), getDigitCount(call), mode))
         .requireOnly(1)
-        .withResultType(MathFunctions::deriveRoundedType).withFastPath(call -> createRoundingPath(getDigitCount(call), mode));
+        .withResultType(MathFunctions::deriveRoundedType)
+        .withFastPath(call -> createRoundingPath(getDigitCount(call), mode));
   }
 
   private static long getDigitCount(Arguments call) {
@@ -132,7 +130,10 @@ final class MathFunctions {
   }
 
   private static @Nullable FastPath createRoundingPath(long scale, RoundingMode mode) {
-return scale < 0 || scale > Byte.MAX_VALUE ? null : NumericPaths.createOperation((value, _) -> value.tryRound((int) scale, mode)); }
+    return scale < 0 || scale > Byte.MAX_VALUE
+        ? null
+        : NumericPaths.createOperation((value, _) -> value.tryRound((int) scale, mode));
+  }
 
   private static void registerPowers(FunctionTable table) {
     defineTotal(table, "cbrt ||/", Math::cbrt);
@@ -310,16 +311,32 @@ return scale < 0 || scale > Byte.MAX_VALUE ? null : NumericPaths.createOperation
         + 1;
   }
 
-/** The fast path of {@code width_bucket} for numerics, with constant ascending bounds. */
-private static @Nullable FastPath createBucketPath(Arguments call) {
-Decimal128 width = new Decimal128();
-if (!call.hasValue(1) || !call.hasValue(2) || !call.hasValue(3) || call.getLong(3) <= 0 || call.getLong(3) == Integer.MAX_VALUE || !width.trySetValue(call.getDecimal(2).subtract(call.getDecimal(1))) || width.getSign() <= 0 || !width.isCompact()) { return null; }
-long count = call.getLong(3);
-Decimal128 factor = new Decimal128();
-factor.setValue(count, 0);
-return NumericPaths.createOperation((value, low) -> {
-boolean fits = value.trySubtract(low) && value.tryMultiply(factor) && value.tryRound(width.getScale(), RoundingMode.FLOOR) && value.isCompact();
-value.setValue(Math.clamp(Math.floorDiv(value.getLow(), width.getLow()) + 1, 0, count + 1), 0);
-return fits;
-});}
+  /** The fast path of {@code width_bucket} for numerics, with constant ascending bounds. */
+  private static @Nullable FastPath createBucketPath(Arguments call) {
+    Decimal128 width = new Decimal128();
+    if (!call.hasValue(1)
+        || !call.hasValue(2)
+        || !call.hasValue(3)
+        || call.getLong(3) <= 0
+        || call.getLong(3) == Integer.MAX_VALUE
+        || !width.trySetValue(call.getDecimal(2).subtract(call.getDecimal(1)))
+        || width.getSign() <= 0
+        || !width.isCompact()) {
+      return null;
+    }
+    long count = call.getLong(3);
+    Decimal128 factor = new Decimal128();
+    factor.setValue(count, 0);
+    return NumericPaths.createOperation(
+        (value, low) -> {
+          boolean fits =
+              value.trySubtract(low)
+                  && value.tryMultiply(factor)
+                  && value.tryRound(width.getScale(), RoundingMode.FLOOR)
+                  && value.isCompact();
+          value.setValue(
+              Math.clamp(Math.floorDiv(value.getLow(), width.getLow()) + 1, 0, count + 1), 0);
+          return fits;
+        });
+  }
 }

@@ -5,10 +5,8 @@ import static dev.convoy.types.SqlType.BOOLEAN;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.Cancellation;
-import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -20,10 +18,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * String functions under collation C: positions count code points, and only ASCII letters have a
@@ -53,7 +48,11 @@ final class StringFunctions {
     table.define("quote_ident", TEXT, ONE_TEXT, call -> quoteIdentifier(call.getText(0)));
     table.define("quote_literal", TEXT, ONE_TEXT, call -> quoteLiteral(call.getText(0)));
     table
-        .define("quote_nullable", TEXT, ONE_TEXT, call -> ConcatenationFunctions.formatArgument(call, 0, "L"))
+        .define(
+            "quote_nullable",
+            TEXT,
+            ONE_TEXT,
+            call -> ConcatenationFunctions.formatArgument(call, 0, "L"))
         .acceptNulls();
   }
 
@@ -79,16 +78,31 @@ final class StringFunctions {
         INTEGER,
         ONE_TEXT,
         call -> call.getText(0).isEmpty() ? 0L : call.getText(0).codePointAt(0));
-    table.define(
-        "starts_with ^@", BOOLEAN, TWO_TEXTS, call -> call.getText(0).startsWith(call.getText(1))).withFastPath(call -> call.hasValue(1) ? TextPaths.createPrefixTest(call.getText(1).getBytes(UTF_8)) : null);
-    table.define(
-        "strpos position",
-        INTEGER,
-        TWO_TEXTS,
-        call -> {
-          int index = findText(call.getText(0), call.getText(1), 0);
-          return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
-        }).withFastPath(call -> hasShortTarget(call) ? TextPaths.createSearch(call.getText(1).getBytes(UTF_8)) : null);
+    table
+        .define(
+            "starts_with ^@",
+            BOOLEAN,
+            TWO_TEXTS,
+            call -> call.getText(0).startsWith(call.getText(1)))
+        .withFastPath(
+            call ->
+                call.hasValue(1)
+                    ? TextPaths.createPrefixTest(call.getText(1).getBytes(UTF_8))
+                    : null);
+    table
+        .define(
+            "strpos position",
+            INTEGER,
+            TWO_TEXTS,
+            call -> {
+              int index = findText(call.getText(0), call.getText(1), 0);
+              return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
+            })
+        .withFastPath(
+            call ->
+                hasShortTarget(call)
+                    ? TextPaths.createSearch(call.getText(1).getBytes(UTF_8))
+                    : null);
   }
 
   private static void registerSlicing(FunctionTable table) {
@@ -121,15 +135,22 @@ final class StringFunctions {
                 call.hasValue(1) && call.getLong(1) >= 0
                     ? TextPaths.createSubstring(0, call.getLong(1))
                     : null);
-    table.define(
-        "right",
-        TEXT,
-        List.of(TEXT, INTEGER),
-        call ->
-            Strings.slice(
-                call.getText(0),
-                (call.getLong(1) < 0 ? 0 : Strings.getLength(call.getText(0))) - call.getLong(1),
-                MAX_LENGTH)).withFastPath(call -> call.hasValue(1) && call.getLong(1) >= 0 ? TextPaths.createSuffix(call.getLong(1)) : null);
+    table
+        .define(
+            "right",
+            TEXT,
+            List.of(TEXT, INTEGER),
+            call ->
+                Strings.slice(
+                    call.getText(0),
+                    (call.getLong(1) < 0 ? 0 : Strings.getLength(call.getText(0)))
+                        - call.getLong(1),
+                    MAX_LENGTH))
+        .withFastPath(
+            call ->
+                call.hasValue(1) && call.getLong(1) >= 0
+                    ? TextPaths.createSuffix(call.getLong(1))
+                    : null);
     table
         .define(
             "btrim trim",
@@ -149,7 +170,12 @@ final class StringFunctions {
             TEXT,
             List.of(TEXT, TEXT, INTEGER),
             call -> getPart(split(call), call.getLong(2)))
-        .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0).withFastPath(call -> hasShortTarget(call) && call.hasValue(2) && call.getLong(2) > 0 ? TextPaths.createSplitting(call.getText(1).getBytes(UTF_8), call.getLong(2)) : null);
+        .markFailingUnless(call -> call.hasValue(2) && call.getLong(2) != 0)
+        .withFastPath(
+            call ->
+                hasShortTarget(call) && call.hasValue(2) && call.getLong(2) > 0
+                    ? TextPaths.createSplitting(call.getText(1).getBytes(UTF_8), call.getLong(2))
+                    : null);
   }
 
   private static void registerEditing(FunctionTable table) {
@@ -206,7 +232,6 @@ final class StringFunctions {
         .markFailing();
   }
 
-
   static List<SqlType> typeUnknownsAsText(List<SqlType> types) {
     return types.stream().map(type -> type.kind() == TypeKind.UNKNOWN ? TEXT : type).toList();
   }
@@ -232,11 +257,6 @@ final class StringFunctions {
     parts.add(text.substring(start));
     return parts;
   }
-
-
-
-
-
 
   static String quoteIdentifier(String name) {
     return PLAIN_IDENTIFIER.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
@@ -400,6 +420,8 @@ final class StringFunctions {
     }
   }
 
-/** A search for a short second argument takes nearly linear time. */
-private static boolean hasShortTarget(Arguments call) { return call.hasValue(1) && !call.getText(1).isEmpty() && call.getText(1).length() <= 256; }
+  /** A search for a short second argument takes nearly linear time. */
+  private static boolean hasShortTarget(Arguments call) {
+    return call.hasValue(1) && !call.getText(1).isEmpty() && call.getText(1).length() <= 256;
+  }
 }

@@ -1,32 +1,34 @@
 package dev.convoy.types.io;
 
-import dev.convoy.types.vector.IntervalVector;
-import java.util.Arrays;
-import dev.convoy.types.Interval;
-import dev.convoy.types.numeric.Decimal128;
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes batches for exchanges, spill files and the row samples of statistics. */
 public final class BatchCodec {
-/** The code of a numeric is its scale if compact, this plus its scale if it has 128 bits, else -1. */
-private static final long FIRST_128_BIT_CODE = 128;
+  /**
+   * The code of a numeric is its scale if compact, this plus its scale if it has 128 bits, else -1.
+   */
+  private static final long FIRST_128_BIT_CODE = 128;
 
-/** Differs from every tag of {@link BoxedValueCodec}. */
-private static final int PACKED_INTERVALS_TAG = 127;
+  /** Differs from every tag of {@link BoxedValueCodec}. */
+  private static final int PACKED_INTERVALS_TAG = 127;
 
   private static final int FLAT = 0;
   private static final int CONSTANT = 1;
@@ -174,8 +176,14 @@ private static final int PACKED_INTERVALS_TAG = 127;
         output.writeBytes(text.getBytes(), offsets[0], offsets[rowCount] - offsets[0]);
       }
       case NumericVector numerics -> writeNumerics(numerics, rowCount, output);
-case IntervalVector intervals -> { if (rowCount > 0) { output.writeByte(PACKED_INTERVALS_TAG);
-for (long[] field : intervals.getFields()) { LongPacking.write(field, nulls, rowCount, output); } } }
+      case IntervalVector intervals -> {
+        if (rowCount > 0) {
+          output.writeByte(PACKED_INTERVALS_TAG);
+          for (long[] field : intervals.getFields()) {
+            LongPacking.write(field, nulls, rowCount, output);
+          }
+        }
+      }
       case ObjectVector objects -> {
         for (int row = 0; row < rowCount; row++) {
           BoxedValueCodec.write(objects.getValue(row), output);
@@ -213,7 +221,7 @@ for (long[] field : intervals.getFields()) { LongPacking.write(field, nulls, row
             input.getBuffer(), input.skip(byteCount), text.reserveBytes(byteCount), 0, byteCount);
       }
       case NumericVector numerics -> readNumerics(input, numerics, rowCount);
-case IntervalVector intervals -> readIntervals(input, intervals, rowCount);
+      case IntervalVector intervals -> readIntervals(input, intervals, rowCount);
       case ObjectVector objects -> {
         for (int row = 0; row < rowCount; row++) {
           Object value = BoxedValueCodec.read(input);
@@ -237,56 +245,78 @@ case IntervalVector intervals -> readIntervals(input, intervals, rowCount);
 
   private static void writeNumerics(NumericVector numerics, int rowCount, ByteWriter output) {
     long[] codes = new long[rowCount];
-long[] highHalves = new long[numerics.isCompact() ? 0 : rowCount];
-int highHalfCount = 0;
-Decimal128 value = new Decimal128();
-for (int row = 0; row < rowCount; row++) {
-codes[row] = numerics.getScales()[row];
-if (codes[row] == NumericVector.WIDE && !numerics.isNull(row) && numerics.tryLoad(row, value)) {
-codes[row] = FIRST_128_BIT_CODE + value.getScale();
-highHalves[highHalfCount++] = value.getHigh();
-}}
-LongPacking.write(codes, numerics.getNulls(), rowCount, output);
-LongPacking.write(numerics.getUnscaled(), numerics.getNulls(), rowCount, output);
-if (highHalfCount > 0) { LongPacking.write(highHalves, null, highHalfCount, output); }
-for (int row = 0; !numerics.isCompact() && row < rowCount; row++) {
-if (codes[row] == NumericVector.WIDE && !numerics.isNull(row)) { BoxedValueCodec.write(numerics.getDecimal(row), output); }
-}}
+    long[] highHalves = new long[numerics.isCompact() ? 0 : rowCount];
+    int highHalfCount = 0;
+    Decimal128 value = new Decimal128();
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = numerics.getScales()[row];
+      if (codes[row] == NumericVector.WIDE
+          && !numerics.isNull(row)
+          && numerics.tryLoad(row, value)) {
+        codes[row] = FIRST_128_BIT_CODE + value.getScale();
+        highHalves[highHalfCount++] = value.getHigh();
+      }
+    }
+    LongPacking.write(codes, numerics.getNulls(), rowCount, output);
+    LongPacking.write(numerics.getUnscaled(), numerics.getNulls(), rowCount, output);
+    if (highHalfCount > 0) {
+      LongPacking.write(highHalves, null, highHalfCount, output);
+    }
+    for (int row = 0; !numerics.isCompact() && row < rowCount; row++) {
+      if (codes[row] == NumericVector.WIDE && !numerics.isNull(row)) {
+        BoxedValueCodec.write(numerics.getDecimal(row), output);
+      }
+    }
+  }
 
-private static void readNumerics(ByteReader input, NumericVector numerics, int rowCount) {
-byte[] scales = numerics.getScales();
-long[] unscaled = numerics.getUnscaled();
-LongPacking.read(input, unscaled, rowCount);
-long codeBits = 0;
-for (int row = 0; row < rowCount; row++) {
-unscaled[row] = numerics.isNull(row) ? 0 : unscaled[row];
-scales[row] = (byte) unscaled[row];
-codeBits |= unscaled[row];
-}
-long[] codes = (codeBits & ~Byte.MAX_VALUE) == 0 ? null : Arrays.copyOf(unscaled, rowCount);
-LongPacking.read(input, unscaled, rowCount);
-if (codes != null) { readWideNumerics(input, numerics, codes); }
-}
+  private static void readNumerics(ByteReader input, NumericVector numerics, int rowCount) {
+    byte[] scales = numerics.getScales();
+    long[] unscaled = numerics.getUnscaled();
+    LongPacking.read(input, unscaled, rowCount);
+    long codeBits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      unscaled[row] = numerics.isNull(row) ? 0 : unscaled[row];
+      scales[row] = (byte) unscaled[row];
+      codeBits |= unscaled[row];
+    }
+    long[] codes = (codeBits & ~Byte.MAX_VALUE) == 0 ? null : Arrays.copyOf(unscaled, rowCount);
+    LongPacking.read(input, unscaled, rowCount);
+    if (codes != null) {
+      readWideNumerics(input, numerics, codes);
+    }
+  }
 
-private static void readWideNumerics(ByteReader input, NumericVector numerics, long[] codes) {
-long[] highHalves = new long[(int) Arrays.stream(codes).filter(code -> code >= FIRST_128_BIT_CODE).count()];
-if (highHalves.length > 0) { LongPacking.read(input, highHalves, highHalves.length); }
-Decimal128 value = new Decimal128();
-for (int row = 0, index = 0; row < codes.length; row++) {
-if (codes[row] >= FIRST_128_BIT_CODE) {
-value.setValue(highHalves[index++], numerics.getUnscaled()[row], (int) (codes[row] - FIRST_128_BIT_CODE));
-numerics.setDecimal(row, value);
-} else if (codes[row] == NumericVector.WIDE) { numerics.setDecimal(row, (BigDecimal) requireNonNull(BoxedValueCodec.read(input))); }
-}}
+  private static void readWideNumerics(ByteReader input, NumericVector numerics, long[] codes) {
+    long[] highHalves =
+        new long[(int) Arrays.stream(codes).filter(code -> code >= FIRST_128_BIT_CODE).count()];
+    if (highHalves.length > 0) {
+      LongPacking.read(input, highHalves, highHalves.length);
+    }
+    Decimal128 value = new Decimal128();
+    for (int row = 0, index = 0; row < codes.length; row++) {
+      if (codes[row] >= FIRST_128_BIT_CODE) {
+        value.setValue(
+            highHalves[index++],
+            numerics.getUnscaled()[row],
+            (int) (codes[row] - FIRST_128_BIT_CODE));
+        numerics.setDecimal(row, value);
+      } else if (codes[row] == NumericVector.WIDE) {
+        numerics.setDecimal(row, (BigDecimal) requireNonNull(BoxedValueCodec.read(input)));
+      }
+    }
+  }
 
-/** Logs of version 0.1.0 hold intervals as boxed values. */
-private static void readIntervals(ByteReader input, IntervalVector intervals, int rowCount) {
-for (int row = 0; row < rowCount; row++) {
-int tag = input.readByte();
-if (tag == PACKED_INTERVALS_TAG) {
-intervals.getFields().forEach(field -> LongPacking.read(input, field, rowCount));
-return;
-}
-if (BoxedValueCodec.readTagged(tag, input) instanceof Interval value) { intervals.setInterval(row, value.months(), value.days(), value.microseconds()); }
-}}
+  /** Logs of version 0.1.0 hold intervals as boxed values. */
+  private static void readIntervals(ByteReader input, IntervalVector intervals, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int tag = input.readByte();
+      if (tag == PACKED_INTERVALS_TAG) {
+        intervals.getFields().forEach(field -> LongPacking.read(input, field, rowCount));
+        return;
+      }
+      if (BoxedValueCodec.readTagged(tag, input) instanceof Interval value) {
+        intervals.setInterval(row, value.months(), value.days(), value.microseconds());
+      }
+    }
+  }
 }

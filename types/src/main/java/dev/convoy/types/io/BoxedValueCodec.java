@@ -76,9 +76,10 @@ public final class BoxedValueCodec {
   }
 
   public static @Nullable Object read(ByteReader input) {
-    return readTagged(input.readByte(), input); }
+    return readTagged(input.readByte(), input);
+  }
 
-static @Nullable Object readTagged(int tag, ByteReader input) {
+  static @Nullable Object readTagged(int tag, ByteReader input) {
     return switch (tag) {
       case NULL -> null;
       case BOOLEAN -> input.readBoolean();

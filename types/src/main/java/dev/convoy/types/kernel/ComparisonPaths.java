@@ -1,8 +1,6 @@
 package dev.convoy.types.kernel;
 
-import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
-import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
@@ -24,7 +22,7 @@ public final class ComparisonPaths {
   public static FastPath create(PhysicalType type, int orderMask) {
     return switch (type) {
       case LONG -> createForLongs(orderMask);
-      
+
       case TEXT ->
           testOrder(orderMask, -1) == testOrder(orderMask, 1)
               ? createTextEquality(testOrder(orderMask, 1))

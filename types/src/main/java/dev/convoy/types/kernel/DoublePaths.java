@@ -1,9 +1,8 @@
 package dev.convoy.types.kernel;
 
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.DoubleVector;
-import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.FlatVector;
 import java.util.function.DoubleUnaryOperator;
 
 /** Fast paths for floating-point arithmetic. */
@@ -52,9 +51,12 @@ public final class DoublePaths {
     };
   }
 
-  /** Converts the results of {@code path}, which have an integer or numeric {@code type}, to doubles. */
-public static FastPath convertResults(FastPath path, SqlType type) {
-FlatVector[] numbers = {FlatVector.create(type)};
+  /**
+   * Converts the results of {@code path}, which have an integer or numeric {@code type}, to
+   * doubles.
+   */
+  public static FastPath convertResults(FastPath path, SqlType type) {
+    FlatVector[] numbers = {FlatVector.create(type)};
     FastPath conversion = NumericPaths.createDoubleConversion();
     return (arguments, result) -> {
       numbers[0].reset(result.getRowCount());

@@ -7,9 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.stream.IntStream;
 
 /** A LIKE pattern with backslash as its escape character, matched on UTF-8 bytes. */
@@ -19,8 +16,6 @@ public final class LikePattern {
 
   /** A trailing escape character, which is an error only if matching reaches it. */
   private static final int DANGLING_ESCAPE = 258;
-
-  
 
   private static final int CHECKPOINT_BYTES = 1 << 18;
 

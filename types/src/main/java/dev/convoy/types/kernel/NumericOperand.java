@@ -1,12 +1,12 @@
 package dev.convoy.types.kernel;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reads integers and numerics of either representation as unscaled values with a scale per row. */
 public final class NumericOperand {
@@ -14,11 +14,11 @@ public final class NumericOperand {
   private byte[] fixedScales = new byte[0];
   private long[] unscaled = new long[0];
   private byte[] scales = fixedScales;
-private @Nullable NumericVector wideSource;
+  private @Nullable NumericVector wideSource;
 
   public void load(Vector vector) {
     FlatVector flat = operand.flatten(vector);
-wideSource = flat instanceof NumericVector numerics && !numerics.isCompact() ? numerics : null;
+    wideSource = flat instanceof NumericVector numerics && !numerics.isCompact() ? numerics : null;
     if (flat instanceof NumericVector numerics) {
       unscaled = numerics.getUnscaled();
       scales = numerics.getScales();
@@ -41,10 +41,12 @@ wideSource = flat instanceof NumericVector numerics && !numerics.isCompact() ? n
     return scales;
   }
 
-/** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
-public boolean tryLoadRow(int row, Decimal128 target) {
-if (wideSource != null) { return wideSource.tryLoad(row, target); }
-target.setValue(unscaled[row], scales[row]);
-return true;
-}
+  /** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
+  public boolean tryLoadRow(int row, Decimal128 target) {
+    if (wideSource != null) {
+      return wideSource.tryLoad(row, target);
+    }
+    target.setValue(unscaled[row], scales[row]);
+    return true;
+  }
 }

@@ -1,66 +1,90 @@
 package dev.convoy.types.kernel;
 
-import java.util.Arrays;
-import dev.convoy.types.vector.LongVector;
-import java.math.RoundingMode;
-import dev.convoy.types.numeric.Decimal128;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
-import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.DoubleVector;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.NumericVector;
-import dev.convoy.types.vector.Vector;
 import java.math.BigDecimal;
+import java.util.Arrays;
 
 /** Fast paths for numerics with a scale per row. They decline values beyond {@link Decimal128}. */
 public final class NumericPaths {
   // A magnitude of at most 2 to this power is below ScaledLongs.MAGNITUDE_LIMIT.
   private static final int MAX_COMPACT_BIT_COUNT = 59;
 
-  /** Replaces {@code left} by the result; returns false to decline. {@code right} is the second argument, if any. */
-public interface Operation { boolean tryApply(Decimal128 left, Decimal128 right); }
+  /**
+   * Replaces {@code left} by the result; returns false to decline. {@code right} is the second
+   * argument, if any.
+   */
+  public interface Operation {
+    boolean tryApply(Decimal128 left, Decimal128 right);
+  }
 
-private NumericPaths() {}
+  private NumericPaths() {}
 
-/** Applies {@code operation} to integers or numerics. If the result is stored as a long, it must have the scale of its type. */
-public static FastPath createOperation(Operation operation) {
-NumericOperand leftOperand = new NumericOperand();
-NumericOperand rightOperand = new NumericOperand();
-Decimal128 left = new Decimal128();
-Decimal128 right = new Decimal128();
-return (arguments, result) -> {
-boolean isBinary = arguments.length > 1;
-leftOperand.load(arguments[0]);
-if (isBinary) { rightOperand.load(arguments[1]); }
-for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
-if (result.isNull(row)) { continue; }
-if (!leftOperand.tryLoadRow(row, left) || (isBinary && !rightOperand.tryLoadRow(row, right)) || !operation.tryApply(left, right)) { return false; }
-if (result instanceof NumericVector numerics) { numerics.setDecimal(row, left); } else { ((LongVector) result).getValues()[row] = left.getLow(); }
-}
-return true;
-};}
+  /**
+   * Applies {@code operation} to integers or numerics. If the result is stored as a long, it must
+   * have the scale of its type.
+   */
+  public static FastPath createOperation(Operation operation) {
+    NumericOperand leftOperand = new NumericOperand();
+    NumericOperand rightOperand = new NumericOperand();
+    Decimal128 left = new Decimal128();
+    Decimal128 right = new Decimal128();
+    return (arguments, result) -> {
+      boolean isBinary = arguments.length > 1;
+      leftOperand.load(arguments[0]);
+      if (isBinary) {
+        rightOperand.load(arguments[1]);
+      }
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (result.isNull(row)) {
+          continue;
+        }
+        if (!leftOperand.tryLoadRow(row, left)
+            || (isBinary && !rightOperand.tryLoadRow(row, right))
+            || !operation.tryApply(left, right)) {
+          return false;
+        }
+        if (result instanceof NumericVector numerics) {
+          numerics.setDecimal(row, left);
+        } else {
+          ((LongVector) result).getValues()[row] = left.getLow();
+        }
+      }
+      return true;
+    };
+  }
 
+  public static FastPath createNullIf() {
+    FastPath subtraction = createOperation(Decimal128::trySubtract);
+    NumericVector differences = new NumericVector(SqlType.NUMERIC);
+    return (arguments, result) -> {
+      differences.reset(result.getRowCount());
+      FlatOperand.mergeNulls(result, differences);
+      if (!subtraction.tryApply(arguments, differences)
+          || !arguments[0].getType().hasSameRepresentation(result.getType())) {
+        return false;
+      }
+      result.clear();
+      result.appendAll(arguments[0]);
+      for (int row = 0; row < result.getRowCount(); row++) {
+        if (differences.getUnscaled()[row] == 0
+            && differences.getScales()[row] != NumericVector.WIDE
+            && !differences.isNull(row)) {
+          result.setNull(row);
+        }
+      }
+      return true;
+    };
+  }
 
-
-public static FastPath createNullIf() {
-FastPath subtraction = createOperation(Decimal128::trySubtract);
-NumericVector differences = new NumericVector(SqlType.NUMERIC);
-return (arguments, result) -> {
-differences.reset(result.getRowCount());
-FlatOperand.mergeNulls(result, differences);
-if (!subtraction.tryApply(arguments, differences) || !arguments[0].getType().hasSameRepresentation(result.getType())) { return false; }
-result.clear();
-result.appendAll(arguments[0]);
-for (int row = 0; row < result.getRowCount(); row++) {
-if (differences.getUnscaled()[row] == 0 && differences.getScales()[row] != NumericVector.WIDE && !differences.isNull(row)) { result.setNull(row); }
-}
-return true;
-};}
-
-public static FastPath createProduct() {
-FastPath general = createOperation(Decimal128::tryMultiply);
+  public static FastPath createProduct() {
+    FastPath general = createOperation(Decimal128::tryMultiply);
     NumericOperand left = new NumericOperand();
     NumericOperand right = new NumericOperand();
     return (arguments, output) -> {
@@ -81,8 +105,10 @@ FastPath general = createOperation(Decimal128::tryMultiply);
         return true;
       }
       // NULL rows need a valid scale too.
-Arrays.fill(scales, 0, rowCount, (byte) 0);
-return general.tryApply(arguments, output); }; }
+      Arrays.fill(scales, 0, rowCount, (byte) 0);
+      return general.tryApply(arguments, output);
+    };
+  }
 
   /**
    * Returns an {@code n} such that no magnitude exceeds {@code 2^n}. The loops from here to {@link
@@ -145,7 +171,9 @@ return general.tryApply(arguments, output); }; }
       double[] values = ((DoubleVector) result).getValues();
       for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
         if (source.getScales()[row] != NumericVector.WIDE) {
-          values[row] = ScaledLongs.toDouble(source.getUnscaled()[row], source.getScales()[row]); } else if (!result.isNull(row)) { values[row] = ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
+          values[row] = ScaledLongs.toDouble(source.getUnscaled()[row], source.getScales()[row]);
+        } else if (!result.isNull(row)) {
+          values[row] = ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
         }
       }
       return true;
@@ -165,6 +193,4 @@ return general.tryApply(arguments, output); }; }
         ? unscaled
         : ScaledLongs.multiplyOrSaturate(unscaled, ScaledLongs.getPowerOfTen(shift));
   }
-
-  
 }

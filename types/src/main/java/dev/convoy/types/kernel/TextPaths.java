@@ -1,18 +1,18 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.BatchSizes;
-import java.util.Arrays;
-import java.util.List;
 import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.format.ValueWriter;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.TextVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import dev.convoy.types.Cancellation;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.TextVector;
+import java.util.Arrays;
+import java.util.List;
 
 /** Fast paths on UTF-8 bytes. */
 public final class TextPaths {
@@ -22,14 +22,17 @@ public final class TextPaths {
   }
 
   /** Writes the result for {@code bytes[start, end)}. */
-public interface TextWriter { void writeText(byte[] bytes, int start, int end, ByteWriter output); }
+  public interface TextWriter {
+    void writeText(byte[] bytes, int start, int end, ByteWriter output);
+  }
 
-private static final int CHECKPOINT_BYTES = 8192;
+  private static final int CHECKPOINT_BYTES = 8192;
 
   static final long LOW_BITS = 0x0101010101010101L;
-static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-private TextPaths() {}
+  private TextPaths() {}
 
   /** Applies {@code function} to the first argument. */
   public static FastPath createMapping(TextFunction function) {
@@ -88,15 +91,16 @@ private TextPaths() {}
       TextVector text = (TextVector) result;
       text.clear();
       text.appendAll(arguments[0]);
-int byteCount = text.getOffsets()[text.getRowCount()];
-byte[] bytes = text.reserveBytes(byteCount + Long.BYTES);
+      int byteCount = text.getOffsets()[text.getRowCount()];
+      byte[] bytes = text.reserveBytes(byteCount + Long.BYTES);
       for (int i = 0; i < byteCount; i += Long.BYTES) {
-long word = (long) LONGS.get(bytes, i);
-// The high bit of a byte of the first sum is set from sourceBase on, and of the second past the last letter.
-long sum = (word & (0x7F * LOW_BITS)) + (0x80 - sourceBase) * LOW_BITS;
-long letters = sum & ~(sum - 26 * LOW_BITS) & ~word & (LOW_BITS << 7);
-LONGS.set(bytes, i, word ^ (letters >>> 2));
-}
+        long word = (long) LONGS.get(bytes, i);
+        // The high bit of a byte of the first sum is set from sourceBase on, and of the second past
+        // the last letter.
+        long sum = (word & (0x7F * LOW_BITS)) + (0x80 - sourceBase) * LOW_BITS;
+        long letters = sum & ~(sum - 26 * LOW_BITS) & ~word & (LOW_BITS << 7);
+        LONGS.set(bytes, i, word ^ (letters >>> 2));
+      }
       return true;
     };
   }
@@ -142,68 +146,114 @@ LONGS.set(bytes, i, word ^ (letters >>> 2));
   }
 
   /** Applies {@code writer}, whose results are not longer than its input, to the first argument. */
-private static FastPath createEditing(TextWriter writer) {
-return createFormatting(List.of((vector, row, output) -> {
-TextVector text = (TextVector) vector;
-writer.writeText(text.getBytes(), text.getOffsets()[row], text.getOffsets()[row + 1], output);
-}), true);
-}
+  private static FastPath createEditing(TextWriter writer) {
+    return createFormatting(
+        List.of(
+            (vector, row, output) -> {
+              TextVector text = (TextVector) vector;
+              writer.writeText(
+                  text.getBytes(), text.getOffsets()[row], text.getOffsets()[row + 1], output);
+            }),
+        true);
+  }
 
-/** Concatenates the output of one writer for each non-NULL argument. Unless {@code isStrict}, no result is NULL. */
-public static FastPath createFormatting(List<ValueWriter> writers, boolean isStrict) {
-FlatOperand[] operands = writers.stream().map(_ -> new FlatOperand()).toArray(FlatOperand[]::new);
-FlatVector[] vectors = new FlatVector[operands.length];
-ByteWriter text = new ByteWriter();
-return (arguments, result) -> {
-Arrays.setAll(vectors, i -> operands[i].flatten(arguments[i]));
-if (!isStrict) { result.reset(result.getRowCount()); }
-int[] offsets = ((TextVector) result).getOffsets();
-text.clear();
-for (int row = 0; row < result.getRowCount(); row++) {
-for (int i = 0; i < vectors.length; i++) { if (!vectors[i].isNull(row) && !result.isNull(row)) { writers.get(i).writeValue(vectors[i], row, text); } }
-if (text.getSize() > BatchSizes.TARGET_BYTES) { return false; }
-offsets[row + 1] = text.getSize();
-}
-System.arraycopy(text.getBuffer(), 0, ((TextVector) result).reserveBytes(text.getSize()), 0, text.getSize());
-return true;
-};}
+  /**
+   * Concatenates the output of one writer for each non-NULL argument. Unless {@code isStrict}, no
+   * result is NULL.
+   */
+  public static FastPath createFormatting(List<ValueWriter> writers, boolean isStrict) {
+    FlatOperand[] operands =
+        writers.stream().map(_ -> new FlatOperand()).toArray(FlatOperand[]::new);
+    FlatVector[] vectors = new FlatVector[operands.length];
+    ByteWriter text = new ByteWriter();
+    return (arguments, result) -> {
+      Arrays.setAll(vectors, i -> operands[i].flatten(arguments[i]));
+      if (!isStrict) {
+        result.reset(result.getRowCount());
+      }
+      int[] offsets = ((TextVector) result).getOffsets();
+      text.clear();
+      for (int row = 0; row < result.getRowCount(); row++) {
+        for (int i = 0; i < vectors.length; i++) {
+          if (!vectors[i].isNull(row) && !result.isNull(row)) {
+            writers.get(i).writeValue(vectors[i], row, text);
+          }
+        }
+        if (text.getSize() > BatchSizes.TARGET_BYTES) {
+          return false;
+        }
+        offsets[row + 1] = text.getSize();
+      }
+      System.arraycopy(
+          text.getBuffer(),
+          0,
+          ((TextVector) result).reserveBytes(text.getSize()),
+          0,
+          text.getSize());
+      return true;
+    };
+  }
 
-/** Returns the last {@code length} code points of the first argument. */
-public static FastPath createSuffix(long length) {
-return createEditing((bytes, start, end, output) -> {
-int first = end;
-for (long count = 0; count < length && first > start; ) { count += isContinuation(bytes[--first]) ? 0 : 1; }
-output.writeBytes(bytes, first, end - first);
-});}
+  /** Returns the last {@code length} code points of the first argument. */
+  public static FastPath createSuffix(long length) {
+    return createEditing(
+        (bytes, start, end, output) -> {
+          int first = end;
+          for (long count = 0; count < length && first > start; ) {
+            count += isContinuation(bytes[--first]) ? 0 : 1;
+          }
+          output.writeBytes(bytes, first, end - first);
+        });
+  }
 
-/** Returns the part at the positive {@code position} of the first argument. {@code separator} is not empty. */
-public static FastPath createSplitting(byte[] separator, long position) {
-return createEditing((bytes, start, end, output) -> {
-int first = start;
-for (long part = 1; part < position && first < end; part++) { first = Math.min(end, findBytes(bytes, first, end, separator) + separator.length); }
-output.writeBytes(bytes, first, findBytes(bytes, first, end, separator) - first);
-});}
+  /**
+   * Returns the part at the positive {@code position} of the first argument. {@code separator} is
+   * not empty.
+   */
+  public static FastPath createSplitting(byte[] separator, long position) {
+    return createEditing(
+        (bytes, start, end, output) -> {
+          int first = start;
+          for (long part = 1; part < position && first < end; part++) {
+            first = Math.min(end, findBytes(bytes, first, end, separator) + separator.length);
+          }
+          output.writeBytes(bytes, first, findBytes(bytes, first, end, separator) - first);
+        });
+  }
 
-/** Returns the position, from 1, of the non-empty {@code target} in the first argument; 0 if it is absent. */
-public static FastPath createSearch(byte[] target) {
-return createMapping((bytes, start, end) -> {
-int index = findBytes(bytes, start, end, target);
-return index == end ? 0 : countCodePoints(bytes, start, index) + 1;
-});}
+  /**
+   * Returns the position, from 1, of the non-empty {@code target} in the first argument; 0 if it is
+   * absent.
+   */
+  public static FastPath createSearch(byte[] target) {
+    return createMapping(
+        (bytes, start, end) -> {
+          int index = findBytes(bytes, start, end, target);
+          return index == end ? 0 : countCodePoints(bytes, start, index) + 1;
+        });
+  }
 
-public static FastPath createPrefixTest(byte[] prefix) {
-return createMapping((bytes, start, end) -> Arrays.equals(bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length) ? 1 : 0);
-}
+  public static FastPath createPrefixTest(byte[] prefix) {
+    return createMapping(
+        (bytes, start, end) ->
+            Arrays.equals(
+                    bytes, start, Math.min(end, start + prefix.length), prefix, 0, prefix.length)
+                ? 1
+                : 0);
+  }
 
-/** Returns the first index of {@code target} in {@code bytes[start, end)}, else {@code end}. */
-private static int findBytes(byte[] bytes, int start, int end, byte[] target) {
-for (int index = start; index <= end - target.length; index++) {
-if (bytes[index] == target[0] && Arrays.equals(bytes, index, index + target.length, target, 0, target.length)) { return index; }
-}
-return end;
-}
+  /** Returns the first index of {@code target} in {@code bytes[start, end)}, else {@code end}. */
+  private static int findBytes(byte[] bytes, int start, int end, byte[] target) {
+    for (int index = start; index <= end - target.length; index++) {
+      if (bytes[index] == target[0]
+          && Arrays.equals(bytes, index, index + target.length, target, 0, target.length)) {
+        return index;
+      }
+    }
+    return end;
+  }
 
-public static long countCodePoints(byte[] bytes, int start, int end) {
+  public static long countCodePoints(byte[] bytes, int start, int end) {
     int count = 0;
     for (int i = start; i < end; i++) {
       count += isContinuation(bytes[i]) ? 0 : 1;

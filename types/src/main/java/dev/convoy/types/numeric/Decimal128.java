@@ -2,191 +2,277 @@ package dev.convoy.types.numeric;
 
 import dev.convoy.types.SqlType;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 
 /**
- * A mutable decimal of about 37 digits: a 128-bit two's complement integer times {@code 10^-scale}, with a scale from 0 to 127. Results equal those of {@link Decimals}. An operation that returns false has left the range, and the value is then unspecified.
+ * A mutable decimal of about 37 digits: a 128-bit two's complement integer times {@code 10^-scale},
+ * with a scale from 0 to 127. Results equal those of {@link Decimals}. An operation that returns
+ * false has left the range, and the value is then unspecified.
  */
 public final class Decimal128 {
-/** The sum of two magnitudes of this many bits does not overflow. */
-private static final int MAX_BIT_COUNT = 126;
-private static final int MAX_STEP = SqlType.MAX_LONG_PRECISION;
-private static final long LOW_HALF = 0xFFFF_FFFFL;
+  /** The sum of two magnitudes of this many bits does not overflow. */
+  private static final int MAX_BIT_COUNT = 126;
 
-private long high;
-private long low;
-private int scale;
+  private static final int MAX_STEP = SqlType.MAX_LONG_PRECISION;
+  private static final long LOW_HALF = 0xFFFF_FFFFL;
 
-public long getHigh() { return high; }
+  private long high;
+  private long low;
+  private int scale;
 
-public long getLow() { return low; }
+  public long getHigh() {
+    return high;
+  }
 
-public int getScale() { return scale; }
+  public long getLow() {
+    return low;
+  }
 
-public void setValue(long newHigh, long newLow, int newScale) { high = newHigh; low = newLow; scale = newScale; }
+  public int getScale() {
+    return scale;
+  }
 
-public void setValue(long unscaled, int newScale) { setValue(unscaled >> 63, unscaled, newScale); }
+  public void setValue(long newHigh, long newLow, int newScale) {
+    high = newHigh;
+    low = newLow;
+    scale = newScale;
+  }
 
-/** {@code value} has no negative scale. */
-public boolean trySetValue(BigDecimal value) {
-BigInteger unscaled = value.unscaledValue();
-if (value.scale() > Byte.MAX_VALUE || unscaled.bitLength() > MAX_BIT_COUNT) { return false; }
-setValue(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), value.scale());
-return true;
-}
+  public void setValue(long unscaled, int newScale) {
+    setValue(unscaled >> 63, unscaled, newScale);
+  }
 
-/** Returns whether the unscaled value is {@link #getLow} and has at most 18 digits. */
-public boolean isCompact() { return high == low >> 63 && ScaledLongs.isCompact(low); }
+  /** {@code value} has no negative scale. */
+  public boolean trySetValue(BigDecimal value) {
+    BigInteger unscaled = value.unscaledValue();
+    if (value.scale() > Byte.MAX_VALUE || unscaled.bitLength() > MAX_BIT_COUNT) {
+      return false;
+    }
+    setValue(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue(), value.scale());
+    return true;
+  }
 
-public BigDecimal toBigDecimal() { return new BigDecimal(new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array()), scale); }
+  /** Returns whether the unscaled value is {@link #getLow} and has at most 18 digits. */
+  public boolean isCompact() {
+    return high == low >> 63 && ScaledLongs.isCompact(low);
+  }
 
-/** Returns the value after at most five roundings of a double. */
-public double toApproximateDouble() { return ((high - (low >> 63)) * 0x1p64 + low) / ScaledLongs.getDoublePowerOfTen(scale); }
+  public BigDecimal toBigDecimal() {
+    return new BigDecimal(
+        new BigInteger(ByteBuffer.allocate(2 * Long.BYTES).putLong(high).putLong(low).array()),
+        scale);
+  }
 
-public int getSign() { return high < 0 ? -1 : (high | low) == 0 ? 0 : 1; }
+  /** Returns the value after at most five roundings of a double. */
+  public double toApproximateDouble() {
+    return ((high - (low >> 63)) * 0x1p64 + low) / ScaledLongs.getDoublePowerOfTen(scale);
+  }
 
-public void negateIf(boolean condition) {
-if (condition) { high = ~high + (low == 0 ? 1 : 0); low = -low; }
-}
+  public int getSign() {
+    return high < 0 ? -1 : (high | low) == 0 ? 0 : 1;
+  }
 
-/** Adds {@code other}, whose scale may be raised. */
-public boolean tryAdd(Decimal128 other) {
-if (scale != other.scale && !(tryRaiseScale(other.scale) && other.tryRaiseScale(scale))) { return false; }
-long sum = low + other.low;
-high += other.high + (((low & other.low) | ((low | other.low) & ~sum)) >>> 63);
-low = sum;
-return high >> (MAX_BIT_COUNT - Long.SIZE) == high >> 63;
-}
+  public void negateIf(boolean condition) {
+    if (condition) {
+      high = ~high + (low == 0 ? 1 : 0);
+      low = -low;
+    }
+  }
 
-/** Subtracts {@code other}, which becomes unspecified. */
-public boolean trySubtract(Decimal128 other) { other.negateIf(true); return tryAdd(other); }
+  /** Adds {@code other}, whose scale may be raised. */
+  public boolean tryAdd(Decimal128 other) {
+    if (scale != other.scale && !(tryRaiseScale(other.scale) && other.tryRaiseScale(scale))) {
+      return false;
+    }
+    long sum = low + other.low;
+    high += other.high + (((low & other.low) | ((low | other.low) & ~sum)) >>> 63);
+    low = sum;
+    return high >> (MAX_BIT_COUNT - Long.SIZE) == high >> 63;
+  }
 
-/** One of the factors must be compact. */
-public boolean tryMultiply(Decimal128 other) {
-long factor = other.low;
-if (!other.isCompact()) {
-if (!isCompact()) { return false; }
-factor = low;
-setValue(other.high, other.low, scale);
-}
-scale += other.scale;
-boolean isNegative = removeSign() != (factor < 0);
-boolean fits = tryMultiplyMagnitude(Math.abs(factor));
-negateIf(isNegative);
-return fits && scale <= Byte.MAX_VALUE;
-}
+  /** Subtracts {@code other}, which becomes unspecified. */
+  public boolean trySubtract(Decimal128 other) {
+    other.negateIf(true);
+    return tryAdd(other);
+  }
 
-/** As {@link Decimals#divide}. The divisor must be compact and not zero. */
-public boolean tryDivide(Decimal128 other) {
-if (!other.isCompact() || other.low == 0) { return false; }
-boolean isNegative = removeSign() != (other.low < 0);
-long divisor = Math.abs(other.low);
-int resultScale = Decimals.selectDivisionScale(getLeadingGroup(), getLeadingGroup(divisor, other.scale), Math.max(scale, other.scale));
-if (resultScale > Byte.MAX_VALUE || !tryShiftMagnitude(resultScale + other.scale - scale)) { return false; }
-incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
-scale = resultScale;
-negateIf(isNegative);
-return true;
-}
+  /** One of the factors must be compact. */
+  public boolean tryMultiply(Decimal128 other) {
+    long factor = other.low;
+    if (!other.isCompact()) {
+      if (!isCompact()) {
+        return false;
+      }
+      factor = low;
+      setValue(other.high, other.low, scale);
+    }
+    scale += other.scale;
+    boolean isNegative = removeSign() != (factor < 0);
+    boolean fits = tryMultiplyMagnitude(Math.abs(factor));
+    negateIf(isNegative);
+    return fits && scale <= Byte.MAX_VALUE;
+  }
 
-/** Takes the remainder. Both values must be compact at their common scale, and {@code other} not zero. */
-public boolean tryTakeRemainder(Decimal128 other) {
-if (!(tryRaiseScale(other.scale) && other.tryRaiseScale(scale) && isCompact() && other.isCompact() && other.low != 0)) { return false; }
-setValue(low % other.low, scale);
-return true;
-}
+  /** As {@link Decimals#divide}. The divisor must be compact and not zero. */
+  public boolean tryDivide(Decimal128 other) {
+    if (!other.isCompact() || other.low == 0) {
+      return false;
+    }
+    boolean isNegative = removeSign() != (other.low < 0);
+    long divisor = Math.abs(other.low);
+    int resultScale =
+        Decimals.selectDivisionScale(
+            getLeadingGroup(), getLeadingGroup(divisor, other.scale), Math.max(scale, other.scale));
+    if (resultScale > Byte.MAX_VALUE || !tryShiftMagnitude(resultScale + other.scale - scale)) {
+      return false;
+    }
+    incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
+    scale = resultScale;
+    negateIf(isNegative);
+    return true;
+  }
 
-/** Changes the scale. {@code mode} is HALF_UP, DOWN, FLOOR or CEILING. */
-public boolean tryRound(int newScale, RoundingMode mode) {
-if (newScale >= scale) { return tryRaiseScale(newScale); }
-boolean isNegative = removeSign();
-boolean isInexact = false;
-long isHalfOrMore = 0;
-while (scale > newScale) {
-int step = Math.min(MAX_STEP, scale - newScale);
-long divisor = ScaledLongs.getPowerOfTen(step);
-long remainder = divideMagnitude(divisor);
-isInexact |= remainder != 0;
-isHalfOrMore = (divisor - 1 - 2 * remainder) >>> 63;
-scale -= step;
-}
-boolean roundsAway = isInexact && mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING);
-incrementMagnitude(mode == RoundingMode.HALF_UP ? isHalfOrMore : roundsAway ? 1 : 0);
-negateIf(isNegative);
-return true;
-}
+  /**
+   * Takes the remainder. Both values must be compact at their common scale, and {@code other} not
+   * zero.
+   */
+  public boolean tryTakeRemainder(Decimal128 other) {
+    if (!(tryRaiseScale(other.scale)
+        && other.tryRaiseScale(scale)
+        && isCompact()
+        && other.isCompact()
+        && other.low != 0)) {
+      return false;
+    }
+    setValue(low % other.low, scale);
+    return true;
+  }
 
-/** Rounds half up, and returns whether the unscaled magnitude is then compact and at most {@code maximum}. */
-public boolean tryNarrow(int newScale, long maximum) { return tryRound(newScale, RoundingMode.HALF_UP) && isCompact() && Math.abs(low) <= maximum; }
+  /** Changes the scale. {@code mode} is HALF_UP, DOWN, FLOOR or CEILING. */
+  public boolean tryRound(int newScale, RoundingMode mode) {
+    if (newScale >= scale) {
+      return tryRaiseScale(newScale);
+    }
+    boolean isNegative = removeSign();
+    boolean isInexact = false;
+    long isHalfOrMore = 0;
+    while (scale > newScale) {
+      int step = Math.min(MAX_STEP, scale - newScale);
+      long divisor = ScaledLongs.getPowerOfTen(step);
+      long remainder = divideMagnitude(divisor);
+      isInexact |= remainder != 0;
+      isHalfOrMore = (divisor - 1 - 2 * remainder) >>> 63;
+      scale -= step;
+    }
+    boolean roundsAway =
+        isInexact && mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING);
+    incrementMagnitude(mode == RoundingMode.HALF_UP ? isHalfOrMore : roundsAway ? 1 : 0);
+    negateIf(isNegative);
+    return true;
+  }
 
-private boolean tryRaiseScale(int minScale) {
-if (minScale <= scale) { return true; }
-boolean isNegative = removeSign();
-boolean fits = tryShiftMagnitude(minScale - scale);
-negateIf(isNegative);
-scale = minScale;
-return fits;
-}
+  /**
+   * Rounds half up, and returns whether the unscaled magnitude is then compact and at most {@code
+   * maximum}.
+   */
+  public boolean tryNarrow(int newScale, long maximum) {
+    return tryRound(newScale, RoundingMode.HALF_UP) && isCompact() && Math.abs(low) <= maximum;
+  }
 
-/** Returns whether the value was negative. The methods below work on the magnitude that remains. */
-private boolean removeSign() { boolean isNegative = high < 0; negateIf(isNegative); return isNegative; }
+  private boolean tryRaiseScale(int minScale) {
+    if (minScale <= scale) {
+      return true;
+    }
+    boolean isNegative = removeSign();
+    boolean fits = tryShiftMagnitude(minScale - scale);
+    negateIf(isNegative);
+    scale = minScale;
+    return fits;
+  }
 
-private void incrementMagnitude(long bit) { high += (low & ~(low + bit)) >>> 63; low += bit; }
+  /**
+   * Returns whether the value was negative. The methods below work on the magnitude that remains.
+   */
+  private boolean removeSign() {
+    boolean isNegative = high < 0;
+    negateIf(isNegative);
+    return isNegative;
+  }
 
-private boolean tryShiftMagnitude(int digitCount) {
-int remaining = digitCount;
-for (; remaining > MAX_STEP; remaining -= MAX_STEP) { if (!tryMultiplyMagnitude(ScaledLongs.MAGNITUDE_LIMIT)) { return false; } }
-return tryMultiplyMagnitude(ScaledLongs.getPowerOfTen(remaining));
-}
+  private void incrementMagnitude(long bit) {
+    high += (low & ~(low + bit)) >>> 63;
+    low += bit;
+  }
 
-private boolean tryMultiplyMagnitude(long factor) {
-long overflow = Math.multiplyHigh(high, factor);
-long upper = high * factor;
-high = upper + Math.unsignedMultiplyHigh(low, factor);
-low *= factor;
-return (overflow | ((upper | high) >>> (MAX_BIT_COUNT - Long.SIZE))) == 0;
-}
+  private boolean tryShiftMagnitude(int digitCount) {
+    int remaining = digitCount;
+    for (; remaining > MAX_STEP; remaining -= MAX_STEP) {
+      if (!tryMultiplyMagnitude(ScaledLongs.MAGNITUDE_LIMIT)) {
+        return false;
+      }
+    }
+    return tryMultiplyMagnitude(ScaledLongs.getPowerOfTen(remaining));
+  }
 
-/** Divides by a number from 1 to 10^18, and returns the remainder. */
-private long divideMagnitude(long divisor) {
-if (high == 0 && low >= 0) {
-long dividend = low;
-low = dividend / divisor;
-return dividend - low * divisor;
-}
-long quotientHigh = high < divisor ? 0 : high / divisor;
-long remainder = high - quotientHigh * divisor;
-long quotientLow = 0;
-double reciprocal = 1.0 / divisor;
-for (int shift = Integer.SIZE; shift >= 0; shift -= Integer.SIZE) {
-long digit = (low >>> shift) & LOW_HALF;
-// The estimate of these 32 bits of the quotient is exact or one too low, so the remainder fits a long.
-long estimate = (long) ((remainder * 0x1p32 + digit) * reciprocal - 0x1p-10);
-remainder = (remainder << Integer.SIZE) + digit - estimate * divisor;
-long correction = (divisor - 1 - remainder) >>> 63;
-remainder -= divisor & -correction;
-quotientLow = (quotientLow << Integer.SIZE) + estimate + correction;
-}
-high = quotientHigh;
-low = quotientLow;
-return remainder;
-}
+  private boolean tryMultiplyMagnitude(long factor) {
+    long overflow = Math.multiplyHigh(high, factor);
+    long upper = high * factor;
+    high = upper + Math.unsignedMultiplyHigh(low, factor);
+    low *= factor;
+    return (overflow | ((upper | high) >>> (MAX_BIT_COUNT - Long.SIZE))) == 0;
+  }
 
-private int getLeadingGroup() {
-if (high == 0 && low >= 0) { return getLeadingGroup(low, scale); }
-int droppedDigitCount = 12;
-Decimal128 leadingDigits = new Decimal128();
-leadingDigits.setValue(high, low, scale - droppedDigitCount);
-leadingDigits.divideMagnitude(ScaledLongs.getPowerOfTen(droppedDigitCount));
-return leadingDigits.getLeadingGroup();
-}
+  /** Divides by a number from 1 to 10^18, and returns the remainder. */
+  private long divideMagnitude(long divisor) {
+    if (high == 0 && low >= 0) {
+      long dividend = low;
+      low = dividend / divisor;
+      return dividend - low * divisor;
+    }
+    long quotientHigh = high < divisor ? 0 : high / divisor;
+    long remainder = high - quotientHigh * divisor;
+    long quotientLow = 0;
+    double reciprocal = 1.0 / divisor;
+    for (int shift = Integer.SIZE; shift >= 0; shift -= Integer.SIZE) {
+      long digit = (low >>> shift) & LOW_HALF;
+      // The estimate of these 32 bits of the quotient is exact or one too low, so the remainder
+      // fits a long.
+      long estimate = (long) ((remainder * 0x1p32 + digit) * reciprocal - 0x1p-10);
+      remainder = (remainder << Integer.SIZE) + digit - estimate * divisor;
+      long correction = (divisor - 1 - remainder) >>> 63;
+      remainder -= divisor & -correction;
+      quotientLow = (quotientLow << Integer.SIZE) + estimate + correction;
+    }
+    high = quotientHigh;
+    low = quotientLow;
+    return remainder;
+  }
 
-private static int getLeadingGroup(long magnitude, int scale) {
-if (magnitude == 0) { return 0; }
-int weight = Math.floorDiv(ScaledLongs.countDigits(magnitude) - scale - 1, Decimals.GROUP_DIGITS);
-int shift = weight * Decimals.GROUP_DIGITS + scale;
-return Decimals.encodeLeadingGroup(weight, (int) (shift > 0 ? magnitude / ScaledLongs.getPowerOfTen(shift) : magnitude * ScaledLongs.getPowerOfTen(-shift)));
-}
+  private int getLeadingGroup() {
+    if (high == 0 && low >= 0) {
+      return getLeadingGroup(low, scale);
+    }
+    int droppedDigitCount = 12;
+    Decimal128 leadingDigits = new Decimal128();
+    leadingDigits.setValue(high, low, scale - droppedDigitCount);
+    leadingDigits.divideMagnitude(ScaledLongs.getPowerOfTen(droppedDigitCount));
+    return leadingDigits.getLeadingGroup();
+  }
+
+  private static int getLeadingGroup(long magnitude, int scale) {
+    if (magnitude == 0) {
+      return 0;
+    }
+    int weight =
+        Math.floorDiv(ScaledLongs.countDigits(magnitude) - scale - 1, Decimals.GROUP_DIGITS);
+    int shift = weight * Decimals.GROUP_DIGITS + scale;
+    return Decimals.encodeLeadingGroup(
+        weight,
+        (int)
+            (shift > 0
+                ? magnitude / ScaledLongs.getPowerOfTen(shift)
+                : magnitude * ScaledLongs.getPowerOfTen(-shift)));
+  }
 }

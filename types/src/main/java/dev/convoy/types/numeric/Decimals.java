@@ -19,7 +19,7 @@ public final class Decimals {
   /** PostgreSQL chooses scales from its representation, which has four digits per group. */
   static final int GROUP_DIGITS = 4;
 
-private static final int GROUP_BITS = 14;
+  private static final int GROUP_BITS = 14;
 
   private Decimals() {}
 
@@ -32,17 +32,25 @@ private static final int GROUP_BITS = 14;
   }
 
   public static int selectDivisionScale(BigDecimal dividend, BigDecimal divisor) {
-    return selectDivisionScale(getLeadingGroup(dividend), getLeadingGroup(divisor), Math.max(dividend.scale(), divisor.scale())); }
+    return selectDivisionScale(
+        getLeadingGroup(dividend),
+        getLeadingGroup(divisor),
+        Math.max(dividend.scale(), divisor.scale()));
+  }
 
-/** The groups are results of {@link #encodeLeadingGroup}. */
-static int selectDivisionScale(int dividendGroup, int divisorGroup, int operandScale) {
-// The difference of the weights, less one unless the dividend's digits are greater.
-int weight = (dividendGroup - divisorGroup - 1) >> GROUP_BITS;
-return clampScale(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, operandScale);
-}
+  /** The groups are results of {@link #encodeLeadingGroup}. */
+  static int selectDivisionScale(int dividendGroup, int divisorGroup, int operandScale) {
+    // The difference of the weights, less one unless the dividend's digits are greater.
+    int weight = (dividendGroup - divisorGroup - 1) >> GROUP_BITS;
+    return clampScale(MIN_SIGNIFICANT_DIGITS - weight * GROUP_DIGITS, operandScale);
+  }
 
-/** Encodes the first non-zero group of a number, which stands for {@code digits * 10000^weight}. */
-static int encodeLeadingGroup(int weight, int digits) { return (weight << GROUP_BITS) + digits; }
+  /**
+   * Encodes the first non-zero group of a number, which stands for {@code digits * 10000^weight}.
+   */
+  static int encodeLeadingGroup(int weight, int digits) {
+    return (weight << GROUP_BITS) + digits;
+  }
 
   /** Returns the square root at the scale that {@code sqrt(numeric)} chooses. Raises 2201F. */
   public static BigDecimal sqrt(BigDecimal value) {
@@ -120,6 +128,7 @@ static int encodeLeadingGroup(int weight, int digits) { return (weight << GROUP_
 
   private static int getLeadingGroup(BigDecimal value) {
     int weight = getWeight(value);
-return encodeLeadingGroup(weight, value.abs().scaleByPowerOfTen(-GROUP_DIGITS * weight).intValue());
+    return encodeLeadingGroup(
+        weight, value.abs().scaleByPowerOfTen(-GROUP_DIGITS * weight).intValue());
   }
 }

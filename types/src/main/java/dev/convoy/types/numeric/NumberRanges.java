@@ -54,6 +54,10 @@ public final class NumberRanges {
     return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, type + " out of range");
   }
 
-/** Returns the largest stored long of an integer type, or of a numeric type of at most 18 digits. */
-public static long getMaxStoredValue(SqlType type) { return type.isInteger() ? getMaximum(type) : ScaledLongs.getPowerOfTen(type.precision()) - 1; }
+  /**
+   * Returns the largest stored long of an integer type, or of a numeric type of at most 18 digits.
+   */
+  public static long getMaxStoredValue(SqlType type) {
+    return type.isInteger() ? getMaximum(type) : ScaledLongs.getPowerOfTen(type.precision()) - 1;
+  }
 }

@@ -55,10 +55,10 @@ public final class ScaledLongs {
     return dividend / divisor + (Math.abs(remainder) * 2 >= divisor ? Long.signum(remainder) : 0);
   }
 
-/** Returns the number of decimal digits of a positive number. */
-public static int countDigits(long magnitude) {
-// 1233 / 4096 approximates the decimal logarithm of 2.
-int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
-return estimate + (int) ((POWERS[estimate] - 1 - magnitude) >>> 63);
-}
+  /** Returns the number of decimal digits of a positive number. */
+  public static int countDigits(long magnitude) {
+    // 1233 / 4096 approximates the decimal logarithm of 2.
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
+    return estimate + (int) ((POWERS[estimate] - 1 - magnitude) >>> 63);
+  }
 }

@@ -32,7 +32,7 @@ public abstract sealed class FlatVector implements Vector
       case TEXT -> new TextVector(type);
       case NUMERIC -> new NumericVector(type);
       case INTERVAL -> new IntervalVector(type);
-case OBJECT -> new ObjectVector(type);
+      case OBJECT -> new ObjectVector(type);
     };
   }
 

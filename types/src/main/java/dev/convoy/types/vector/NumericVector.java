@@ -1,114 +1,186 @@
 package dev.convoy.types.vector;
 
-import java.util.Arrays;
 import dev.convoy.types.SqlType;
-import java.math.RoundingMode;
-import java.math.BigDecimal;
 import dev.convoy.types.numeric.Decimal128;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+
 /**
- * Numerics with a scale per row. A row is <em>compact</em>, {@code unscaled[i] * 10^-scales[i]} with a scale from 0 to 127, unless its scale is {@link #WIDE}. A wide row is stored in 128 bits if it fits a {@link Decimal128}, and as a BigDecimal otherwise. Scales are never negative in boxed values.
+ * Numerics with a scale per row. A row is <em>compact</em>, {@code unscaled[i] * 10^-scales[i]}
+ * with a scale from 0 to 127, unless its scale is {@link #WIDE}. A wide row is stored in 128 bits
+ * if it fits a {@link Decimal128}, and as a BigDecimal otherwise. Scales are never negative in
+ * boxed values.
  */
 public final class NumericVector extends FlatVector {
-/** The scale entry of a row whose value is only available from {@link #tryLoad} and {@link #getDecimal}. */
-public static final byte WIDE = -1;
+  /**
+   * The scale entry of a row whose value is only available from {@link #tryLoad} and {@link
+   * #getDecimal}.
+   */
+  public static final byte WIDE = -1;
 
-private static final int BOXED_VALUE_BYTES = 104;
+  private static final int BOXED_VALUE_BYTES = 104;
 
-private long[] unscaled = new long[0];
-private byte[] scales = new byte[0];
-// The next three arrays grow only when a row needs them. A boxed row has the wide scale WIDE.
-private long[] highHalves = new long[0];
-private byte[] wideScales = new byte[0];
-private BigDecimal[] boxedValues = new BigDecimal[0];
-private boolean hasWideRows;
+  private long[] unscaled = new long[0];
+  private byte[] scales = new byte[0];
+  // The next three arrays grow only when a row needs them. A boxed row has the wide scale WIDE.
+  private long[] highHalves = new long[0];
+  private byte[] wideScales = new byte[0];
+  private BigDecimal[] boxedValues = new BigDecimal[0];
+  private boolean hasWideRows;
 
-public NumericVector(SqlType type) { super(type); }
+  public NumericVector(SqlType type) {
+    super(type);
+  }
 
-public long[] getUnscaled() { return unscaled; }
+  public long[] getUnscaled() {
+    return unscaled;
+  }
 
-public byte[] getScales() { return scales; }
+  public byte[] getScales() {
+    return scales;
+  }
 
-/** Returns true only if no row is wide. */
-public boolean isCompact() { return !hasWideRows; }
+  /** Returns true only if no row is wide. */
+  public boolean isCompact() {
+    return !hasWideRows;
+  }
 
-public BigDecimal getDecimal(int row) {
-if (scales[row] != WIDE) { return BigDecimal.valueOf(unscaled[row], scales[row]); }
-Decimal128 value = new Decimal128();
-return tryLoad(row, value) ? value.toBigDecimal() : boxedValues[row];
-}
+  public BigDecimal getDecimal(int row) {
+    if (scales[row] != WIDE) {
+      return BigDecimal.valueOf(unscaled[row], scales[row]);
+    }
+    Decimal128 value = new Decimal128();
+    return tryLoad(row, value) ? value.toBigDecimal() : boxedValues[row];
+  }
 
-/** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
-public boolean tryLoad(int row, Decimal128 target) {
-if (scales[row] != WIDE) { target.setValue(unscaled[row], scales[row]); return true; }
-target.setValue(highHalves[row], unscaled[row], wideScales[row]);
-return wideScales[row] != WIDE;
-}
+  /** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
+  public boolean tryLoad(int row, Decimal128 target) {
+    if (scales[row] != WIDE) {
+      target.setValue(unscaled[row], scales[row]);
+      return true;
+    }
+    target.setValue(highHalves[row], unscaled[row], wideScales[row]);
+    return wideScales[row] != WIDE;
+  }
 
-public void setDecimal(int row, Decimal128 value) {
-unscaled[row] = value.getLow();
-if (value.isCompact()) { scales[row] = (byte) value.getScale(); } else { setWide(row, value.getHigh(), (byte) value.getScale()); }
-}
+  public void setDecimal(int row, Decimal128 value) {
+    unscaled[row] = value.getLow();
+    if (value.isCompact()) {
+      scales[row] = (byte) value.getScale();
+    } else {
+      setWide(row, value.getHigh(), (byte) value.getScale());
+    }
+  }
 
-public void setDecimal(int row, BigDecimal decimal) {
-BigDecimal value = decimal.scale() < 0 ? decimal.setScale(0, RoundingMode.UNNECESSARY) : decimal;
-if (value.scale() <= Byte.MAX_VALUE && value.precision() <= SqlType.MAX_LONG_PRECISION) {
-unscaled[row] = value.scaleByPowerOfTen(value.scale()).longValue();
-scales[row] = (byte) value.scale();
-return;
-}
-Decimal128 wide = new Decimal128();
-if (wide.trySetValue(value)) { setDecimal(row, wide); } else { setBoxed(row, value); }
-}
+  public void setDecimal(int row, BigDecimal decimal) {
+    BigDecimal value =
+        decimal.scale() < 0 ? decimal.setScale(0, RoundingMode.UNNECESSARY) : decimal;
+    if (value.scale() <= Byte.MAX_VALUE && value.precision() <= SqlType.MAX_LONG_PRECISION) {
+      unscaled[row] = value.scaleByPowerOfTen(value.scale()).longValue();
+      scales[row] = (byte) value.scale();
+      return;
+    }
+    Decimal128 wide = new Decimal128();
+    if (wide.trySetValue(value)) {
+      setDecimal(row, wide);
+    } else {
+      setBoxed(row, value);
+    }
+  }
 
-private void setWide(int row, long highHalf, byte scale) {
-if (highHalves.length < scales.length) { highHalves = Arrays.copyOf(highHalves, scales.length); wideScales = Arrays.copyOf(wideScales, scales.length); }
-highHalves[row] = highHalf;
-wideScales[row] = scale;
-scales[row] = WIDE;
-hasWideRows = true;
-}
+  private void setWide(int row, long highHalf, byte scale) {
+    if (highHalves.length < scales.length) {
+      highHalves = Arrays.copyOf(highHalves, scales.length);
+      wideScales = Arrays.copyOf(wideScales, scales.length);
+    }
+    highHalves[row] = highHalf;
+    wideScales[row] = scale;
+    scales[row] = WIDE;
+    hasWideRows = true;
+  }
 
-private void setBoxed(int row, BigDecimal value) {
-if (boxedValues.length < scales.length) { boxedValues = Arrays.copyOf(boxedValues, scales.length); }
-boxedValues[row] = value;
-setWide(row, 0, WIDE);
-}
+  private void setBoxed(int row, BigDecimal value) {
+    if (boxedValues.length < scales.length) {
+      boxedValues = Arrays.copyOf(boxedValues, scales.length);
+    }
+    boxedValues[row] = value;
+    setWide(row, 0, WIDE);
+  }
 
-@Override public int compareRows(int row, FlatVector other, int otherRow) {
-NumericVector numeric = (NumericVector) other;
-if (scales[row] != WIDE && scales[row] == numeric.scales[otherRow]) { return Long.compare(unscaled[row], numeric.unscaled[otherRow]); }
-Decimal128 left = new Decimal128();
-Decimal128 right = new Decimal128();
-return tryLoad(row, left) && numeric.tryLoad(otherRow, right) && left.trySubtract(right) ? left.getSign() : getDecimal(row).compareTo(numeric.getDecimal(otherRow));
-}
+  @Override
+  public int compareRows(int row, FlatVector other, int otherRow) {
+    NumericVector numeric = (NumericVector) other;
+    if (scales[row] != WIDE && scales[row] == numeric.scales[otherRow]) {
+      return Long.compare(unscaled[row], numeric.unscaled[otherRow]);
+    }
+    Decimal128 left = new Decimal128();
+    Decimal128 right = new Decimal128();
+    return tryLoad(row, left) && numeric.tryLoad(otherRow, right) && left.trySubtract(right)
+        ? left.getSign()
+        : getDecimal(row).compareTo(numeric.getDecimal(otherRow));
+  }
 
-@Override Object box(int row) { return getDecimal(row); }
+  @Override
+  Object box(int row) {
+    return getDecimal(row);
+  }
 
-@Override void unbox(int row, Object value) { setDecimal(row, (BigDecimal) value); }
+  @Override
+  void unbox(int row, Object value) {
+    setDecimal(row, (BigDecimal) value);
+  }
 
-@Override void releaseValues() {
-if (hasWideRows) { hasWideRows = false; boxedValues = new BigDecimal[0]; Arrays.fill(scales, (byte) 0); }
-}
+  @Override
+  void releaseValues() {
+    if (hasWideRows) {
+      hasWideRows = false;
+      boxedValues = new BigDecimal[0];
+      Arrays.fill(scales, (byte) 0);
+    }
+  }
 
-@Override void growValues(int newCapacity) { unscaled = Arrays.copyOf(unscaled, newCapacity); scales = Arrays.copyOf(scales, newCapacity); }
+  @Override
+  void growValues(int newCapacity) {
+    unscaled = Arrays.copyOf(unscaled, newCapacity);
+    scales = Arrays.copyOf(scales, newCapacity);
+  }
 
-@Override void copyRange(FlatVector source, int offset, int start, int count) {
-NumericVector input = (NumericVector) source;
-System.arraycopy(input.unscaled, offset, unscaled, start, count);
-System.arraycopy(input.scales, offset, scales, start, count);
-for (int i = 0; !input.isCompact() && i < count; i++) { copyWide(input, offset + i, start + i); }
-}
+  @Override
+  void copyRange(FlatVector source, int offset, int start, int count) {
+    NumericVector input = (NumericVector) source;
+    System.arraycopy(input.unscaled, offset, unscaled, start, count);
+    System.arraycopy(input.scales, offset, scales, start, count);
+    for (int i = 0; !input.isCompact() && i < count; i++) {
+      copyWide(input, offset + i, start + i);
+    }
+  }
 
-@Override void copySelected(FlatVector source, int[] rows, int offset, int start, int count) {
-NumericVector input = (NumericVector) source;
-for (int i = 0; i < count; i++) { unscaled[start + i] = input.unscaled[rows[offset + i]]; scales[start + i] = input.scales[rows[offset + i]]; }
-for (int i = 0; !input.isCompact() && i < count; i++) { copyWide(input, rows[offset + i], start + i); }
-}
+  @Override
+  void copySelected(FlatVector source, int[] rows, int offset, int start, int count) {
+    NumericVector input = (NumericVector) source;
+    for (int i = 0; i < count; i++) {
+      unscaled[start + i] = input.unscaled[rows[offset + i]];
+      scales[start + i] = input.scales[rows[offset + i]];
+    }
+    for (int i = 0; !input.isCompact() && i < count; i++) {
+      copyWide(input, rows[offset + i], start + i);
+    }
+  }
 
-private void copyWide(NumericVector source, int sourceRow, int row) {
-if (source.scales[sourceRow] != WIDE) { return; }
-if (source.wideScales[sourceRow] == WIDE) { setBoxed(row, source.boxedValues[sourceRow]); } else { setWide(row, source.highHalves[sourceRow], source.wideScales[sourceRow]); }
-}
+  private void copyWide(NumericVector source, int sourceRow, int row) {
+    if (source.scales[sourceRow] != WIDE) {
+      return;
+    }
+    if (source.wideScales[sourceRow] == WIDE) {
+      setBoxed(row, source.boxedValues[sourceRow]);
+    } else {
+      setWide(row, source.highHalves[sourceRow], source.wideScales[sourceRow]);
+    }
+  }
 
-@Override long getValueBytes() { return 9L * (scales.length + highHalves.length) + (long) BOXED_VALUE_BYTES * boxedValues.length; }
+  @Override
+  long getValueBytes() {
+    return 9L * (scales.length + highHalves.length) + (long) BOXED_VALUE_BYTES * boxedValues.length;
+  }
 }

@@ -48,6 +48,19 @@ public final class TextVector extends FlatVector {
     storeBytes(extend(1), source, offset, length);
   }
 
+  /** Appends the bytes of {@code row} of {@code source} to the last row. */
+  public void extendLastRow(TextVector source, int row) {
+    int start = offsets[rowCount];
+    int length = source.offsets[row + 1] - source.offsets[row];
+    System.arraycopy(
+        source.bytes,
+        source.offsets[row],
+        reserveBytes(Math.addExact(start, length)),
+        start,
+        length);
+    offsets[rowCount] = start + length;
+  }
+
   public String getString(int row) {
     return new String(bytes, offsets[row], offsets[row + 1] - offsets[row], UTF_8);
   }

@@ -114,7 +114,7 @@ public final class VectorHasher {
               ? hashDecimal(numerics.getDecimal(row))
               : hashScaled(numerics.getUnscaled()[row], numerics.getScales()[row]);
       case IntervalVector intervals -> hashLong(intervals.getSpan(row));
-case ObjectVector objects -> hashObject(objects.getValues()[row]);
+      case ObjectVector objects -> hashObject(objects.getValues()[row]);
     };
   }
 

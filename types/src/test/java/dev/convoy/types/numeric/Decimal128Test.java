@@ -1,52 +1,80 @@
 package dev.convoy.types.numeric;
 
-import dev.convoy.types.numeric.Decimals;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
-import java.util.function.BiPredicate;
-import java.util.List;
-import java.math.RoundingMode;
-import java.math.BigDecimal;
-import dev.convoy.types.numeric.Decimal128;
-import java.math.BigInteger;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class Decimal128Test {
-private final Random random = new Random(1);
+  private final Random random = new Random(1);
 
-@Test void addsAsBigDecimalDoes() { compareOperations(Decimal128::tryAdd, BigDecimal::add); compareOperations(Decimal128::trySubtract, BigDecimal::subtract); }
+  @Test
+  void addsAsBigDecimalDoes() {
+    compareOperations(Decimal128::tryAdd, BigDecimal::add);
+    compareOperations(Decimal128::trySubtract, BigDecimal::subtract);
+  }
 
-@Test void multipliesAsBigDecimalDoes() { compareOperations(Decimal128::tryMultiply, BigDecimal::multiply); }
+  @Test
+  void multipliesAsBigDecimalDoes() {
+    compareOperations(Decimal128::tryMultiply, BigDecimal::multiply);
+  }
 
-@Test void dividesAsDecimalsDoes() { compareOperations(Decimal128::tryDivide, Decimals::divide); }
+  @Test
+  void dividesAsDecimalsDoes() {
+    compareOperations(Decimal128::tryDivide, Decimals::divide);
+  }
 
-@Test void roundsAsBigDecimalDoes() {
-for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
-compareOperations((left, right) -> left.tryRound(right.getScale(), mode), (left, right) -> left.setScale(right.scale(), mode));
-}}
+  @Test
+  void roundsAsBigDecimalDoes() {
+    for (RoundingMode mode :
+        List.of(
+            RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+      compareOperations(
+          (left, right) -> left.tryRound(right.getScale(), mode),
+          (left, right) -> left.setScale(right.scale(), mode));
+    }
+  }
 
-private void compareOperations(BiPredicate<Decimal128, Decimal128> operation, BinaryOperator<BigDecimal> expected) {
-Decimal128 result = new Decimal128();
-Decimal128 operand = new Decimal128();
-int acceptedCount = 0;
-for (int i = 0; i < 200_000; i++) {
-BigDecimal left = createValue();
-BigDecimal right = createValue();
-if (result.trySetValue(left) && operand.trySetValue(right) && operation.test(result, operand)) {
-acceptedCount++;
-assertThat(result.toBigDecimal()).as("%s and %s", left, right).isEqualTo(expected.apply(left, right));
-}}
-assertThat(acceptedCount).isGreaterThan(40_000);
-}
+  private void compareOperations(
+      BiPredicate<Decimal128, Decimal128> operation, BinaryOperator<BigDecimal> expected) {
+    Decimal128 result = new Decimal128();
+    Decimal128 operand = new Decimal128();
+    int acceptedCount = 0;
+    for (int i = 0; i < 200_000; i++) {
+      BigDecimal left = createValue();
+      BigDecimal right = createValue();
+      if (result.trySetValue(left)
+          && operand.trySetValue(right)
+          && operation.test(result, operand)) {
+        acceptedCount++;
+        assertThat(result.toBigDecimal())
+            .as("%s and %s", left, right)
+            .isEqualTo(expected.apply(left, right));
+      }
+    }
+    assertThat(acceptedCount).isGreaterThan(40_000);
+  }
 
-/** Favours the neighbours of powers of two and ten, at which carries and roundings change. */
-private BigDecimal createValue() {
-BigInteger base = switch (random.nextInt(4)) {
-case 0 -> BigInteger.TWO.pow(random.nextInt(128));
-case 1 -> BigInteger.TEN.pow(random.nextInt(38)).multiply(BigInteger.valueOf(random.nextInt(1, 6)));
-default -> new BigInteger(random.nextInt(128), random);
-};
-BigInteger unscaled = base.add(BigInteger.valueOf(random.nextInt(-1, 2)));
-return new BigDecimal(random.nextBoolean() ? unscaled : unscaled.negate(), random.nextInt(random.nextBoolean() ? 7 : 41));
-}
+  /** Favours the neighbours of powers of two and ten, at which carries and roundings change. */
+  private BigDecimal createValue() {
+    BigInteger base =
+        switch (random.nextInt(4)) {
+          case 0 -> BigInteger.TWO.pow(random.nextInt(128));
+          case 1 ->
+              BigInteger.TEN
+                  .pow(random.nextInt(38))
+                  .multiply(BigInteger.valueOf(random.nextInt(1, 6)));
+          default -> new BigInteger(random.nextInt(128), random);
+        };
+    BigInteger unscaled = base.add(BigInteger.valueOf(random.nextInt(-1, 2)));
+    return new BigDecimal(
+        random.nextBoolean() ? unscaled : unscaled.negate(),
+        random.nextInt(random.nextBoolean() ? 7 : 41));
+  }
 }
