@@ -23,7 +23,7 @@ class ScanSplitTest {
       CREATE TABLE split_orders (id bigint PRIMARY KEY, k integer, code text);
       CREATE TABLE split_items (order_id integer NOT NULL, amount integer) %s;
       CREATE TABLE split_codes (code text NOT NULL, amount integer) %s;
-      CREATE TABLE split_audits (k integer NOT NULL, order_id bigint) %s;
+      CREATE TABLE split_audits (k integer NOT NULL, order_id bigint, day date DEFAULT '2026-01-01') %s;
       INSERT INTO split_orders SELECT n, n %% 89, 'c' || n %% 301 FROM generate_series(-6000, 0) n;
       INSERT INTO split_orders SELECT n, n %% 89, 'c' || n %% 301 FROM generate_series(1, 6000) n;
       INSERT INTO split_orders SELECT n, NULL, NULL FROM generate_series(6001, 6100) n;
@@ -53,6 +53,7 @@ class ScanSplitTest {
           """
           segments   | SELECT k, count(*), max(id) FROM split_orders GROUP BY k
           key ranges | SELECT k, sum(amount) FROM split_orders o LEFT JOIN split_items i ON i.order_id = o.id GROUP BY k
+          key hash   | SELECT k, count(*), sum(order_id) FROM split_audits GROUP BY k
           key hash   | SELECT n, count(*) FROM (SELECT count(*) AS n FROM split_items GROUP BY order_id) g GROUP BY n
           key hash   | SELECT k, sum(amount) FROM split_orders o FULL JOIN split_codes c USING (code) GROUP BY k
           key hash   | SELECT count(*), count(amount) FROM split_orders o FULL JOIN split_items i ON i.amount = o.id

@@ -44,6 +44,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -260,8 +261,8 @@ public final class ClusterNode implements Cluster {
    * Returns a reader of the local replica for a {@link Snapshot#getReadToken read token}. Blocks,
    * and throws 57P03 if the replica is recovering or lags behind; another replica may then serve.
    */
-  public TableReader openShard(int shardId, byte[] token) {
-    return shardService.openShard(shardId, RecordCodec.decode(token, ReadToken.class));
+  public CompletableFuture<TableReader> openShard(int shardId, byte[] token) {
+    return shardService.openShardAsync(shardId, RecordCodec.decode(token, ReadToken.class));
   }
 
   /** Calls {@code listener} at least once a second with each node that is recovering or silent. */

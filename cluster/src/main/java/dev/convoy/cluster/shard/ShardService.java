@@ -87,9 +87,15 @@ public final class ShardService {
 
   /** Returns a reader once the local replica has applied what {@code token} requires. */
   public TableReader openShard(int shardId, ReadToken token) {
+    return Futures.await(openShardAsync(shardId, token));
+  }
+
+  /** As {@link #openShard}. The future is complete at once unless the replica is behind. */
+  public CompletableFuture<TableReader> openShardAsync(int shardId, ReadToken token) {
     RunningReplica<ShardState> replica = getRunning(shardId);
-    Futures.await(replica.awaitApplied(token.position()));
-    return replica.getState().createReader(token);
+    return replica
+        .awaitApplied(token.position())
+        .thenApply(_ -> replica.getState().createReader(token));
   }
 
   /** Logs the compactions that the shards led by this node need. Call about once a second. */

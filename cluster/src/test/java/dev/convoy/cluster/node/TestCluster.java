@@ -15,6 +15,7 @@ import dev.convoy.cluster.metadata.ViewUpdate;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.runtime.NodeResources;
@@ -278,7 +279,7 @@ final class TestCluster implements AutoCloseable {
         ;
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20))) {
       try {
-        return getNode(nodeId).openShard(shardId, snapshot.getReadToken(shardId));
+        return Futures.await(getNode(nodeId).openShard(shardId, snapshot.getReadToken(shardId)));
       } catch (SqlException e) {
         if (e.getState() != SqlState.CANNOT_CONNECT_NOW || System.nanoTime() - deadlineNanos > 0) {
           throw e;

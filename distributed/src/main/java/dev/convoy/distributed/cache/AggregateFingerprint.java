@@ -1,9 +1,6 @@
 package dev.convoy.distributed.cache;
 
-import dev.convoy.plan.expression.Call;
-import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
@@ -12,9 +9,6 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.types.PhysicalType;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,26 +70,5 @@ record AggregateFingerprint(List<Object> steps, String timeZone) {
               List.of()));
     }
     return new AggregateFingerprint(steps, context.timeZone());
-  }
-
-  /**
-   * Returns whether {@code expression} gives equal results in all statements with one time zone.
-   */
-  static boolean isRepeatable(Expression expression) {
-    return !Expressions.isVolatile(expression)
-        && !Expressions.containsMatch(expression, AggregateFingerprint::mayReadClock);
-  }
-
-  // now() and its relatives, age(x), and casts of words such as 'today'.
-  private static boolean mayReadClock(Expression node) {
-    return (node instanceof Call call
-            && (call.arguments().isEmpty() || call.function().name().equals("age")))
-        || (node instanceof Cast cast
-            && mayHoldText(cast.operand().type())
-            && cast.type().getPhysicalType() != PhysicalType.TEXT);
-  }
-
-  private static boolean mayHoldText(SqlType type) {
-    return type.getPhysicalType() == PhysicalType.TEXT || type.kind() == TypeKind.ARRAY;
   }
 }

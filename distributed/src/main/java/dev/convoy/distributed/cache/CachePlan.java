@@ -13,7 +13,7 @@ import java.util.List;
 public record CachePlan(
     PlanNode root,
     WorkerLayout layout,
-    List<PieceDirective> directives,
+    List<PartitionDirective> directives,
     long checkCpuNanos,
     Listener listener) {
   /** Is told that the execution has ended, and whether it returned all rows. */

@@ -8,6 +8,7 @@ import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Repeatability;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Filter;
@@ -167,10 +168,10 @@ public final class CachedAggregation {
     return lowest.getInputs().getFirst() instanceof Scan scan
             && scan.table().distribution() != TableDistribution.VIRTUAL
             && aggregate.aggregates().stream().allMatch(call -> call.findMergingName() != null)
-            && AggregateFingerprint.isRepeatable(scan.filter())
+            && Repeatability.isRepeatable(scan.filter())
             && operators.stream()
                 .flatMap(operator -> NodeExpressions.getExpressions(operator).stream())
-                .allMatch(AggregateFingerprint::isRepeatable)
+                .allMatch(Repeatability::isRepeatable)
         ? scan
         : null;
   }

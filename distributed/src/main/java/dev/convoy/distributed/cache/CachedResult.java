@@ -4,16 +4,16 @@ import dev.convoy.distributed.schedule.WorkerLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of one execution of a subplan. It consists of one <em>piece</em> for each worker that
- * ran the subplan's root.
+ * The result of one execution of a subplan. It consists of one <em>partition</em> for each worker
+ * that ran the subplan's root.
  *
  * @param inputDigest the digest of all rows that the subplan's scans returned
- * @param layout the workers that hold the pieces, or null if the root ran on the coordinator
- * @param rows the coordinator's piece, or null
+ * @param layout the workers that hold the partitions, or null if the root ran on the coordinator
+ * @param rows the coordinator's partition, or null
  */
 record CachedResult(
     long resultId, Digest inputDigest, @Nullable WorkerLayout layout, @Nullable RecordedRows rows) {
-  /** Returns whether the workers of {@code readers} can read the pieces. */
+  /** Returns whether the workers of {@code readers} can read the partitions. */
   boolean isReadableBy(WorkerLayout readers) {
     return layout == null || layout.withCoordinator(readers.coordinatorNodeId()).equals(readers);
   }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The round of requests in which the workers' nodes compute the digests of scans, and confirm that
- * they hold pieces.
+ * they hold partitions.
  */
 final class InputChecker {
   private static final Endpoint<Request, Reply> CHECK =
@@ -55,7 +55,7 @@ final class InputChecker {
   private record Request(
       byte[] encodedInputs,
       Map<Integer, byte[]> readTokens,
-      List<PieceDirective.PieceKey> pieces) {}
+      List<PartitionDirective.PartitionKey> partitions) {}
 
   InputChecker(
       Transport transport,
@@ -72,12 +72,12 @@ final class InputChecker {
   }
 
   /**
-   * Returns the sums over all shards, or null if a node failed. {@code pieces} is keyed by node.
-   * Only the cancellation of {@code waiter} raises an error.
+   * Returns the sums over all shards, or null if a node failed. {@code partitions} is keyed by
+   * node. Only the cancellation of {@code waiter} raises an error.
    */
   @Nullable Reply checkInputs(
       Inputs inputs,
-      Map<Integer, List<PieceDirective.PieceKey>> pieces,
+      Map<Integer, List<PartitionDirective.PartitionKey>> partitions,
       WorkerLayout layout,
       QueryRequest query,
       TrafficCounters counters,
@@ -94,7 +94,7 @@ final class InputChecker {
           new Request(
               encodedInputs,
               query.getReadTokens(shardsByNode.getOrDefault(nodeId, List.of())),
-              pieces.getOrDefault(nodeId, List.of()));
+              partitions.getOrDefault(nodeId, List.of()));
       replies.put(
           nodeId,
           nodeId == transport.getLocalNodeId()
@@ -135,9 +135,9 @@ final class InputChecker {
   private Reply runCheck(Request request) {
     Inputs inputs = RecordCodec.decode(request.encodedInputs(), Inputs.class);
     Set<Long> missingResultIds =
-        request.pieces().stream()
-            .filter(piece -> cache.findPiece(piece) == null)
-            .map(PieceDirective.PieceKey::resultId)
+        request.partitions().stream()
+            .filter(partition -> cache.findPartition(partition) == null)
+            .map(PartitionDirective.PartitionKey::resultId)
             .collect(Collectors.toSet());
     Reply sum =
         new Reply(Collections.nCopies(inputs.scans().size(), Digest.EMPTY), missingResultIds, 0);
@@ -147,7 +147,10 @@ final class InputChecker {
       // Opening a shard may block, so it precedes the permit.
       request
           .readTokens()
-          .forEach((shardId, token) -> readers.put(shardId, shardOpener.openShard(shardId, token)));
+          .forEach(
+              (shardId, token) ->
+                  readers.put(
+                      shardId, query.createTask().await(shardOpener.openShard(shardId, token))));
       TaskContext task = query.createTask();
       task.markUrgent();
       try {
@@ -166,8 +169,6 @@ final class InputChecker {
       } finally {
         task.releasePermit();
       }
-    } finally {
-      readers.values().forEach(ShardOpener::closeShard);
     }
     return sum;
   }

@@ -71,12 +71,12 @@ public final class NodeCache {
         ENTRY_OVERHEAD_BYTES + keyBytes + recorded.getByteCount());
   }
 
-  @Nullable RecordedRows findPiece(PieceDirective.PieceKey key) {
+  @Nullable RecordedRows findPartition(PartitionDirective.PartitionKey key) {
     return findRows(key, key);
   }
 
-  void putPiece(PieceDirective.PieceKey key, RecordedRows piece) {
-    putRows(key, key, 0, piece);
+  void putPartition(PartitionDirective.PartitionKey key, RecordedRows partition) {
+    putRows(key, key, 0, partition);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Repeatability;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Filter;
@@ -142,7 +143,7 @@ final class SubplanAnalyzer {
 
   private static void addNode(PlanNode node, Digest fingerprint, Summary summary) {
     summary.isRepeatable &=
-        NodeExpressions.getExpressions(node).stream().allMatch(AggregateFingerprint::isRepeatable);
+        NodeExpressions.getExpressions(node).stream().allMatch(Repeatability::isRepeatable);
     summary.isDeterministic &= isDeterministic(node);
     summary.hasExchange |= node instanceof Exchange;
     if (node instanceof Scan scan) {

@@ -96,7 +96,7 @@ public final class SubplanCache {
       TaskContext waiter) {
     List<Subplan> repeated =
         candidates.getSubplans().stream()
-            .filter(subplan -> reply.advice().containsKey(subplan.fingerprint()))
+            .filter(subplan -> reply.lookupResults().containsKey(subplan.fingerprint()))
             .toList();
     if (repeated.isEmpty()) {
       return CachePlan.createUncached(candidates.getRoot(), layout);
@@ -107,7 +107,7 @@ public final class SubplanCache {
         checker.checkInputs(
             new InputChecker.Inputs(
                 reply.seed(), List.copyOf(scans.values()), request.evaluationContext()),
-            listPieces(repeated, reply, layout),
+            listPartitions(repeated, reply, layout),
             layout,
             request,
             counters,
@@ -148,26 +148,28 @@ public final class SubplanCache {
   }
 
   private static @Nullable CachedResult findResult(Subplan subplan, SubplanDirectory.Reply reply) {
-    return requireNonNull(reply.advice().get(subplan.fingerprint())).result();
+    return requireNonNull(reply.lookupResults().get(subplan.fingerprint())).result();
   }
 
-  /** Returns, by node, the pieces of the results that the workers of {@code layout} should hold. */
-  private static Map<Integer, List<PieceDirective.PieceKey>> listPieces(
+  /**
+   * Returns, by node, the partitions of the results that the workers of {@code layout} should hold.
+   */
+  private static Map<Integer, List<PartitionDirective.PartitionKey>> listPartitions(
       List<Subplan> repeated, SubplanDirectory.Reply reply, WorkerLayout layout) {
-    Map<Integer, List<PieceDirective.PieceKey>> pieces = new HashMap<>();
+    Map<Integer, List<PartitionDirective.PartitionKey>> partitions = new HashMap<>();
     for (Subplan subplan : repeated) {
       CachedResult result = findResult(subplan, reply);
       if (result != null && result.layout() != null && result.isReadableBy(layout)) {
-        PieceDirective directive =
-            PieceDirective.create(subplan, subplan.node(), result.resultId(), false);
+        PartitionDirective directive =
+            PartitionDirective.create(subplan, subplan.node(), result.resultId(), false);
         for (int workerIndex : layout.getWorkerIndexes(subplan.placement())) {
-          pieces
+          partitions
               .computeIfAbsent(layout.getNodeId(workerIndex), _ -> new ArrayList<>())
               .add(directive.getKey(workerIndex));
         }
       }
     }
-    return pieces;
+    return partitions;
   }
 
   /** Returns the input digest of each subplan whose scans all have one. */

@@ -56,18 +56,18 @@ public final class SubplanDirectory {
   public record Lookup(List<Digest> fingerprints, int[] nodeIds) {}
 
   /**
-   * {@code advice} omits the subplans whose inputs are not worth checking. {@code holders} are the
-   * workers that hold the pieces of its results.
+   * {@code lookupResults} omits the subplans whose inputs are not worth checking. {@code holders}
+   * are the workers that hold the partitions of its results.
    */
   public record Reply(
       int directoryNodeId,
       Digest seed,
       long lookupNumber,
-      Map<Digest, Advice> advice,
+      Map<Digest, LookupResult> lookupResults,
       @Nullable WorkerLayout holders) {
     /** Returns whether a result exists whose inputs have not been changing. */
     public boolean expectsHit() {
-      return advice.values().stream()
+      return lookupResults.values().stream()
           .anyMatch(found -> found.result() != null && found.volatility() <= VOLATILITY_STEP);
     }
   }
@@ -78,7 +78,7 @@ public final class SubplanDirectory {
    * @param isRejected whether its result was recently too large, incomplete or evicted
    * @param result a result from a coordinator, or from the holders in the reply
    */
-  record Advice(
+  record LookupResult(
       long requestCount,
       int volatility,
       @Nullable Digest lastInputDigest,
@@ -143,12 +143,12 @@ public final class SubplanDirectory {
             .findFirst()
             .map(state -> selectHolders(state, lookup.nodeIds()))
             .orElse(null);
-    Map<Digest, Advice> advice = new HashMap<>();
+    Map<Digest, LookupResult> lookupResults = new HashMap<>();
     checked.forEach(
         (fingerprint, state) ->
-            advice.put(
+            lookupResults.put(
                 fingerprint,
-                new Advice(
+                new LookupResult(
                     state.requestCount,
                     state.volatility,
                     state.lastInputDigest,
@@ -160,7 +160,7 @@ public final class SubplanDirectory {
                                     || (holders != null && result.isReadableBy(holders)))
                         .findFirst()
                         .orElse(null))));
-    return new Reply(nodeId, seed, ++lookupCount, advice, holders);
+    return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders);
   }
 
   /**

@@ -32,8 +32,8 @@ final class SubplanSelection {
   private final IdentityHashMap<Subplan, CachedResult> hits = new IdentityHashMap<>();
   private final Map<Integer, Subplan> producers = new HashMap<>();
   private final Set<Integer> readSpoolIds = new HashSet<>();
-  private final List<PieceDirective> directives = new ArrayList<>();
-  private final IdentityHashMap<Subplan, PieceDirective> recordings = new IdentityHashMap<>();
+  private final List<PartitionDirective> directives = new ArrayList<>();
+  private final IdentityHashMap<Subplan, PartitionDirective> recordings = new IdentityHashMap<>();
   private final Set<Digest> rejected = new HashSet<>();
 
   /**
@@ -88,15 +88,15 @@ final class SubplanSelection {
     }
   }
 
-  private SubplanDirectory.@Nullable Advice findAdvice(Subplan subplan) {
+  private SubplanDirectory.@Nullable LookupResult findLookupResult(Subplan subplan) {
     return subplan.isCacheable() && inputDigests.containsKey(subplan.fingerprint())
-        ? reply.advice().get(subplan.fingerprint())
+        ? reply.lookupResults().get(subplan.fingerprint())
         : null;
   }
 
   private @Nullable CachedResult findResult(Subplan subplan) {
-    SubplanDirectory.Advice advice = findAdvice(subplan);
-    CachedResult result = advice == null ? null : advice.result();
+    SubplanDirectory.LookupResult lookupResult = findLookupResult(subplan);
+    CachedResult result = lookupResult == null ? null : lookupResult.result();
     if (result == null || !result.isReadableBy(layout)) {
       return null;
     }
@@ -116,15 +116,16 @@ final class SubplanSelection {
     if (subplan.node() instanceof With with && !readSpoolIds.contains(with.spoolId())) {
       return rewriteNode(subplan.inputs().getLast(), coveredRequestCount);
     }
-    SubplanDirectory.Advice advice = findAdvice(subplan);
+    SubplanDirectory.LookupResult lookupResult = findLookupResult(subplan);
     // A part of a recorded subplan is recorded too if other queries share it.
     boolean isRecorded =
-        advice != null
-            && advice.requestCount() >= 2 * coveredRequestCount
-            && advice.isWorthRecording(requireNonNull(inputDigests.get(subplan.fingerprint())))
+        lookupResult != null
+            && lookupResult.requestCount() >= 2 * coveredRequestCount
+            && lookupResult.isWorthRecording(
+                requireNonNull(inputDigests.get(subplan.fingerprint())))
             && !rejected.contains(subplan.fingerprint());
     long inputRequestCount =
-        isRecorded ? requireNonNull(advice).requestCount() : coveredRequestCount;
+        isRecorded ? requireNonNull(lookupResult).requestCount() : coveredRequestCount;
     PlanNode node =
         subplan
             .node()
@@ -134,7 +135,7 @@ final class SubplanSelection {
                     .toList());
     if (isRecorded) {
       directives.add(
-          PieceDirective.create(subplan, node, ThreadLocalRandom.current().nextLong(), true));
+          PartitionDirective.create(subplan, node, ThreadLocalRandom.current().nextLong(), true));
       recordings.put(subplan, directives.getLast());
     }
     return node;
@@ -142,10 +143,10 @@ final class SubplanSelection {
 
   private PlanNode createReader(Subplan subplan, CachedResult result) {
     PlanNode placeholder = new Values(subplan.node().getOutputColumns(), List.of());
-    directives.add(PieceDirective.create(subplan, placeholder, result.resultId(), false));
+    directives.add(PartitionDirective.create(subplan, placeholder, result.resultId(), false));
     RecordedRows rows = result.rows();
     if (rows != null) {
-      cache.putPiece(directives.getLast().getKey(layout.getCoordinatorIndex()), rows);
+      cache.putPartition(directives.getLast().getKey(layout.getCoordinatorIndex()), rows);
     }
     return placeholder;
   }
@@ -162,7 +163,7 @@ final class SubplanSelection {
                   new CachedResult(directive.resultId(), inputDigest, layout, null));
               return;
             }
-            RecordedRows rows = cache.findPiece(directive.getKey(layout.getCoordinatorIndex()));
+            RecordedRows rows = cache.findPartition(directive.getKey(layout.getCoordinatorIndex()));
             if (rows == null) {
               rejected.add(subplan.fingerprint());
             } else {

@@ -4,7 +4,7 @@
  * invalidated.
  *
  * <p>A <em>fingerprint</em> identifies a computation, and a <em>digest</em> a bag of rows. A
- * <em>subplan</em> is a subtree of a physical plan. Its <em>result</em> has a <em>piece</em> on
+ * <em>subplan</em> is a subtree of a physical plan. Its <em>result</em> has a <em>partition</em> on
  * each worker that ran its root.
  */
 package dev.convoy.distributed.cache;

@@ -75,7 +75,10 @@ final class AttemptPlanner {
     }
 
     Supplier<WorkerLayout> layouts =
-        () -> selector.createLayout(request, topology, failureCountsByNode, grant.nodeIds());
+        () ->
+            selector
+                .createLayout(request, topology, failureCountsByNode, grant.nodeIds())
+                .withRelayNode(grant.relayNodeId());
     CachePlan cachePlan =
         candidates == null
             ? CachePlan.createUncached(request.plan().root(), layouts.get())

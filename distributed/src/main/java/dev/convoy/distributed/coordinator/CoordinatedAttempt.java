@@ -223,6 +223,7 @@ final class CoordinatedAttempt implements BatchSource {
   /** Requires that {@link #getReports} is complete. */
   QueryUsage measureUsage() {
     Map<Integer, Long> shardNanosByNode = new HashMap<>();
+    Set<Integer> unequalNodeIds = prepared.schedule().getNodeIdsWithExtraStages();
     List<Long> coreNanos = new ArrayList<>();
     reports
         .join()
@@ -230,8 +231,7 @@ final class CoordinatedAttempt implements BatchSource {
             (nodeId, report) -> {
               coreNanos.add(report.cpuNanos() / report.coreCount());
               int shardCount = prepared.schedule().getShardIds(nodeId).size();
-              // The coordinator's time includes the root fragment.
-              if (shardCount > 0 && nodeId != transport.getLocalNodeId()) {
+              if (shardCount > 0 && !unequalNodeIds.contains(nodeId)) {
                 shardNanosByNode.put(nodeId, coreNanos.getLast() / shardCount);
               }
             });

@@ -25,7 +25,7 @@ final class PlanSupervisor {
   private final Map<Integer, ExchangeLimit> limits = new HashMap<>();
   private final Map<Integer, Map<Integer, ExchangeObservation>> observations = new HashMap<>();
   private CompletableFuture<Void> lastSearch = CompletableFuture.allOf();
-  private boolean isSealed;
+  private boolean isEnded;
   private @Nullable Replacement replacement;
 
   /** A better plan, and the observation that led to it. */
@@ -41,7 +41,7 @@ final class PlanSupervisor {
   synchronized void acceptReport(SenderReport report) {
     int exchangeId = report.observation().exchangeId();
     ExchangeLimit limit = limits.get(exchangeId);
-    if (limit == null || isSealed) {
+    if (limit == null || isEnded) {
       return;
     }
     Map<Integer, ExchangeObservation> bySender =
@@ -78,7 +78,7 @@ final class PlanSupervisor {
 
   /** Ends the supervision. Returns the plan with which the query must start again, or null. */
   synchronized @Nullable Replacement endSupervision() {
-    isSealed = true;
+    isEnded = true;
     return replacement;
   }
 
@@ -91,7 +91,7 @@ final class PlanSupervisor {
     // A search of an abandoned attempt may still be running.
     synchronized (replanner) {
       synchronized (this) {
-        if (isSealed) {
+        if (isEnded) {
           return;
         }
       }
@@ -102,12 +102,12 @@ final class PlanSupervisor {
         return;
       }
       synchronized (this) {
-        if (plan == null || isSealed) {
+        if (plan == null || isEnded) {
           return;
         }
         replanner.adoptPlan();
         replacement = new Replacement(plan, observation);
-        isSealed = true;
+        isEnded = true;
       }
     }
     stopSignal.complete(true);

@@ -153,7 +153,7 @@ public final class QueryCoordinator implements AutoCloseable {
     attempts.values().forEach(attempt -> runCheck(attempt::checkProgress));
     runCheck(scheduler::checkTimeouts);
     if (++tickCount % SchedulingConfig.PEER_CHECK_PERIOD_TICKS == 0) {
-      runCheck(registry::maintain);
+      runCheck(registry::checkPeers);
     }
   }
 

@@ -11,12 +11,16 @@ import java.util.concurrent.TimeUnit;
  * its first (journal/replica_choice.md). Not thread-safe.
  */
 public final class ReplicaLoads {
+  public static final int NO_NODE = -1;
+
   // A foreground query this old has fallen into the background, or its coordinator is gone.
   static final long ASSIGNMENT_NANOS = TimeUnit.SECONDS.toNanos(4);
   // Below this, fixed costs dominate, and a query says nothing about the speed of a node.
   static final int MIN_WORK_NANOS = 4_000_000;
   static final int MAX_WORK_NANOS = 500_000_000;
 
+  // One message from each worker, and one to it.
+  private static final long RELAY_NANOS_PER_SHARD = 500_000;
   // The requests of all coordinators should not wait for the tasks of a query.
   private static final double SCHEDULER_NODE_HANDICAP = 1.5;
 
@@ -32,7 +36,8 @@ public final class ReplicaLoads {
     }
   }
 
-  private record Assignment(int[] nodeIds, Work work, long startNanos) {}
+  private record Assignment(
+      int[] nodeIds, Work work, int relayNodeId, Work relayWork, long startNanos) {}
 
   public ReplicaLoads(int schedulerNodeId) {
     this.schedulerNodeId = schedulerNodeId;
@@ -57,16 +62,32 @@ public final class ReplicaLoads {
     return nodeIds;
   }
 
-  /** Counts {@code work} on each of {@code nodeIds} until {@link #removeQuery}. */
-  public void addQuery(long queryId, int[] nodeIds, Work work, long now) {
-    assignments.put(queryId, new Assignment(nodeIds, work, now));
-    addWork(nodeIds, work, 1);
+  /**
+   * Counts {@code work} on each of {@code nodeIds} until {@link #removeQuery}. Returns the one that
+   * would be fastest at the query's single-worker stages, which all others wait for.
+   */
+  public int addQuery(long queryId, int[] nodeIds, Work work, long now) {
+    Work relayWork = new Work(nodeIds.length * RELAY_NANOS_PER_SHARD, work.isBackground());
+    int relayNodeId = NO_NODE;
+    double bestFinish = Double.POSITIVE_INFINITY;
+    for (int offset = 0; offset < nodeIds.length; offset++) {
+      int nodeId = nodeIds[Math.floorMod(queryCount + offset, nodeIds.length)];
+      double finish = estimateFinishNanos(nodeId, relayWork, now);
+      if (finish < bestFinish && getNode(nodeId).acceptsWork(relayWork, now)) {
+        bestFinish = finish;
+        relayNodeId = nodeId;
+      }
+    }
+    Assignment assignment = new Assignment(nodeIds, work, relayNodeId, relayWork, now);
+    assignments.put(queryId, assignment);
+    addAssignment(assignment, 1);
+    return relayNodeId;
   }
 
   public void removeQuery(long queryId) {
     Assignment assignment = assignments.remove(queryId);
     if (assignment != null) {
-      addWork(assignment.nodeIds(), assignment.work(), -1);
+      addAssignment(assignment, -1);
     }
   }
 
@@ -94,17 +115,23 @@ public final class ReplicaLoads {
           replicas[Math.floorMod((prefersFirst ? 0 : queryCount) + offset, replicas.length)];
       NodeLoad node = getNode(nodeId);
       node.recordCandidacy(queryCount, now);
-      double finish =
-          prefersFirst
-              ? offset
-              : node.estimateFinishNanos(work, now)
-                  * (nodeId == schedulerNodeId ? SCHEDULER_NODE_HANDICAP : 1);
+      double finish = prefersFirst ? offset : estimateFinishNanos(nodeId, work, now);
       if (finish < bestFinish && node.acceptsWork(work, now)) {
         bestFinish = finish;
         bestNodeId = nodeId;
       }
     }
     return bestNodeId;
+  }
+
+  private double estimateFinishNanos(int nodeId, Work work, long now) {
+    return getNode(nodeId).estimateFinishNanos(work, now)
+        * (nodeId == schedulerNodeId ? SCHEDULER_NODE_HANDICAP : 1);
+  }
+
+  private void addAssignment(Assignment assignment, int sign) {
+    addWork(assignment.nodeIds(), assignment.work(), sign);
+    getNode(assignment.relayNodeId()).addWork(assignment.relayWork(), sign);
   }
 
   private void addWork(int[] nodeIds, Work work, int sign) {

@@ -47,15 +47,6 @@ public record Fragment(Exchange exchange, Placement target) {
     };
   }
 
-  /** Returns the streams that count as round trips. */
-  public int getStreamCount(WorkerLayout layout) {
-    int senderCount = layout.getWorkerIndexes(exchange.source()).length;
-    int nodeCount = layout.getNodeIds(target).length;
-    return exchange.routing() instanceof Routing.Relayed relayed
-        ? (relayed.replicates() ? nodeCount : senderCount)
-        : senderCount * nodeCount;
-  }
-
   /**
    * Returns whether a stream only passes the rows that stay on their worker, and so is no round
    * trip.

@@ -1,6 +1,9 @@
 package dev.convoy.distributed.schedule;
 
+import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,9 +29,18 @@ public record QuerySchedule(
     return shardIdsByNode.getOrDefault(nodeId, Set.of());
   }
 
-  /** Returns the requests and streams that running this schedule takes. */
-  public long getRoundTripCount() {
-    return getRemoteNodeIds().size()
-        + fragments.stream().mapToLong(fragment -> fragment.getStreamCount(layout)).sum();
+  /**
+   * Returns the coordinator, and the nodes of the fragments that at most a quarter of the workers
+   * run.
+   */
+  public Set<Integer> getNodeIdsWithExtraStages() {
+    Set<Integer> nodeIds = new HashSet<>(Set.of(layout.coordinatorNodeId()));
+    for (Fragment fragment : fragments) {
+      if (fragment.exchange().source() instanceof Placement.SomeWorkers some
+          && 4 * some.width() <= layout.workers().size()) {
+        Arrays.stream(layout.getNodeIds(some)).forEach(nodeIds::add);
+      }
+    }
+    return nodeIds;
   }
 }

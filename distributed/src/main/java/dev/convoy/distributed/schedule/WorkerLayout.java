@@ -2,6 +2,7 @@ package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.Placement;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +49,17 @@ public record WorkerLayout(
     return new WorkerLayout(workers, nodeId, shardCount, rotation, workersPerShard, splitShards);
   }
 
+  /**
+   * Returns the same workers, with the single-worker stages on {@code nodeId} if it has a worker.
+   */
+  public WorkerLayout withRelayNode(int nodeId) {
+    int[] indexes = getWorkerIndexes(new Placement.AllWorkers(), nodeId);
+    return indexes.length == 0
+        ? this
+        : new WorkerLayout(
+            workers, coordinatorNodeId, shardCount, indexes[0], workersPerShard, splitShards);
+  }
+
   /** Returns the position of a worker among the workers of its shard. */
   public int getShareIndex(int workerIndex) {
     return workerIndex % workersPerShard;
@@ -80,13 +92,27 @@ public record WorkerLayout(
 
   /** Returns the indexes of the workers of {@code placement} on one node. */
   public int[] getWorkerIndexes(Placement placement, int nodeId) {
-    return Arrays.stream(getWorkerIndexes(placement))
-        .filter(index -> getNodeId(index) == nodeId)
-        .toArray();
+    int[] indexes = getWorkerIndexes(placement);
+    int count = 0;
+    for (int index : indexes) {
+      indexes[count] = index;
+      count += getNodeId(index) == nodeId ? 1 : 0;
+    }
+    return Arrays.copyOf(indexes, count);
   }
 
   public int[] getNodeIds(Placement placement) {
-    return Arrays.stream(getWorkerIndexes(placement)).map(this::getNodeId).distinct().toArray();
+    int[] nodeIds = getWorkerIndexes(placement);
+    BitSet seen = new BitSet();
+    int count = 0;
+    for (int index : nodeIds) {
+      int nodeId = getNodeId(index);
+      if (!seen.get(nodeId)) {
+        seen.set(nodeId);
+        nodeIds[count++] = nodeId;
+      }
+    }
+    return Arrays.copyOf(nodeIds, count);
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.convoy.distributed.scheduler;
 
 import dev.convoy.distributed.cache.SubplanDirectory;
+import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.runtime.QueryPriority;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param typicalLatencyNanos that of recent attempts of the same shape, or 0 if there was none
  * @param nodeIds the replica of each shard, or none if the coordinator is to choose
+ * @param relayNodeId the node for the stages that have a single worker, or {@link
+ *     ReplicaLoads#NO_NODE}
  * @param cachedSubplans the reply of the cache's directory, if it was asked
  * @param misestimate what recently caused a plan of the same shape to be replaced
  */
@@ -17,5 +20,6 @@ public record LeaseGrant(
     QueryPriority priority,
     long typicalLatencyNanos,
     int[] nodeIds,
+    int relayNodeId,
     SubplanDirectory.@Nullable Reply cachedSubplans,
     @Nullable ExchangeObservation misestimate) {}

@@ -2,6 +2,7 @@ package dev.convoy.distributed.scheduler;
 
 import dev.convoy.distributed.cache.Digest;
 import dev.convoy.distributed.placement.ReplicaCandidates;
+import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.PeerReplies;
 import dev.convoy.distributed.schedule.QueryRequest;
@@ -53,7 +54,12 @@ public final class QueryLease {
       TaskContext waiter) {
     if (request.isShort()) {
       return new LeaseGrant(
-          QueryPriority.createDefault(), SchedulingConfig.TICK_NANOS, new int[0], null, null);
+          QueryPriority.createDefault(),
+          SchedulingConfig.TICK_NANOS,
+          new int[0],
+          ReplicaLoads.NO_NODE,
+          null,
+          null);
     }
     QueryShape shape = QueryShape.of(request);
     try {

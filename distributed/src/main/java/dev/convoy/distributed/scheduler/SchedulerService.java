@@ -150,11 +150,12 @@ final class SchedulerService {
       nodeIds = holders == null ? nodeIds : holders.getOwnerNodeIds();
     }
     QueryShape shape = request.shape().withCacheHit(cached != null && cached.expectsHit());
-    loads.addQuery(request.queryId(), nodeIds, getWork(shape), now);
+    int relayNodeId = loads.addQuery(request.queryId(), nodeIds, getWork(shape), now);
     return new LeaseGrant(
         history.computePriority(shape, lease.arrivalNanos, () -> countLeases(request.shape())),
         history.getTypicalLatencyNanos(shape),
         nodeIds,
+        relayNodeId,
         cached,
         history.findMisestimate(request.shape(), now));
   }

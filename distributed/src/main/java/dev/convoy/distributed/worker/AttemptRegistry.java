@@ -107,7 +107,7 @@ public final class AttemptRegistry {
   }
 
   /** Probes the peers of slow attempts and forgets old ones. */
-  public void maintain() {
+  public void checkPeers() {
     Map<Integer, List<AttemptInquiry.Entry>> inquiries = new HashMap<>();
     for (NodeAttempt attempt : running) {
       if (attempt.getAgeNanos() > SchedulingConfig.PEER_CHECK_AGE_NANOS) {

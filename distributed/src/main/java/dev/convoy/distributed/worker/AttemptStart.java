@@ -1,6 +1,6 @@
 package dev.convoy.distributed.worker;
 
-import dev.convoy.distributed.cache.PieceDirective;
+import dev.convoy.distributed.cache.PartitionDirective;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.PlanNode;
@@ -22,7 +22,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
   /** The part that is equal for all nodes, and is encoded once. */
   public record Program(
       PlanNode root,
-      List<PieceDirective> directives,
+      List<PartitionDirective> directives,
       List<ExchangeLimit> limits,
       WorkerLayout layout,
       QueryPriority priority,

@@ -109,9 +109,7 @@ public final class NodeAttempt {
   }
 
   void startTasks(Map<Integer, byte[]> readTokens, ShardOpener shardOpener) {
-    readTokens.forEach(
-        (shardId, token) ->
-            Thread.startVirtualThread(state.shards().addShard(shardId, token, shardOpener)));
+    readTokens.forEach((shardId, token) -> state.shards().openShard(shardId, token, shardOpener));
     for (Fragment fragment : fragments.reversed()) {
       startTasks(
           fragment.exchange().source(),

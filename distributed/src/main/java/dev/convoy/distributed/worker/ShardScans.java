@@ -56,13 +56,10 @@ final class ShardScans {
     this.context = context;
   }
 
-  /** Returns the action, which may block, that makes {@code shardId} readable. */
-  Runnable addShard(int shardId, byte[] readToken, ShardOpener opener) {
-    CompletableFuture<TableReader> reader = new CompletableFuture<>();
-    readers.put(shardId, reader);
-    return () -> {
-      var _ = reader.completeAsync(() -> opener.openShard(shardId, readToken), Runnable::run);
-    };
+  /** A failure is raised by the first scan of the shard. */
+  void openShard(int shardId, byte[] readToken, ShardOpener opener) {
+    readers.put(
+        shardId, CompletableFuture.allOf().thenCompose(_ -> opener.openShard(shardId, readToken)));
   }
 
   boolean areAllOpen() {
@@ -114,7 +111,7 @@ final class ShardScans {
             selectRanges(scan, keyFilters, requireNonNull(scan.findShardKey()), ranges), scanTask);
       }
       case ScanSplit.ByKeyHash _ ->
-          reader.scan(selectHashBucket(scan, keyFilters, shareIndex), scanTask);
+          reader.scan(selectRows(scan, keyFilters, createHashFilter(scan, workerIndex)), scanTask);
       case ScanSplit.OverReplicas _, ScanSplit.BySegments _ -> {
         if (getSharedScan(scan, shardId, reader) instanceof SplittableScan shared) {
           yield shared.openShare(request, scanTask, shareIndex, shareCount);
@@ -125,12 +122,32 @@ final class ShardScans {
     };
   }
 
+  /** Returns the rows of {@code shardId}, whatever the split of {@code scan}. */
+  BatchSource openWholeScan(
+      Scan scan, List<ScanRequest.ColumnKeyFilter> keyFilters, int shardId, TaskContext task) {
+    return task.await(requireNonNull(readers.get(shardId)))
+        .scan(ScanRequest.create(scan, keyFilters, context), new OperatorScanTask(task));
+  }
+
+  /**
+   * Returns the condition of {@link ScanSplit.ByKeyHash} for one worker. It tests the share and not
+   * the shard, because an index has a spread key on all shards.
+   */
+  Expression createHashFilter(Scan scan, int workerIndex) {
+    Column key = requireNonNull(scan.findShardKey());
+    int shareCount = layout.workersPerShard();
+    int bucketCount = layout.shardCount() * shareCount;
+    return testBucket(
+        new ExpressionFactory(context)
+            .createCall(
+                "hash_bucket", List.of(key, toConstant(bucketCount), toConstant(shareCount))),
+        ShardFunction.getShardOfValue(key.type(), null, bucketCount) % shareCount,
+        layout.getShareIndex(workerIndex));
+  }
+
   /** Call it after all tasks have ended. */
   synchronized void close() {
     sharedScans.values().forEach(scans -> scans.values().forEach(BatchSource::close));
-    for (CompletableFuture<TableReader> reader : readers.values()) {
-      var _ = reader.thenAccept(ShardOpener::closeShard);
-    }
   }
 
   private synchronized BatchSource getSharedScan(Scan scan, int shardId, TableReader reader) {
@@ -164,36 +181,19 @@ final class ShardScans {
             .createCall(
                 "position_bucket",
                 List.of(column, toConstant(ranges.width()), toConstant(ranges.shareCount())));
-    return selectBucket(scan, filters, bucket, 0, ranges.shareIndex());
+    return selectRows(scan, filters, testBucket(bucket, 0, ranges.shareIndex()));
   }
 
-  /** Tests only the share and not the shard, because an index has a spread key on all shards. */
-  private ScanRequest selectHashBucket(
-      Scan scan, List<ScanRequest.ColumnKeyFilter> keyFilters, int selectedBucket) {
-    Column key = requireNonNull(scan.findShardKey());
-    int bucketCount = layout.shardCount() * layout.workersPerShard();
-    Expression bucket =
-        new ExpressionFactory(context)
-            .createCall(
-                "hash_bucket",
-                List.of(key, toConstant(bucketCount), toConstant(layout.workersPerShard())));
-    int nullBucket =
-        ShardFunction.getShardOfValue(key.type(), null, bucketCount) % layout.workersPerShard();
-    return selectBucket(scan, keyFilters, bucket, nullBucket, selectedBucket);
-  }
-
-  private ScanRequest selectBucket(
-      Scan scan,
-      List<ScanRequest.ColumnKeyFilter> keyFilters,
-      Expression bucket,
-      int nullBucket,
-      int selectedBucket) {
+  private static Expression testBucket(Expression bucket, int nullBucket, int selectedBucket) {
     Expression isSelected =
         new Comparison(ComparisonOperator.EQUAL, bucket, toConstant(selectedBucket));
-    Expression conjunct =
-        nullBucket == selectedBucket
-            ? new Coalesce(List.of(isSelected, Constant.TRUE))
-            : isSelected;
+    return nullBucket == selectedBucket
+        ? new Coalesce(List.of(isSelected, Constant.TRUE))
+        : isSelected;
+  }
+
+  private ScanRequest selectRows(
+      Scan scan, List<ScanRequest.ColumnKeyFilter> keyFilters, Expression conjunct) {
     PlanNode selected =
         NodeExpressions.mapExpressions(
             scan, filter -> Expressions.createConjunction(List.of(filter, conjunct)));

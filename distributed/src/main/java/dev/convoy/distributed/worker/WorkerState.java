@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.cache.CachedAggregation;
 import dev.convoy.distributed.cache.NodeCache;
-import dev.convoy.distributed.cache.PieceDirective;
+import dev.convoy.distributed.cache.PartitionDirective;
 import dev.convoy.distributed.exchange.ExchangeMonitor;
 import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.execution.ColumnLayout;
@@ -12,7 +12,6 @@ import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.AggregateOperator;
 import dev.convoy.execution.aggregate.SingletonFilter;
 import dev.convoy.execution.join.HashJoinOperator;
-import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.ExpandOperator;
 import dev.convoy.execution.operator.MapOperator;
@@ -29,7 +28,6 @@ import dev.convoy.execution.sort.TopKeyBound;
 import dev.convoy.execution.sort.TopRowsOperator;
 import dev.convoy.execution.window.WindowOperator;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
@@ -53,7 +51,6 @@ import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.Routing;
-import dev.convoy.plan.node.RuntimeFilter;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SortKey;
@@ -64,17 +61,12 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.storage.ScanRequest;
-import dev.convoy.storage.SplittableScan;
-import dev.convoy.storage.SummaryScan;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.KeyFilter;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +75,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,11 +93,8 @@ final class WorkerState {
 
   private final NodeState node;
   private final int workerIndex;
-  private final Set<Scan> reversedScans =
-      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+  private final WorkerScans scans;
   private final Map<Integer, KeyFilter> runtimeFilters = new ConcurrentHashMap<>();
-  private final Map<PlanNode, TopKeyBound> scanBounds =
-      Collections.synchronizedMap(new IdentityHashMap<>());
   // The rewritten aggregation that each of its nodes belongs to.
   private final Map<PlanNode, SummarizedAggregation> summarizedNodes =
       Collections.synchronizedMap(new IdentityHashMap<>());
@@ -115,6 +103,7 @@ final class WorkerState {
   WorkerState(NodeState node, int workerIndex) {
     this.node = node;
     this.workerIndex = workerIndex;
+    scans = new WorkerScans(node, workerIndex);
   }
 
   BatchSource createFragment(PlanNode root, TaskContext task) {
@@ -165,9 +154,9 @@ final class WorkerState {
 
   @SuppressWarnings("ReferenceEquality")
   private BatchSource createOperator(PlanNode plan, OperatorContext context) {
-    for (PieceDirective directive : node.program().directives()) {
+    for (PartitionDirective directive : node.program().directives()) {
       if (directive.node() == plan) {
-        return monitor(
+        return monitorOperator(
             plan,
             directive.openOperator(
                 () -> translateNode(plan, context),
@@ -185,9 +174,9 @@ final class WorkerState {
     EvaluationContext evaluation = context.getEvaluationContext();
     BatchSource operator =
         switch (plan) {
-          case Scan scan -> createScan(scan, context);
+          case Scan scan -> scans.createScan(scan, context);
           case Values runs when summarizedNodes.containsKey(runs) ->
-              createRunScan(requireNonNull(summarizedNodes.get(runs)), context);
+              scans.createRunScan(requireNonNull(summarizedNodes.get(runs)), context);
           case Values values -> ValuesOperator.create(values, evaluation);
           case Filter filter -> createFilter(filter, filter.getOutputColumns(), context);
           case Project project -> createProjection(project, context);
@@ -271,10 +260,11 @@ final class WorkerState {
               throw new IllegalArgumentException(
                   plan.getClass().getSimpleName() + " is not a physical operator");
         };
-    return monitor(plan, operator, context);
+    return monitorOperator(plan, operator, context);
   }
 
-  private BatchSource monitor(PlanNode plan, BatchSource operator, OperatorContext context) {
+  private BatchSource monitorOperator(
+      PlanNode plan, BatchSource operator, OperatorContext context) {
     SummarizedAggregation summarized = summarizedNodes.get(plan);
     return new MonitoredOperator(
         summarized == null ? plan : requireNonNull(summarized.originals().get(plan)),
@@ -295,13 +285,13 @@ final class WorkerState {
 
   private BatchSource createAggregate(
       Aggregate aggregate, @Nullable SummarizedAggregation summarized, OperatorContext context) {
-    double rowsPerRun = summarized == null ? 0 : estimateRowsPerRun(summarized, context);
+    double rowsPerRun = summarized == null ? 0 : scans.estimateRowsPerRun(summarized, context);
     NodeCache cache = node.cache();
     BatchSource cached =
         cache == null || rowsPerRun >= SummarizedAggregation.MIN_ROWS_PER_UNCACHED_RUN
             ? null
             : CachedAggregation.tryCreate(
-                aggregate, scan -> getShardScans(scan, context), cache, context);
+                aggregate, scan -> scans.getShardScans(scan, context), cache, context);
     if (cached != null) {
       return cached;
     }
@@ -314,30 +304,6 @@ final class WorkerState {
         aggregate,
         createBoundedInput(aggregate.input(), TopKeyBound.tryCreate(aggregate), List.of(), context),
         context);
-  }
-
-  /** Asks this worker's first shard. */
-  private double estimateRowsPerRun(SummarizedAggregation summarized, OperatorContext context) {
-    List<Supplier<BatchSource>> shardScans = getShardScans(summarized.scan(), context);
-    if (shardScans.isEmpty()) {
-      return 0;
-    }
-    try (BatchSource rows = shardScans.getFirst().get()) {
-      return rows instanceof SplittableScan scan
-          ? scan.estimateRowsPerRun(summarized.statistics())
-          : 0;
-    }
-  }
-
-  private BatchSource createRunScan(SummarizedAggregation summarized, OperatorContext context) {
-    Iterator<Supplier<BatchSource>> remaining =
-        getShardScans(summarized.scan(), context).iterator();
-    return new Concatenation(
-        () ->
-            remaining.hasNext()
-                ? SummaryScan.open(remaining.next().get(), summarized.statistics())
-                : null,
-        () -> {});
   }
 
   /** Returns whether the rows of {@code plan} are cached for other queries. */
@@ -358,7 +324,7 @@ final class WorkerState {
     if (bound == null || isCached(input)) {
       return createTopInput(input, order, context);
     }
-    scanBounds.put(input, bound);
+    scans.setBound(input, bound);
     return bound.observeRows(
         createTopInput(input, List.of(bound.getSortKey()), context), input.getOutputColumns());
   }
@@ -367,7 +333,7 @@ final class WorkerState {
     BatchSource input =
         filter.input() instanceof Aggregate aggregate
                 && SingletonFilter.isApplicable(aggregate, filter.predicate())
-            ? monitor(
+            ? monitorOperator(
                 aggregate,
                 AggregateOperator.create(
                     aggregate,
@@ -399,7 +365,7 @@ final class WorkerState {
         .forEach(assignment -> Expressions.collectColumns(assignment.expression(), used));
     List<Column> layout = List.copyOf(used);
     return MapOperator.createProjection(
-        monitor(filter, createFilter(filter, layout, context), context),
+        monitorOperator(filter, createFilter(filter, layout, context), context),
         layout,
         project.assignments(),
         context.getEvaluationContext());
@@ -413,68 +379,8 @@ final class WorkerState {
         scan.producerColumns());
   }
 
-  /**
-   * Creates the input of an operator that keeps the first rows in {@code order}. Values tend to
-   * grow with the age of a table, so for a descending order the newest segments come first, and
-   * most later rows fail one comparison.
-   */
   private BatchSource createTopInput(PlanNode input, List<SortKey> order, OperatorContext context) {
-    PlanNode source = input;
-    while (source instanceof Project || source instanceof Filter || source instanceof HashJoin) {
-      source =
-          source instanceof HashJoin join && join.buildsLeft()
-              ? join.right()
-              : source.getInputs().getFirst();
-    }
-    if (source instanceof Scan scan && !order.isEmpty() && order.getFirst().isDescending()) {
-      reversedScans.add(scan);
-    }
+    scans.orderScan(input, order);
     return createOperator(input, context);
-  }
-
-  private BatchSource createScan(Scan scan, OperatorContext context) {
-    if (scan.table().distribution() == TableDistribution.VIRTUAL) {
-      int[] ordinals = scan.ordinals().stream().mapToInt(Integer::intValue).toArray();
-      BatchSource rows =
-          Concatenation.defer(
-              () ->
-                  new BatchSlicer(node.virtualTables().apply(scan.table()).selectColumns(ordinals)),
-              () -> {});
-      return MapOperator.createFilter(
-          rows,
-          scan.columns(),
-          scan.filter(),
-          scan.getOutputColumns(),
-          context.getEvaluationContext());
-    }
-    Iterator<Supplier<BatchSource>> remaining = getShardScans(scan, context).iterator();
-    return new Concatenation(() -> remaining.hasNext() ? remaining.next().get() : null, () -> {});
-  }
-
-  private List<Supplier<BatchSource>> getShardScans(Scan scan, OperatorContext context) {
-    return node.shards()
-        .getShardIds(scan, workerIndex)
-        .<Supplier<BatchSource>>map(shardId -> () -> scanShard(scan, shardId, context))
-        .toList();
-  }
-
-  private BatchSource scanShard(Scan scan, int shardId, OperatorContext context) {
-    List<ScanRequest.ColumnKeyFilter> keyFilters = new ArrayList<>();
-    for (RuntimeFilter runtimeFilter : scan.runtimeFilters()) {
-      KeyFilter filter = context.findRuntimeFilter(runtimeFilter.filterId());
-      if (filter != null) {
-        keyFilters.add(new ScanRequest.ColumnKeyFilter(runtimeFilter.column(), filter));
-      }
-    }
-    TopKeyBound bound = scanBounds.get(scan);
-    if (bound != null) {
-      keyFilters.add(new ScanRequest.ColumnKeyFilter(bound.getSortKey().column(), bound));
-    }
-    BatchSource rows =
-        node.shards().openScan(scan, keyFilters, shardId, workerIndex, context.getTask());
-    if (reversedScans.contains(scan) && rows instanceof SplittableScan splittable) {
-      splittable.reverseSegments();
-    }
-    return rows;
   }
 }

@@ -43,8 +43,8 @@ class SubplanDirectoryTest {
   void advisesFromSecondRequestOn() {
     SubplanDirectory.Lookup lookup =
         new SubplanDirectory.Lookup(List.of(new Digest(3, 3)), createLayout(1).getOwnerNodeIds());
-    assertThat(directory.lookUp(lookup).advice()).isEmpty();
-    assertThat(directory.lookUp(lookup).advice()).hasSize(1);
+    assertThat(directory.lookUp(lookup).lookupResults()).isEmpty();
+    assertThat(directory.lookUp(lookup).lookupResults()).hasSize(1);
   }
 
   @Test
@@ -52,15 +52,15 @@ class SubplanDirectoryTest {
     for (int change = 0; change < 5; change++) {
       reportInputs(new Digest(change, 0));
     }
-    List<SubplanDirectory.Advice> advice =
+    List<SubplanDirectory.LookupResult> lookupResults =
         IntStream.range(0, 16)
-            .mapToObj(_ -> lookUp(1).advice().get(FINGERPRINT))
+            .mapToObj(_ -> lookUp(1).lookupResults().get(FINGERPRINT))
             .filter(Objects::nonNull)
             .toList();
-    assertThat(advice).hasSize(2).noneMatch(sample -> sample.isWorthRecording(INPUTS));
+    assertThat(lookupResults).hasSize(2).noneMatch(sample -> sample.isWorthRecording(INPUTS));
 
     IntStream.range(0, 6).forEach(_ -> reportInputs(INPUTS));
-    assertThat(lookUp(1).advice().get(FINGERPRINT).isWorthRecording(INPUTS)).isTrue();
+    assertThat(lookUp(1).lookupResults().get(FINGERPRINT).isWorthRecording(INPUTS)).isTrue();
   }
 
   @Test
@@ -82,7 +82,7 @@ class SubplanDirectoryTest {
     directory.acceptReport(
         new SubplanDirectory.Report(
             seed, 0, Map.of(FINGERPRINT, new Digest(3, 3)), Map.of(), Set.of()));
-    assertThat(lookUp(1).advice().get(FINGERPRINT).lastInputDigest()).isEqualTo(INPUTS);
+    assertThat(lookUp(1).lookupResults().get(FINGERPRINT).lastInputDigest()).isEqualTo(INPUTS);
   }
 
   @Test
@@ -91,6 +91,6 @@ class SubplanDirectoryTest {
     directory.acceptReport(
         new SubplanDirectory.Report(
             seed, 1, Map.of(FINGERPRINT, INPUTS), Map.of(), Set.of(FINGERPRINT)));
-    assertThat(lookUp(1).advice().get(FINGERPRINT).result()).isNull();
+    assertThat(lookUp(1).lookupResults().get(FINGERPRINT).result()).isNull();
   }
 }

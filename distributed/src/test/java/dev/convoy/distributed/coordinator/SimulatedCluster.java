@@ -70,7 +70,10 @@ final class SimulatedCluster {
           new QueryCoordinator(
               transport,
               resources.getLast(),
-              (shardId, _) -> openShard(transport.getLocalNodeId(), shardId),
+              (shardId, _) ->
+                  CompletableFuture.supplyAsync(
+                      () -> openShard(transport.getLocalNodeId(), shardId),
+                      Thread::startVirtualThread),
               clock::get));
     }
   }

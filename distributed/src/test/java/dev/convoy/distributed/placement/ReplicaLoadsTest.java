@@ -54,6 +54,15 @@ class ReplicaLoadsTest {
   }
 
   @Test
+  void choosesFastestIdleNodeAsRelay() {
+    recordCpuMillis(0, Map.of(1, 90L, 2, 20L, 3, 25L));
+    int[] nodeIds = {1, 2, 3};
+    assertThat(loads.addQuery(0, nodeIds, getWork(0), 0)).isEqualTo(2);
+    loads.addQuery(1, new int[] {2}, getWork(0), 0);
+    assertThat(loads.addQuery(2, nodeIds, getWork(0), 0)).isEqualTo(3);
+  }
+
+  @Test
   void prefersOtherReplicasToSchedulerNode() {
     for (int i = 0; i < 3; i++) {
       ReplicaCandidates candidates =

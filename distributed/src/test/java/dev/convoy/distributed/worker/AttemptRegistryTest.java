@@ -79,11 +79,11 @@ class AttemptRegistryTest {
     NodeAttempt root = startAttempt(coordinator, program);
     NodeAttempt waiting = startAttempt(worker, program);
     waiting.release();
-    maintainUntil(worker, waiting.getReport(), Duration.ofSeconds(4));
+    checkPeersUntil(worker, waiting.getReport(), Duration.ofSeconds(4));
     assertThat(waiting.getFailure()).isNull();
 
     root.release();
-    maintainUntil(worker, waiting.getReport(), TIMEOUT);
+    checkPeersUntil(worker, waiting.getReport(), TIMEOUT);
     assertThat(waiting.getReport()).isCompleted();
     assertThat(waiting.getFailure().suspectNodeId()).isZero();
   }
@@ -104,7 +104,7 @@ class AttemptRegistryTest {
         CompletableFuture.supplyAsync(
             () -> attempt.createRoot(attempt.getResources().createTask()).readBatch(),
             Thread::startVirtualThread);
-    maintainUntil(receiver, read, TIMEOUT);
+    checkPeersUntil(receiver, read, TIMEOUT);
     assertThat(read).isCompletedExceptionally();
     assertThat(attempt.getFailure().state()).isEqualTo(SqlState.CONNECTION_FAILURE);
     assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
@@ -126,7 +126,7 @@ class AttemptRegistryTest {
     AttemptRegistry receiver = createRegistry(0, resources);
     NodeAttempt sender = startAttempt(createRegistry(1), program);
     sender.release();
-    maintainUntil(receiver, sender.getReport(), Duration.ofSeconds(3));
+    checkPeersUntil(receiver, sender.getReport(), Duration.ofSeconds(3));
     assertThat(sender.getReport()).isNotDone();
     assertThat(resources.getReservedMemoryBytes()).isBetween(1L, 48L << 20);
 
@@ -181,11 +181,11 @@ class AttemptRegistryTest {
         false);
   }
 
-  private static void maintainUntil(
+  private static void checkPeersUntil(
       AttemptRegistry registry, CompletableFuture<?> future, Duration timeout) {
     long startNanos = System.nanoTime();
     while (!future.isDone() && System.nanoTime() - startNanos < timeout.toNanos()) {
-      registry.maintain();
+      registry.checkPeers();
       LockSupport.parkNanos(50_000_000);
     }
   }

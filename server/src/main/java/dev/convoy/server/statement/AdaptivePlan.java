@@ -11,6 +11,7 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.PlanPrinter;
 import dev.convoy.server.activity.StatementTrace;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class AdaptivePlan implements Replanner {
   private static final int MAX_REPLAN_COUNT = 2;
 
-  private final Optimizer optimizer;
+  private final Supplier<Optimizer> optimizer;
+  private final PhysicalPlan firstPlan;
   private final int coreCount;
   private final long minRowCount;
   private final StatementTrace trace;
@@ -29,13 +31,18 @@ final class AdaptivePlan implements Replanner {
   private OptimizedPlan proposed;
   private int replanCount;
 
-  /** {@code minRowCount} is the value of {@code convoy.replan_row_count}. */
-  AdaptivePlan(Optimizer optimizer, int coreCount, long minRowCount, StatementTrace trace) {
-    this.coreCount = coreCount;
+  /** {@code optimizer} is needed only if {@code first} turns out to be wrong. */
+  AdaptivePlan(
+      PlanCache.Entry first,
+      Supplier<Optimizer> optimizer,
+      PlanCache.Environment environment,
+      StatementTrace trace) {
     this.optimizer = optimizer;
-    this.minRowCount = minRowCount;
     this.trace = trace;
-    current = optimizer.findParallelPlan(coreCount);
+    coreCount = environment.coreCount();
+    minRowCount = environment.replanRowCount();
+    firstPlan = first.executable();
+    current = first.found();
     proposed = current;
     trace.setPlan(current);
   }
@@ -44,18 +51,18 @@ final class AdaptivePlan implements Replanner {
     return current;
   }
 
-  PhysicalPlan createFirstPlan() {
-    return optimizer.addLimits(current, minRowCount);
+  PhysicalPlan getFirstPlan() {
+    return firstPlan;
   }
 
   @Override
   public @Nullable PhysicalPlan findBetterPlan(
       ExchangeObservation observation, ExchangeLimit limit) {
-    optimizer.correctEstimates(current, observation, limit);
-    proposed = optimizer.findParallelPlan(coreCount);
+    optimizer.get().correctEstimates(current, observation, limit);
+    proposed = optimizer.get().findParallelPlan(coreCount);
     return isForced()
             || !describeShape(proposed.plan().root()).equals(describeShape(current.plan().root()))
-        ? optimizer.addLimits(proposed, replanCount + 1 < MAX_REPLAN_COUNT ? minRowCount : 0)
+        ? optimizer.get().addLimits(proposed, replanCount + 1 < MAX_REPLAN_COUNT ? minRowCount : 0)
         : null;
   }
 

@@ -25,10 +25,12 @@ public record NodeServices(
     Workload workload,
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
+    PlanCache planCache,
     QueryResources sessionMemory,
     PausedResults pausedResults)
     implements AutoCloseable {
   private static final double SESSION_HEAP_FRACTION = 0.1;
+  private static final double PLAN_HEAP_FRACTION = 0.02;
 
   /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
   public static NodeServices start(
@@ -51,6 +53,7 @@ public record NodeServices(
         new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
+        new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION)),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
         new PausedResults(Runtime.getRuntime().maxMemory()));
   }

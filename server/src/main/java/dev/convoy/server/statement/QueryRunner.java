@@ -1,10 +1,12 @@
 package dev.convoy.server.statement;
 
+import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.StragglerPolicy;
+import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
@@ -137,17 +139,34 @@ public record QueryRunner(StatementContext context) {
   private AdaptivePlan optimizeQuery(BoundQuery query) {
     long startNanos = System.nanoTime();
     StatementTrace trace = context.trace();
-    AdaptivePlan plan =
-        new AdaptivePlan(
-            new Optimizer(
-                query.plan(),
-                query.ids(),
-                getPlanningCatalog(),
-                createOptimizerSettings(),
-                context.evaluation()),
+    PlanCache.Environment environment =
+        new PlanCache.Environment(
+            context.snapshot().getCatalogVersion(),
+            createOptimizerSettings(),
             getCoreCount(listDataNodeIds()),
             context.settings().getCount(Setting.REPLAN_ROW_COUNT),
-            trace);
+            context.evaluation().timeZone());
+    Catalog catalog = getPlanningCatalog();
+    Supplier<Optimizer> optimizer =
+        Suppliers.memoize(
+            () ->
+                new Optimizer(
+                    query.plan(),
+                    query.ids(),
+                    catalog,
+                    environment.settings(),
+                    context.evaluation()));
+    Supplier<PlanCache.Entry> planner =
+        () -> {
+          OptimizedPlan found = optimizer.get().findParallelPlan(environment.coreCount());
+          return new PlanCache.Entry(
+              found, optimizer.get().addLimits(found, environment.replanRowCount()));
+        };
+    PlanCache.Entry first =
+        catalog instanceof ScaledCatalog || catalog instanceof FalsifiedCatalog
+            ? planner.get()
+            : context.node().planCache().getPlan(query.plan(), catalog, environment, planner);
+    AdaptivePlan plan = new AdaptivePlan(first, optimizer, environment, trace);
     trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
     return plan;
   }
@@ -210,7 +229,7 @@ public record QueryRunner(StatementContext context) {
             .coordinator()
             .execute(
                 new QueryRequest(
-                    plan.createFirstPlan(),
+                    plan.getFirstPlan(),
                     plan,
                     plan.getCurrent().cost(),
                     isCacheEnabled

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +72,7 @@ public final class RecordCodec {
    * record}.
    */
   public static void writeSubstituting(
-      Object record, UnaryOperator<Object> substitution, ByteWriter output) {
+      Object record, Function<Object, @Nullable Object> substitution, ByteWriter output) {
     writeRoot(record, new Encoder(output, null, substitution));
   }
 
@@ -95,7 +94,7 @@ public final class RecordCodec {
   private record Encoder(
       ByteWriter output,
       @Nullable IdentityHashMap<Object, Integer> indexes,
-      @Nullable UnaryOperator<Object> substitution) {}
+      @Nullable Function<Object, @Nullable Object> substitution) {}
 
   private record Decoder(ByteReader input, List<Object> records) {}
 
@@ -254,7 +253,7 @@ public final class RecordCodec {
     layouts.values().forEach(layout -> layout.registerTags(layoutsByTag));
     return new Codec(
         (original, encoder) -> {
-          UnaryOperator<Object> substitution = encoder.substitution();
+          Function<Object, @Nullable Object> substitution = encoder.substitution();
           Object value =
               substitution == null || original == null ? original : substitution.apply(original);
           IdentityHashMap<Object, Integer> indexes = encoder.indexes();

@@ -12,27 +12,28 @@ import dev.convoy.types.vector.BatchSource;
 import java.util.function.Supplier;
 
 /**
- * Tells the workers to record the rows of {@code node} as the pieces of a result, or to return
- * those pieces instead.
+ * Tells the workers to record the rows of {@code node} as the partitions of a result, or to return
+ * those partitions instead.
  *
  * @param node a node of the plan, compared by identity
- * @param isBroadcast whether all workers have the same rows, so that a node keeps one piece
+ * @param isBroadcast whether all workers have the same rows, so that a node keeps one partition
  */
-public record PieceDirective(
+public record PartitionDirective(
     PlanNode node, long resultId, boolean isRecorded, boolean isBroadcast) {
-  /** The key of a piece in a node's cache. */
-  record PieceKey(long resultId, int workerIndex) {}
+  /** The key of a partition in a node's cache. */
+  record PartitionKey(long resultId, int workerIndex) {}
 
-  static PieceDirective create(Subplan subplan, PlanNode node, long resultId, boolean isRecorded) {
+  static PartitionDirective create(
+      Subplan subplan, PlanNode node, long resultId, boolean isRecorded) {
     boolean isBroadcast =
         subplan.placement() instanceof Placement.Coordinator
             || (subplan.node() instanceof Exchange exchange
                 && exchange.routing() instanceof Routing.Broadcast);
-    return new PieceDirective(node, resultId, isRecorded, isBroadcast);
+    return new PartitionDirective(node, resultId, isRecorded, isBroadcast);
   }
 
-  PieceKey getKey(int workerIndex) {
-    return new PieceKey(resultId, isBroadcast ? 0 : workerIndex);
+  PartitionKey getKey(int workerIndex) {
+    return new PartitionKey(resultId, isBroadcast ? 0 : workerIndex);
   }
 
   /** Returns the rows of {@code node} on one worker. {@code operator} computes them. */
@@ -42,7 +43,7 @@ public record PieceDirective(
       WorkerLayout layout,
       NodeCache cache,
       OperatorContext context) {
-    PieceKey key = getKey(workerIndex);
+    PartitionKey key = getKey(workerIndex);
     if (isRecorded) {
       int nodeId = layout.getNodeId(workerIndex);
       long sharingCount =
@@ -57,16 +58,16 @@ public record PieceDirective(
               : cache.getMaxEntryBytes() / sharingCount,
           (rows, _) -> {
             if (rows != null) {
-              cache.putPiece(key, rows);
+              cache.putPartition(key, rows);
             }
           });
     }
-    RecordedRows rows = cache.findPiece(key);
+    RecordedRows rows = cache.findPartition(key);
     if (rows == null) {
       // The coordinator retries after this state, without cached results.
       throw new SqlException(
           SqlState.CACHED_RESULT_EVICTED,
-          "piece " + workerIndex + " of the cached result " + resultId + " was evicted");
+          "partition " + workerIndex + " of the cached result " + resultId + " was evicted");
     }
     return rows.openReader(node.getOutputColumns());
   }
