@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by the scripts in this directory. Exports JAVA_HOME as a JDK 25 or newer, or exits.
 
 is_supported_jdk() {

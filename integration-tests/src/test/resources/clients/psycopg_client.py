@@ -8,7 +8,7 @@ import psycopg
 
 VALUES = [
     None, True, 1, 70000, 2**40, 10**30, -0.5, decimal.Decimal("12.3400"), "Köln", datetime.date(2026, 2, 28),
-    datetime.datetime(2026, 2, 28, 1, 2, 3, 4), datetime.datetime(2026, 2, 28, tzinfo=datetime.timezone.utc),
+    datetime.datetime(2026, 2, 28, 1, 2, 3, 4), datetime.datetime(2026, 2, 28, tzinfo=datetime.timezone.utc),  # noqa: DTZ001
     datetime.timedelta(days=-3, seconds=5), uuid.UUID(int=7), [1, None, 3],
 ]
 

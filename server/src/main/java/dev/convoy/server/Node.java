@@ -2,7 +2,6 @@ package dev.convoy.server;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;
 import dev.convoy.server.protocol.SqlListener;
@@ -82,7 +81,6 @@ public final class Node implements AutoCloseable {
             policy,
             registry,
             () -> queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm());
-    ThreadPriorities.lowerCompilerThreads();
     warmUp.start(cluster, queryNodeCount);
   }
 

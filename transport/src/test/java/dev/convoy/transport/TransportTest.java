@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -173,6 +174,44 @@ class TransportTest {
                       Endpoint.createOneWay("BB", TrafficClass.BULK, Text.class), (_, _) -> {}))
           .hasMessageContaining("equal hashes");
     }
+  }
+
+  @Test
+  void connectsToAPeerBeforeAnyMessage() throws IOException {
+    try (Transport first = start(1, "a");
+        ServerSocket peer = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      first.setPeer(2, (InetSocketAddress) peer.getLocalSocketAddress());
+      peer.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
+      try (Socket control = peer.accept();
+          Socket interactive = peer.accept()) {
+        assertThat(control.getInputStream().read()).isPositive();
+        assertThat(interactive.getInputStream().read()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void sendsInteractiveTrafficOnTheConnectionThatThePeerOpened() {
+    Connection inbound = new Connection(null, Connection.UNKNOWN_PEER, TrafficClass.INTERACTIVE);
+    Peer peer =
+        new Peer(new InetSocketAddress(0), trafficClass -> new Connection(null, 2, trafficClass));
+    peer.adoptConnection(inbound);
+    peer.adoptConnection(new Connection(null, Connection.UNKNOWN_PEER, TrafficClass.INTERACTIVE));
+    assertThat(peer.getConnection(TrafficClass.INTERACTIVE)).isSameAs(inbound);
+    assertThat(peer.findMissingClass()).contains(TrafficClass.CONTROL);
+  }
+
+  @Test
+  void peerThatStillSendsGetsTwoSecondsToAnswerAPing() {
+    Peer peer =
+        new Peer(new InetSocketAddress(0), trafficClass -> new Connection(null, 2, trafficClass));
+    peer.probe();
+    int tickCount = 0;
+    do {
+      peer.markHeard(false);
+      tickCount++;
+    } while (!peer.checkLiveness());
+    assertThat(tickCount * Peer.TICK_MILLIS).isEqualTo(2000);
   }
 
   @Test

@@ -32,6 +32,11 @@ final class Reference implements AutoCloseable {
   private final Connection connection;
 
   Reference(Path parentDirectory) throws IOException, SQLException {
+    if (DriverManager.drivers()
+        .noneMatch(driver -> driver.getClass().getName().startsWith("org.duckdb."))) {
+      throw new SQLException(
+          "checking answers needs the jar of org.duckdb:duckdb_jdbc in the directory lib");
+    }
     directory =
         Files.createTempDirectory(Files.createDirectories(parentDirectory), "freight-reference-");
     url = "jdbc:duckdb:" + directory.resolve("reference.duckdb").toAbsolutePath();

@@ -1,11 +1,14 @@
 package dev.convoy.server.warmup;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.system.Resources;
@@ -24,7 +27,6 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,6 +96,7 @@ public final class WarmUp implements AutoCloseable {
                       "Warm-up finished after {} s",
                       TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
                 }
+                ThreadPriorities.lowerCompilerThreads();
               } catch (IOException | InterruptedException | RuntimeException failure) {
                 LOGGER.warn("Warm-up failed; the node works without it", failure);
               } finally {
@@ -134,7 +137,8 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void runWorkload(ScratchClient client, int plannedNodeCount) throws InterruptedException {
+  private void runWorkload(ScratchClient client, int plannedNodeCount)
+      throws IOException, InterruptedException {
     for (String sql : readStatements("schema.sql")) {
       runPaced(client, sql);
     }
@@ -162,13 +166,16 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void runPaced(ScratchClient client, String sql) throws InterruptedException {
+  private void runPaced(ScratchClient client, String sql) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     client.runStatement(sql);
     long pauseNanos =
         Math.min(MAX_PAUSE.toNanos(), (System.nanoTime() - startNanos) * BUSY_PAUSE_FACTOR);
     long count = attemptCounter.getAsLong();
     if (count != attemptCount) {
+      if (attemptCount < WARM_ATTEMPT_COUNT && count >= WARM_ATTEMPT_COUNT) {
+        ThreadPriorities.lowerCompilerThreads();
+      }
       attemptCount = count;
       busyUntilNanos = System.nanoTime() + BUSY_PERIOD.toNanos();
     }
@@ -226,11 +233,7 @@ public final class WarmUp implements AutoCloseable {
 
   private void deleteDirectory() throws IOException {
     if (Files.exists(directory)) {
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.toList().reversed()) {
-          Files.deleteIfExists(path);
-        }
-      }
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 }
