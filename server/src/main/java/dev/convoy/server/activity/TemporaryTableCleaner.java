@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -23,7 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class TemporaryTableCleaner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(TemporaryTableCleaner.class);
-  private static final Duration PERIOD = Duration.ofMinutes(1);
+  // Only the tables of removed nodes wait for the period, which is random so that nodes do not ask
+  // together.
+  private static final Duration MAX_PERIOD = Duration.ofHours(1);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
   private final int nodeId;
@@ -54,8 +57,10 @@ public final class TemporaryTableCleaner implements AutoCloseable {
     try {
       while (!isClosed) {
         requests.drainPermits();
+        Duration period =
+            Duration.ofSeconds(ThreadLocalRandom.current().nextLong(MAX_PERIOD.toSeconds()));
         Duration delay =
-            cluster.getState() == NodeState.UP && tryDropOrphans() ? PERIOD : RETRY_DELAY;
+            cluster.getState() == NodeState.UP && tryDropOrphans() ? period : RETRY_DELAY;
         var _ = requests.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
       }
     } catch (InterruptedException _) {

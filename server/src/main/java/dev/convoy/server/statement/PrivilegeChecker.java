@@ -98,12 +98,15 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
           addSelectIf(
               Privilege.UPDATE,
               update.where() != null
+                  || !update.from().isEmpty()
                   || !update.returning().isEmpty()
                   || !update.assignments().stream()
                       .map(Statement.SetClause::value)
                       .allMatch(PrivilegeChecker::isConstant));
       case Statement.Delete delete ->
-          addSelectIf(Privilege.DELETE, delete.where() != null || !delete.returning().isEmpty());
+          addSelectIf(
+              Privilege.DELETE,
+              delete.where() != null || !delete.using().isEmpty() || !delete.returning().isEmpty());
       default -> throw new IllegalArgumentException("not a write: " + statement.getClass());
     };
   }
