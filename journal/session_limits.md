@@ -36,7 +36,7 @@ The earlier watcher looked only at the next message, so a pipelined message hid 
 | Statements with an array of 100,000 ids | 3.6 MB each stayed in the log | Live heap 56 MB before and 57 MB after 100 |
 
 Weighing a retained plan by its SQL was rejected, because folding makes large constants from short text. The log keeps the
-plan as truncated text.
+plan as truncated text. Formatting a plan of 15 lines took a median of 0.43 ms in a node's first 600 statements.
 
 ## The slowest statements
 

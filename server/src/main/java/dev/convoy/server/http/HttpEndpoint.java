@@ -111,6 +111,9 @@ public final class HttpEndpoint implements AutoCloseable {
         response = createResponse(exchange);
       } catch (SqlException failure) {
         response = new Response(HTTP_UNAVAILABLE, failure.getMessage());
+        exchange
+            .getResponseHeaders()
+            .set("Refresh", Long.toString(OverviewPage.REFRESH_PERIOD.toSeconds()));
       }
       byte[] body = response.body().getBytes(UTF_8);
       boolean hasBody = !exchange.getRequestMethod().equals("HEAD");

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param visibleUserName the user whose statements are shown, or null for all
  */
 record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
-  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
+  static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final int MIN_REPLICA_COUNT = 3;
   private static final int SLOW_STATEMENT_COUNT = 20;

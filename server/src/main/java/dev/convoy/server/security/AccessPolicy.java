@@ -2,7 +2,11 @@ package dev.convoy.server.security;
 
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.types.SqlException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * on loopback only, and asks for a password only if the role has one.
  */
 public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
+  private static final Duration POLL_PERIOD = Duration.ofMillis(2);
+
   /**
    * What a user has to prove.
    *
@@ -24,16 +30,31 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
    * unavailable, so then the administrator's password from the credentials directory applies.
    */
   public Optional<Role> checkPassword(String userName, String password) {
-    Challenge challenge =
-        credentials != null
-                && cluster.getState() != NodeState.UP
-                && userName.equals(Role.ADMINISTRATOR.name())
-            ? new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword())
-            : getChallenge(AccessCatalog.readLatest(cluster), userName);
+    Challenge challenge = awaitChallenge(userName);
     PasswordVerifier verifier = challenge.password();
     return verifier != null && verifier.matchesPassword(password)
         ? Optional.ofNullable(challenge.role())
         : Optional.empty();
+  }
+
+  /** Stops waiting for the roles as soon as the node notices that the cluster is unavailable. */
+  private Challenge awaitChallenge(String userName) {
+    if (credentials == null || !userName.equals(Role.ADMINISTRATOR.name())) {
+      return getChallenge(AccessCatalog.readLatest(cluster), userName);
+    }
+    CompletableFuture<AccessCatalog> catalog =
+        CompletableFuture.supplyAsync(
+            () -> AccessCatalog.readLatest(cluster), Thread::startVirtualThread);
+    while (cluster.getState() == NodeState.UP) {
+      if (catalog.isCompletedExceptionally()) {
+        throw SqlException.from(catalog.exceptionNow());
+      }
+      if (catalog.isDone()) {
+        return getChallenge(catalog.join(), userName);
+      }
+      LockSupport.parkNanos(POLL_PERIOD.toNanos());
+    }
+    return new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword());
   }
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {
