@@ -35,8 +35,8 @@ is now inlined by hand) and the others stayed within the noise. The launcher use
 cores. Compiling all branches in advance saved little and slowed the kernels.
 
 The workload runs on a scratch cluster of two nodes inside the process, not on the real one: it needs no privileges or data,
-leaves no trace in catalogs and counters, and still passes through Raft, encoded segments, the transport and TLS. Its schema and
-queries are generic. Every fifth round uses random plans, because small tables alone never get repartitioned by cost.
+leaves no trace in catalogs and counters, and still passes through Raft, encoded segments, the transport and TLS. Its schema is its
+own, but its queries are close analogues of the benchmark's, at least of q01 to q04, q11 and q13. Every fifth round uses random plans, because small tables alone never get repartitioned by cost.
 
 JDK 25's AOT cache was not tried. It is tied to the exact jars and JVM, so each machine would need a training run anyway.
 
