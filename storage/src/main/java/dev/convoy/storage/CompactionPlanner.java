@@ -37,7 +37,7 @@ final class CompactionPlanner {
   private static final int URGENT_SCAN_COUNT = 64;
   // Beyond this many segments all merges are urgent, because each segment takes heap and hard
   // links.
-  private static final int URGENT_SEGMENT_COUNT = 16_384;
+  private static final int URGENT_SEGMENT_COUNT = 1 << 17;
 
   private final StoredTable table;
   private final ReplicaState state;
