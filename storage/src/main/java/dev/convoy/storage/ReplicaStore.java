@@ -31,11 +31,12 @@ public final class ReplicaStore implements AutoCloseable {
   // Each merge slows one shard, and with it every query, so merges that gain little are rare.
   private static final Duration COLD_MERGE_INTERVAL = Duration.ofMinutes(5);
 
-  // A search for a merge of this duration is followed by a pause of one settling time: 2% of a core.
-private static final double SLOW_SEARCH_NANOS = 1e8;
-private static final int MAX_SEARCH_PAUSE = 4;
+  // A search for a merge of this duration is followed by a pause of one settling time: 2% of a
+  // core.
+  private static final double SLOW_SEARCH_NANOS = 1e8;
+  private static final int MAX_SEARCH_PAUSE = 4;
 
-/** The most heap that the committed recent rows of one replica should take. */
+  /** The most heap that the committed recent rows of one replica should take. */
   public static final long MAX_RECENT_BYTES = 16 << 20;
 
   // Beyond this multiple of the limit, commands wait for the logged flushes.
@@ -51,8 +52,8 @@ private static final int MAX_SEARCH_PAUSE = 4;
   private volatile long recentByteLimit = MAX_RECENT_BYTES;
   private volatile ReplicaState state;
   private volatile long searchEndNanos = System.nanoTime();
-// The pause before the next search for a merge, in units of the settling time.
-private volatile double searchPause = 1;
+  // The pause before the next search for a merge, in units of the settling time.
+  private volatile double searchPause = 1;
   private volatile long coldSearchNanos =
       System.nanoTime() - ThreadLocalRandom.current().nextLong(COLD_MERGE_INTERVAL.toNanos());
   private boolean isCompacting;
@@ -202,15 +203,23 @@ private volatile double searchPause = 1;
               .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
               .toList();
     }
-    // The search visits every segment, so one that is slow or finds nothing is not repeated at once.
-if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
+    // The search visits every segment, so one that is slow or finds nothing is not repeated at
+    // once.
+    if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
       return List.of();
     }
     Optional<ShardCommand.Compact> merge = planMerge(planners, false);
     boolean isFruitless = merge.isEmpty();
-if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) { coldSearchNanos = now; merge = planMerge(planners, true); }
-searchEndNanos = System.nanoTime();
-searchPause = Math.clamp((double) (searchEndNanos - now) / SLOW_SEARCH_NANOS, isFruitless ? 1 : 0, MAX_SEARCH_PAUSE);
+    if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+      coldSearchNanos = now;
+      merge = planMerge(planners, true);
+    }
+    searchEndNanos = System.nanoTime();
+    searchPause =
+        Math.clamp(
+            (double) (searchEndNanos - now) / SLOW_SEARCH_NANOS,
+            isFruitless ? 1 : 0,
+            MAX_SEARCH_PAUSE);
     return merge.stream().toList();
   }
 

@@ -118,7 +118,10 @@ final class ScanFilter {
     for (int index = columnIndexes.nextSetBit(0);
         index >= 0;
         index = columnIndexes.nextSetBit(index + 1)) {
-      ranges.add(segment.getColumn(storedOrdinals[index]).getExtent());
+      ColumnHeader column = segment.getColumn(storedOrdinals[index]);
+      Chunk copy =
+          inversions == null ? null : inversions.stored().copies().get(storedOrdinals[index]);
+      ranges.addAll(copy == null ? List.of(column.getExtent()) : List.of(column.directory(), copy));
     }
     return ranges;
   }

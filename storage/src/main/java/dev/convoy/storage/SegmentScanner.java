@@ -131,6 +131,9 @@ final class SegmentScanner {
     if (inversions != null) {
       inversionReader.open(
           segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
+      for (ColumnReader reader : readers) {
+        reader.restrictTo(inversionReader);
+      }
     }
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
@@ -202,10 +205,7 @@ final class SegmentScanner {
     StoredSegment current = requireNonNull(stored);
     selection.selectBlock(block, current.segment().getBlockRowCount(block));
     if (readsInversions) {
-      selection.retainRows(
-          scratch,
-          inversionReader.readRows(
-              current.segment().getBlockStart(block), selection.getRowCount(), scratch));
+      selection.retainRows(scratch, inversionReader.readRows(block, scratch));
       if (selection.getRowCount() == 0) {
         return;
       }

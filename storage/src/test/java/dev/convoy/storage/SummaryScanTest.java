@@ -8,6 +8,7 @@ import static dev.convoy.storage.TestShard.requestMatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -16,6 +17,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.VectorHasher;
@@ -225,6 +227,24 @@ final class SummaryScanTest {
                               new Comparison(
                                   operator.commute(), columns.get(DUE_DAY), columns.get(DAY)))))
               .hasSameSizeAs(expected);
+          assertSameRows(
+              shard.scan(
+                  requestMatches(
+                      TABLE,
+                      columns ->
+                          new And(
+                              List.of(
+                                  new Comparison(operator, columns.get(DAY), columns.get(DUE_DAY)),
+                                  new Or(
+                                      List.of(
+                                          new IsNull(columns.get(AMOUNT)),
+                                          new Comparison(
+                                              ComparisonOperator.GREATER,
+                                              columns.get(AMOUNT),
+                                              new Constant(SqlType.INTEGER, 0L)))))))),
+              expected.stream()
+                  .filter(row -> !(row.get(AMOUNT) instanceof Long amount) || amount > 0)
+                  .toList());
         });
   }
 }

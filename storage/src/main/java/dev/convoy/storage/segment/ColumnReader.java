@@ -51,6 +51,8 @@ public final class ColumnReader {
   private int loadedBlock;
   private int decodedBlock;
   private int decodedValuesBlock;
+  // Not null if all selected rows of the segment are among these, which have a copy of the column.
+  private @Nullable InversionReader inversions;
   private @Nullable TextVector dictionary;
   private @Nullable DigitPattern pattern;
 
@@ -86,8 +88,17 @@ public final class ColumnReader {
     loadedBlock = -1;
     decodedBlock = -1;
     decodedValuesBlock = -1;
+    inversions = null;
     dictionary = null;
     pattern = null;
+  }
+
+  /** Declares that all selections of the open segment are among the rows of {@code listed}. */
+  public void restrictTo(InversionReader listed) {
+    inversions =
+        format == ColumnFormat.LONG && listed.tryReadCopy(storedOrdinal, blockCodes)
+            ? listed
+            : null;
   }
 
   /** Reads {@code selection} from each of {@code readers}. */
@@ -227,6 +238,10 @@ public final class ColumnReader {
   public LongVector readCodes(RowSelection selection) {
     if (isAbsent) {
       return (LongVector) read(selection).flatten();
+    }
+    if (inversions != null) {
+      inversions.selectCopiedCodes(blockCodes, getHeader().maximum() + 1, selection, selectedCodes);
+      return selectedCodes;
     }
     if (selection.isDense()) {
       int block = selection.getBlock(0);

@@ -1,42 +1,92 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.SqlType;
+import static java.util.Objects.requireNonNull;
 
-/** Reads the {@link Inversions} of one segment, block after block. Not thread-safe. */
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@link Inversions} of one scan, segment after segment. Not thread-safe. */
 public final class InversionReader {
   private final PageReader pages = new PageReader(SqlType.BIGINT);
-
-  private int entryCount;
-  private int nextEntry;
+  private final LongVector entries = new LongVector(SqlType.BIGINT);
+  // The first entry of each block, and then the entry count.
+  private int[] firstEntries = new int[0];
+  private @Nullable Segment segment;
+  private Map<Integer, Chunk> copies = Map.of();
   // Bit 0 selects the rows in which the earlier column is greater, and bit 1 those in which it is
   // equal.
   private int includedFlags;
 
   public void open(
-      Segment segment, Inversions inversions, boolean includesGreater, boolean includesEqual) {
-    pages.open(segment, inversions.entries(), inversions.rowCount());
-    entryCount = inversions.rowCount();
-    nextEntry = 0;
+      Segment next, Inversions inversions, boolean includesGreater, boolean includesEqual) {
+    segment = next;
+    copies = inversions.copies();
     includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
+    pages.readAll(next, inversions.entries(), inversions.rowCount(), entries);
+    firstEntries = new int[next.getBlockCount() + 1];
+    for (int block = 1; block < firstEntries.length; block++) {
+      int index =
+          Arrays.binarySearch(
+              entries.getValues(),
+              firstEntries[block - 1],
+              entries.getRowCount(),
+              2L * next.getBlockStart(block));
+      firstEntries[block] = index >= 0 ? index : -index - 1;
+    }
+  }
+
+  /** Writes the included rows of {@code block} to {@code rows}, and returns their count. */
+  public int readRows(int block, int[] rows) {
+    long[] values = entries.getValues();
+    int blockStart = requireNonNull(segment).getBlockStart(block);
+    int count = 0;
+    for (int i = firstEntries[block]; i < firstEntries[block + 1]; i++) {
+      rows[count] = (int) (values[i] >>> 1) - blockStart;
+      count += (includedFlags >>> (values[i] & 1)) & 1;
+    }
+    return count;
+  }
+
+  /** Reads the copy of a column into {@code codes}, or returns false if there is none. */
+  boolean tryReadCopy(int storedOrdinal, LongVector codes) {
+    Chunk copy = copies.get(storedOrdinal);
+    if (copy != null) {
+      pages.readAll(requireNonNull(segment), copy, entries.getRowCount(), codes);
+    }
+    return copy != null;
   }
 
   /**
-   * Writes the included rows of a block to {@code rows}, and returns their count. Blocks must
-   * ascend.
+   * Sets {@code output} to the codes that {@code copy} has for {@code selection}, whose rows are
+   * all listed.
    */
-  public int readRows(int blockStart, int blockRowCount, int[] rows) {
-    int count = 0;
-    for (; nextEntry < entryCount; nextEntry++) {
-      long entry = pages.readValue(nextEntry);
-      int row = (int) (entry >>> 1) - blockStart;
-      if (row >= blockRowCount) {
-        break;
+  void selectCopiedCodes(
+      LongVector copy, long nullCode, RowSelection selection, LongVector output) {
+    output.reset(selection.getRowCount());
+    long[] values = entries.getValues();
+    long[] codes = output.getValues();
+    int[] rows = selection.getRows();
+    for (int piece = 0, i = 0; piece < selection.getPieceCount(); piece++) {
+      int block = selection.getBlock(piece);
+      int blockStart = requireNonNull(segment).getBlockStart(block);
+      int end = selection.getPieceStart(piece + 1);
+      if (end - i == firstEntries[block + 1] - firstEntries[block]) {
+        System.arraycopy(copy.getValues(), firstEntries[block], codes, i, end - i);
+        i = end;
       }
-      if (row >= 0) {
-        rows[count] = row;
-        count += (includedFlags >>> (entry & 1)) & 1;
+      for (int entry = firstEntries[block]; i < end; entry++) {
+        codes[i] = copy.getValues()[entry];
+        // Advances if the entry is the row, without a branch: no entry is beyond it.
+        i += (blockStart + rows[i] - (int) (values[entry] >>> 1) - 1) >>> 31;
       }
     }
-    return count;
+    for (int i = 0; i < output.getRowCount(); i++) {
+      if (codes[i] == nullCode) {
+        output.setNull(i);
+      }
+    }
   }
 }

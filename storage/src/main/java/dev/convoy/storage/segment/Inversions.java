@@ -1,12 +1,17 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +21,20 @@ import org.jspecify.annotations.Nullable;
  * them reads neither column.
  *
  * @param entries pages of ascending values: twice the position, plus one if the two are equal
+ * @param copies by stored ordinal, pages with the values of an integer column in these rows. NULL
+ *     is stored as the column's maximum plus one.
  */
-public record Inversions(int earlierOrdinal, int laterOrdinal, int rowCount, Chunk entries) {
+public record Inversions(
+    int earlierOrdinal, int laterOrdinal, int rowCount, Chunk entries, Map<Integer, Chunk> copies) {
   private static final int MIN_ROWS_PER_INVERSION = 8;
   // The number of pairs is quadratic.
   private static final int MAX_COLUMN_COUNT = 6;
+  private static final int MAX_COPY_COUNT = 4;
   private static final int MIN_ROW_COUNT = Batch.MAX_ROW_COUNT;
 
   /** Writes the inversions of those pairs of {@code columns} that have few. */
-  static List<Inversions> writeAll(List<FlatVector> columns, RowLayout layout, ByteWriter output) {
+  static List<Inversions> writeAll(
+      List<FlatVector> columns, List<ColumnHeader> headers, RowLayout layout, ByteWriter output) {
     int[] ordinals =
         IntStream.range(0, columns.size())
             .filter(
@@ -52,11 +62,39 @@ public record Inversions(int earlierOrdinal, int laterOrdinal, int rowCount, Chu
                   entries.length,
                   entries.length == 0
                       ? Chunk.NONE
-                      : new LongBlockCodec().writePages(entries, entries.length, output)));
+                      : new LongBlockCodec().writePages(entries, entries.length, output),
+                  writeCopies(
+                      columns,
+                      headers,
+                      Arrays.stream(entries)
+                          .mapToInt(entry -> layout.rows()[(int) (entry >>> 1)])
+                          .toArray(),
+                      output)));
         }
       }
     }
     return written;
+  }
+
+  /** Small integers are what the found rows are usually joined and grouped by. */
+  private static Map<Integer, Chunk> writeCopies(
+      List<FlatVector> columns, List<ColumnHeader> headers, int[] rows, ByteWriter output) {
+    Map<Integer, Chunk> copies = new TreeMap<>();
+    for (int ordinal = 0;
+        rows.length > 0 && ordinal < columns.size() && copies.size() < MAX_COPY_COUNT;
+        ordinal++) {
+      if (columns.get(ordinal) instanceof LongVector column
+          && column.getType().isInteger()
+          && column.getType().kind() != TypeKind.BIGINT) {
+        long nullCode = headers.get(ordinal).maximum() + 1;
+        long[] codes =
+            Arrays.stream(rows)
+                .mapToLong(row -> column.isNull(row) ? nullCode : column.getValues()[row])
+                .toArray();
+        copies.put(ordinal, new LongBlockCodec().writePages(codes, codes.length, output));
+      }
+    }
+    return copies;
   }
 
   /** Returns null if there are too many. */
@@ -93,6 +131,25 @@ public record Inversions(int earlierOrdinal, int laterOrdinal, int rowCount, Chu
 
   static Inversions read(ByteReader input) {
     return new Inversions(
-        input.readVarInt(), input.readVarInt(), input.readVarInt(), Chunk.read(input));
+        input.readVarInt(),
+        input.readVarInt(),
+        input.readVarInt(),
+        Chunk.read(input),
+        new HashMap<>());
+  }
+
+  void writeCopyLocations(ByteWriter output) {
+    output.writeVarLong(copies.size());
+    copies.forEach(
+        (ordinal, chunk) -> {
+          output.writeVarLong(ordinal);
+          chunk.write(output);
+        });
+  }
+
+  void readCopyLocations(ByteReader input) {
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      copies.put(input.readVarInt(), Chunk.read(input));
+    }
   }
 }

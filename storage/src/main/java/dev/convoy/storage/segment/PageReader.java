@@ -48,4 +48,14 @@ public final class PageReader {
     }
     return page.getValues()[index % Batch.MAX_ROW_COUNT];
   }
+
+  /** Replaces the rows of {@code output} by all values of {@code chunk}. */
+  public void readAll(Segment segment, Chunk chunk, int valueCount, LongVector output) {
+    open(segment, chunk, valueCount);
+    output.clear();
+    output.reserveRows(valueCount);
+    while (hasNextPage()) {
+      output.appendAll(readPage());
+    }
+  }
 }

@@ -44,6 +44,7 @@ record SegmentHeader(
     output.writeVarLong(inversions.size());
     inversions.forEach(pair -> pair.write(output));
     summary.writeHeader(output);
+    inversions.forEach(pair -> pair.writeCopyLocations(output));
   }
 
   static SegmentHeader decode(byte[] bytes) {
@@ -56,12 +57,16 @@ record SegmentHeader(
     ValueSet rowIdRanges = ValueSet.read(input);
     ColumnHeader[] columns = new ColumnHeader[input.readLength()];
     Arrays.setAll(columns, _ -> ColumnHeader.read(input));
-    // A header of format version 1 ends here.
+    // Each further section is optional. A header of format version 1 has none.
     boolean hasEnded = input.getRemaining() == 0;
     List<Inversions> inversions =
         IntStream.range(0, hasEnded ? 0 : input.readLength())
             .mapToObj(_ -> Inversions.read(input))
             .toList();
+    KeySummary summary = hasEnded ? KeySummary.NONE : KeySummary.readHeader(input);
+    if (input.getRemaining() > 0) {
+      inversions.forEach(pair -> pair.readCopyLocations(input));
+    }
     return new SegmentHeader(
         decodedByteCount,
         orderOrdinal,
@@ -70,6 +75,6 @@ record SegmentHeader(
         rowIdRanges,
         columns,
         inversions,
-        hasEnded ? KeySummary.NONE : KeySummary.readHeader(input));
+        summary);
   }
 }

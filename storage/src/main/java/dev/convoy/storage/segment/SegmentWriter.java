@@ -52,7 +52,7 @@ public final class SegmentWriter {
     }
     List<FlatVector> values =
         IntStream.range(0, valueCount).mapToObj(i -> rows.getVector(i).flatten()).toList();
-    List<Inversions> inversions = Inversions.writeAll(values, layout, output);
+    List<Inversions> inversions = Inversions.writeAll(values, columns, layout, output);
     KeySummary summary = KeySummary.write(values, layout, output);
     int offset = output.getSize();
     new SegmentHeader(
