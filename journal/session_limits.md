@@ -12,9 +12,10 @@ A client that stops reading leaves full stream windows on its coordinator.
 | 319dbab: nothing reserved | 53 | The node exits | |
 | Buffers reserved in the node's budget | 88, then 53200 | 1,423 MB | 32 of 50 failed with 53200 |
 | Also at most 24 paused results, 18 of a role | 18, then 53200 | 613 MB | 0 of 46 failed; slowest 0.5 s |
+| Chosen: at most 16, and 12 of a role | 12, then 53200 | 506 MB | 0 of 39 failed; median 0.04 s as without cursors, slowest 0.8 s |
 
 The guess that reservation alone would do was wrong: it protects the node, and hands the failure to the next query. A second wrong
-guess was 16 MB a cursor, taken from the second row, where windows had shrunk. With memory to spare one holds 31 MB, so the limit
+guess was 16 MB a cursor, taken from the second row, where windows had shrunk. With memory to spare one holds 31 to 39 MB, so the limit
 is now a third of the heap at 32 MB each: 16 here, and 12 of a role. Only paused results count, so that many active exports are not refused.
 Spilling a paused result to disk would lift the limit, but would run an abandoned `SELECT *` of a whole table to its end. It was not built.
 
