@@ -26,6 +26,9 @@ import java.util.function.LongSupplier;
  * own shape. A query that has been queued is never refused.
  */
 public final class AdmissionQueue {
+  /** Standard queries run in sequence, so their expected CPU time in flight is limited too. */
+  public static final long CORE_NANOS_PER_SLOT = 60_000_000;
+
   static final int MAX_WAITING_COUNT = 1000;
 
   // The slots hold the queries that end in this time.
@@ -47,7 +50,7 @@ public final class AdmissionQueue {
   private static final int MAX_UNMEASURED_OVERDUE_COUNT = 2;
 
   private final LongSupplier clock;
-  private final Function<QueryShape, CostClass> classifier;
+  private final Function<QueryShape, ExpectedCost> classifier;
   private final Map<CostClass, SlotPool> pools;
   private final LinkedHashMap<Long, WaitingQuery> waiting = new LinkedHashMap<>();
   private final Map<Long, QueryShape> overdue = new HashMap<>();
@@ -56,7 +59,7 @@ public final class AdmissionQueue {
 
   private record WaitingQuery(QueryShape shape, CompletableFuture<Boolean> admission) {}
 
-  private record AdmittedQuery(QueryShape shape, long admissionNanos) {}
+  private record AdmittedQuery(QueryShape shape, long coreNanos, long admissionNanos) {}
 
   /**
    * {@code minSlotCount} and {@code maxHoldTime} are those of standard queries. {@code clock}
@@ -65,7 +68,7 @@ public final class AdmissionQueue {
   public AdmissionQueue(
       int minSlotCount,
       Duration maxHoldTime,
-      Function<QueryShape, CostClass> classifier,
+      Function<QueryShape, ExpectedCost> classifier,
       LongSupplier clock) {
     this.classifier = classifier;
     this.clock = clock;
@@ -146,7 +149,7 @@ public final class AdmissionQueue {
   }
 
   private CostClass classifyShape(QueryShape shape) {
-    CostClass expected = classifier.apply(shape);
+    CostClass expected = classifier.apply(shape).costClass();
     int maxOverdueCount =
         expected == CostClass.UNMEASURED
             ? MAX_UNMEASURED_OVERDUE_COUNT
@@ -161,6 +164,8 @@ public final class AdmissionQueue {
   private boolean hasFreeSlot(CostClass costClass) {
     SlotPool pool = getPool(costClass);
     return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * SLOT_SECONDS)
+        && (costClass != CostClass.STANDARD
+            || pool.coreNanos < pool.minSlotCount * CORE_NANOS_PER_SLOT)
         && (costClass != CostClass.LONG
             || pool.admitted.size() + overdue.size()
                 < MAX_LONG_QUERIES_PER_SLOT * pool.minSlotCount);
@@ -178,7 +183,9 @@ public final class AdmissionQueue {
       CostClass costClass = classifyShape(entry.getValue().shape());
       SlotPool pool = getPool(costClass);
       if (pool.waitingCount == 0 && hasFreeSlot(costClass)) {
-        pool.admitted.put(entry.getKey(), new AdmittedQuery(entry.getValue().shape(), now));
+        QueryShape shape = entry.getValue().shape();
+        pool.takeSlot(
+            entry.getKey(), new AdmittedQuery(shape, classifier.apply(shape).coreNanos(), now));
         started.add(entry.getValue());
         entries.remove();
       } else {
@@ -193,6 +200,7 @@ public final class AdmissionQueue {
     final int minSlotCount;
     final long maxHoldNanos;
     final LinkedHashMap<Long, AdmittedQuery> admitted = new LinkedHashMap<>();
+    long coreNanos;
     int waitingCount;
     long waitingSinceNanos;
     // The slots that were given up per second, as a moving average at rateNanos.
@@ -204,8 +212,15 @@ public final class AdmissionQueue {
       maxHoldNanos = maxHoldTime.toNanos();
     }
 
+    void takeSlot(long queryId, AdmittedQuery query) {
+      admitted.put(queryId, query);
+      coreNanos += query.coreNanos();
+    }
+
     void freeSlot(long queryId) {
-      if (admitted.remove(queryId) != null) {
+      AdmittedQuery query = admitted.remove(queryId);
+      if (query != null) {
+        coreNanos -= query.coreNanos();
         rate = getRate() + 1 / RATE_WINDOW_SECONDS;
         rateNanos = clock.getAsLong();
         endedCount++;

@@ -33,8 +33,8 @@ public record Fragment(Exchange exchange, Placement target) {
    */
   long getMaxStreamCount(int workerCount, int nodeCount) {
     if (exchange.routing() instanceof Routing.Relayed) {
-      // Each worker has a stream to itself, and each other one a stream to or from the relay.
-      return 2L * workerCount - 1;
+      // One stream to or from the relay.
+      return workerCount;
     }
     return (long) getWidth(exchange.source(), workerCount) * getWidth(target, nodeCount);
   }

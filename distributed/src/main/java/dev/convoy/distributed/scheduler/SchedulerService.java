@@ -2,6 +2,7 @@ package dev.convoy.distributed.scheduler;
 
 import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.admission.CostClass;
+import dev.convoy.distributed.admission.ExpectedCost;
 import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.schedule.QueryShape;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,11 +36,13 @@ final class SchedulerService {
 
   private static final class Lease {
     final int coordinatorId;
+    final QueryShape firstShape;
     // The shapes of all plans of the query, each of which is charged with the usage of the last.
     final Set<QueryShape> shapes = new HashSet<>();
     long arrivalNanos;
 
-    Lease(int coordinatorId) {
+    Lease(int coordinatorId, QueryShape firstShape) {
+      this.firstShape = firstShape;
       this.coordinatorId = coordinatorId;
     }
   }
@@ -53,9 +57,9 @@ final class SchedulerService {
       LongSupplier clock) {
     this.clock = clock;
     this.directory = directory;
-    history = new ShapeHistory(coreCount);
+    history = new ShapeHistory(coreCount, minSlotCount * AdmissionQueue.CORE_NANOS_PER_SLOT);
     loads = new ReplicaLoads(nodeId);
-    queue = new AdmissionQueue(minSlotCount, maxHoldTime, history::classifyShape, clock);
+    queue = new AdmissionQueue(minSlotCount, maxHoldTime, history::estimateCost, clock);
   }
 
   /** The future fails if the lease is released before it is granted. Raises 53000 if overloaded. */
@@ -65,7 +69,13 @@ final class SchedulerService {
         request.isAdmitted()
             ? CompletableFuture.completedFuture(true)
             : queue.requestSlot(request.queryId(), request.shape());
-    Lease lease = leases.computeIfAbsent(request.queryId(), _ -> new Lease(coordinatorId));
+    Lease lease =
+        leases.computeIfAbsent(
+            request.queryId(),
+            _ -> {
+              history.addOutstanding(request.shape(), 1);
+              return new Lease(coordinatorId, request.shape());
+            });
     request.failedNodeIds().forEach(nodeId -> loads.avoidNode(nodeId, clock.getAsLong()));
     // Whoever completes the admission holds the lock.
     return admission.thenApply(
@@ -129,7 +139,10 @@ final class SchedulerService {
   }
 
   private void removeLeases(List<Long> queryIds) {
-    queryIds.forEach(leases::remove);
+    queryIds.stream()
+        .map(leases::remove)
+        .filter(Objects::nonNull)
+        .forEach(lease -> history.addOutstanding(lease.firstShape, -1));
     queryIds.forEach(loads::removeQuery);
     queue.releaseSlots(queryIds);
   }
@@ -152,7 +165,7 @@ final class SchedulerService {
     QueryShape shape = request.shape().withCacheHit(cached != null && cached.expectsHit());
     int relayNodeId = loads.addQuery(request.queryId(), nodeIds, getWork(shape), now);
     return new LeaseGrant(
-        history.computePriority(shape, lease.arrivalNanos, () -> countLeases(request.shape())),
+        history.computePriority(shape, lease.arrivalNanos),
         history.getTypicalLatencyNanos(shape),
         nodeIds,
         relayNodeId,
@@ -161,11 +174,7 @@ final class SchedulerService {
   }
 
   private ReplicaLoads.Work getWork(QueryShape shape) {
-    return new ReplicaLoads.Work(
-        history.estimateCoreNanos(shape), history.classifyShape(shape) == CostClass.LONG);
-  }
-
-  private long countLeases(QueryShape shape) {
-    return leases.values().stream().filter(lease -> lease.shapes.contains(shape)).count();
+    ExpectedCost cost = history.estimateCost(shape);
+    return new ReplicaLoads.Work(cost.coreNanos(), cost.costClass() == CostClass.LONG);
   }
 }

@@ -1,13 +1,15 @@
 package dev.convoy.distributed.scheduler;
 
 import dev.convoy.distributed.admission.CostClass;
+import dev.convoy.distributed.admission.ExpectedCost;
 import dev.convoy.distributed.schedule.QueryShape;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.runtime.QueryPriority;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,11 @@ final class ShapeHistory {
   private static final double MAX_LIGHT_RATIO = 0.35;
   // The boost falls to nothing at this fraction.
   private static final double MAX_BOOSTED_RATIO = 0.6;
-  private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(8);
+  // A query is overtaken for this many times its CPU time above that many times the mean.
+  private static final int HEAVY_DELAY_FACTOR = 12;
+  private static final int MIN_HEAVY_RATIO = 8;
+  private static final double MIN_COSTLY_NANOS = 100e6;
   // The planner's cost can be this many times too high.
   private static final int MAX_COST_ERROR = 20;
   // One node may need this many times the CPU time of the median node.
@@ -35,6 +41,8 @@ final class ShapeHistory {
   private static final int MAX_UNMEASURED_FOREGROUND_COUNT = 2;
 
   private final long longQueryNanos;
+  private final long maxBacklogNanos;
+  private final Map<QueryShape, Integer> outstandingCounts = new HashMap<>();
   private final LinkedHashMap<QueryShape, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
   // Of the queries that are not long.
   private double meanCoreNanos;
@@ -47,8 +55,17 @@ final class ShapeHistory {
     long misestimateNanos;
   }
 
-  ShapeHistory(int coreCount) {
+  /**
+   * A costly shape counts as long while its outstanding queries need over {@code maxBacklogNanos}.
+   */
+  ShapeHistory(int coreCount, long maxBacklogNanos) {
+    this.maxBacklogNanos = maxBacklogNanos;
     longQueryNanos = SchedulingConfig.getLongQueryNanos(coreCount);
+  }
+
+  /** {@code sign} is 1 for a query that arrives, and -1 for one that ends. */
+  void addOutstanding(QueryShape shape, int sign) {
+    outstandingCounts.merge(shape, sign, (count, _) -> count + sign == 0 ? null : count + sign);
   }
 
   CostClass classifyShape(QueryShape shape) {
@@ -58,14 +75,15 @@ final class ShapeHistory {
           ? CostClass.LONG
           : CostClass.UNMEASURED;
     }
-    if (coreNanos > (double) longQueryNanos) {
+    if (coreNanos > (double) longQueryNanos
+        || (coreNanos >= MIN_COSTLY_NANOS
+            && coreNanos * outstandingCounts.getOrDefault(shape, 0) > (double) maxBacklogNanos)) {
       return CostClass.LONG;
     }
     return coreNanos <= MAX_LIGHT_RATIO * meanCoreNanos ? CostClass.LIGHT : CostClass.STANDARD;
   }
 
-  /** {@code runningCount} counts the running queries of {@code shape}, this one included. */
-  QueryPriority computePriority(QueryShape shape, long arrivalNanos, LongSupplier runningCount) {
+  QueryPriority computePriority(QueryShape shape, long arrivalNanos) {
     long expectedNanos = (long) getEntry(shape).coreNanos;
     long maxExpectedNanos = MAX_CPU_ERROR * expectedNanos;
     return switch (classifyShape(shape)) {
@@ -73,27 +91,31 @@ final class ShapeHistory {
       case LONG -> new QueryPriority(arrivalNanos, -maxExpectedNanos, 0, maxExpectedNanos);
       case UNMEASURED -> {
         long foregroundNanos =
-            runningCount.getAsLong() > MAX_UNMEASURED_FOREGROUND_COUNT ? 0 : longQueryNanos / 5;
+            outstandingCounts.getOrDefault(shape, 0) > MAX_UNMEASURED_FOREGROUND_COUNT
+                ? 0
+                : longQueryNanos / 5;
         yield new QueryPriority(arrivalNanos, 0, foregroundNanos, (long) meanCoreNanos);
       }
       case LIGHT, STANDARD -> {
         double ratio = (double) expectedNanos / Math.max(1, meanCoreNanos);
         double fraction = (MAX_BOOSTED_RATIO - ratio) / (MAX_BOOSTED_RATIO - MAX_LIGHT_RATIO);
+        double boostNanos = Math.pow(Math.clamp(fraction, 0, 1), 4) * (double) MAX_BOOST_NANOS;
+        double excessNanos = Math.max(0, ratio - MIN_HEAVY_RATIO) * meanCoreNanos;
         // The margins are wide, because a query that falls behind on one slow node stalls all
         // others.
         yield new QueryPriority(
             arrivalNanos,
-            (long) (Math.clamp(fraction, 0, 1) * (double) MAX_BOOST_NANOS),
+            (long) (boostNanos - HEAVY_DELAY_FACTOR * excessNanos),
             2 * longQueryNanos,
             Math.max(maxExpectedNanos, longQueryNanos / 2));
       }
     };
   }
 
-  /** Returns the expected CPU time per core on one node. */
-  long estimateCoreNanos(QueryShape shape) {
+  ExpectedCost estimateCost(QueryShape shape) {
     double coreNanos = getEntry(shape).coreNanos;
-    return (long) (coreNanos == 0 ? meanCoreNanos : coreNanos);
+    return new ExpectedCost(
+        classifyShape(shape), (long) (coreNanos == 0 ? meanCoreNanos : coreNanos));
   }
 
   /** Returns 0 if no query of {@code shape} has completed. */

@@ -24,7 +24,8 @@ class AdmissionQueueTest {
       new AdmissionQueue(
           16,
           Duration.ofSeconds(1),
-          shape -> CostClass.values()[shape.costExponent()],
+          shape ->
+              new ExpectedCost(CostClass.values()[shape.costExponent()], shape.hash() * 1_000_000L),
           () -> nowNanos);
   private final Queue<Query> running = new ArrayDeque<>();
   private long nextQueryId;
@@ -34,8 +35,8 @@ class AdmissionQueueTest {
 
   private record Query(long queryId, long arrivalNanos) {}
 
-  private static QueryShape createShape(int hash, CostClass costClass) {
-    return new QueryShape(hash, costClass.ordinal());
+  private static QueryShape createShape(int millis, CostClass costClass) {
+    return new QueryShape(millis, costClass.ordinal());
   }
 
   private void submitQueries(int count) {
@@ -131,6 +132,12 @@ class AdmissionQueueTest {
     simulateLoad(0.5, 10, true);
     assertThat(endedCount).isEqualTo(5 * QUERIES_PER_SECOND);
     assertThat(maxLatencyNanos).isEqualTo(TICK_NANOS);
+  }
+
+  @Test
+  void limitsCpuTimeInFlight() {
+    submitQueries(16, createShape(400, CostClass.STANDARD));
+    assertThat(running).hasSize(3);
   }
 
   @Test

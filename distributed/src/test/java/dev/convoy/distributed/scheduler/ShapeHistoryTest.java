@@ -8,19 +8,20 @@ import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.runtime.QueryPriority;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ShapeHistoryTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final ShapeHistory history = new ShapeHistory(1);
+  private final ShapeHistory history = new ShapeHistory(1, 1000 * MILLISECOND);
 
   @Test
   void boostsOnlyLightShapesAndMovesOnlyLongOnesToBackground() {
     for (int i = 0; i < 50; i++) {
       List.of(5, 5, 35, 35, 130, 2000).forEach(millis -> recordUsage(millis, millis, true));
     }
-    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(1000 * MILLISECOND);
+    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(8000 * MILLISECOND);
     assertThat(getPriority(35, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).startsInBackground()).isFalse();
@@ -49,6 +50,13 @@ class ShapeHistoryTest {
   }
 
   @Test
+  void backlogOfShapeJustBelowLongThresholdRunsInBackground() {
+    recordUsage(1, 450, true);
+    assertThat(getPriority(1, 2).startsInBackground()).isFalse();
+    assertThat(getPriority(1, 200).startsInBackground()).isTrue();
+  }
+
+  @Test
   void forgetsMisestimate() {
     ExchangeObservation observation = new ExchangeObservation(1, 100, false, List.of());
     history.recordMisestimate(createShape(1), observation, 0);
@@ -65,7 +73,11 @@ class ShapeHistoryTest {
         createShape(hash), new QueryUsage(isComplete, false, 1, millis * MILLISECOND, Map.of()));
   }
 
-  private QueryPriority getPriority(int hash, long runningCount) {
-    return history.computePriority(createShape(hash), 0, () -> runningCount);
+  private QueryPriority getPriority(int hash, int outstandingCount) {
+    QueryShape shape = createShape(hash);
+    IntStream.range(0, outstandingCount).forEach(_ -> history.addOutstanding(shape, 1));
+    QueryPriority priority = history.computePriority(shape, 0);
+    IntStream.range(0, outstandingCount).forEach(_ -> history.addOutstanding(shape, -1));
+    return priority;
   }
 }
