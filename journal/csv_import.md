@@ -10,4 +10,8 @@ An existing table gave the clean result or an error. For a new table, 11 variant
   the header: the import succeeded with 0 rows. The delimiter is now the one under which most sampled rows have the header's width, and a tie is refused.
 
 Four variants still differ, each keeping the value as it is written: exponents, `1.0` for a whole number, spreadsheet date serials, and `$` in every cell.
-A file that has a space after a comma only before unquoted values is refused, with a message that does not name that cause.
+
+**Later findings.** A quoting error made the comma lose to a delimiter that does not occur, so the file became one column; the rows before an error now
+count for their delimiter. A header above unquoted commas (`name` / `Smith, John`) was dropped as a title. In a file of only text columns nothing tells the two
+apart, so it is refused. `, ` as a delimiter of its own split quoted values where one space was missing; it is now a comma after which a space is skipped,
+chosen when most unquoted commas have one. Of 72 variants, 47 then give the clean result for an existing table and none differs silently.

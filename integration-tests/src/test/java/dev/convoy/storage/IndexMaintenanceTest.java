@@ -164,6 +164,21 @@ class IndexMaintenanceTest {
         .containsExactly("events_by_kind|2", "events_by_label|1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spreadsKeysThatAreFrequentOnlyInAPartialIndex(boolean isCreatedFirst) throws SQLException {
+    String createSql = "CREATE INDEX events_recent ON indexed_events (kind) WHERE id < 0";
+    client.execute("INSERT INTO indexed_events (id) SELECT generate_series(1, 500000)");
+    String insertSql =
+        "INSERT INTO indexed_events (id, kind) SELECT -id, CASE WHEN id % 5 = 0 THEN 0 ELSE id END FROM generate_series(1, 2000) id";
+    client.execute(isCreatedFirst ? createSql : insertSql);
+    client.execute(isCreatedFirst ? insertSql : createSql);
+    assertThat(
+            client.queryValue(
+                "SELECT spread_key_count FROM convoy.indexes WHERE name = 'events_recent'"))
+        .isEqualTo("1");
+  }
+
   @Test
   void describesIndexesInThePostgresCatalog() throws SQLException {
     client.execute(createInsert(1, 30_000) + "; " + CREATE_INDEXES);

@@ -4,12 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.index.BuildPlanner;
+import dev.convoy.cluster.index.IndexProjection;
+import dev.convoy.cluster.index.IndexRouter;
+import dev.convoy.cluster.index.KeySample;
+import dev.convoy.cluster.index.RemoteScan;
+import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.cluster.shard.ReadToken;
 import dev.convoy.cluster.shard.ShardService;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryPriority;
@@ -22,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Runs the steps of index builds on this node. Each is one transaction, and may be repeated. */
@@ -30,6 +39,9 @@ public final class IndexBuildWorker {
       new Endpoint<>("index.runStep", TrafficClass.CONTROL, Step.class, Step.class);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
+
+  private static final int MIN_SAMPLED_ROW_COUNT = 1 << 19;
+  private static final int SAMPLING_STRIDE = 7;
 
   private final Transport transport;
   private final Gateway gateway;
@@ -40,6 +52,12 @@ public final class IndexBuildWorker {
   public sealed interface Step {
     long indexId();
   }
+
+  /**
+   * Spreads the frequent keys of a partial index, of which the table's statistics sample too few
+   * rows.
+   */
+  public record SampleKeys(long indexId) implements Step {}
 
   /** Copies the rows of one unit, unless they are copied. */
   public record CopyUnit(long indexId, int unit) implements Step {}
@@ -84,6 +102,11 @@ public final class IndexBuildWorker {
                 IsolationLevel.READ_COMMITTED,
                 encoding -> runWithPermit(job.createTask(), encoding))) {
       switch (step) {
+        case SampleKeys _ ->
+            sampleKeys(
+                schema.findTable(index.descriptor().tableId()).orElseThrow(),
+                index.descriptor(),
+                build.startVersion());
         case CopyUnit(long indexId, int unit) -> {
           if (!build.isUnitCopied(unit)) {
             shards.requireBuildSpace();
@@ -104,6 +127,42 @@ public final class IndexBuildWorker {
       }
       var _ = transaction.commit();
     }
+  }
+
+  /** Reads whole shards, because the rows of a shard may be clustered by the key. */
+  private void sampleKeys(TableDescriptor table, IndexDescriptor index, long version) {
+    int shardCount = gateway.getTopology().getShardCount();
+    IndexRouter router = new IndexRouter(index, shardCount);
+    if (!KeySample.canSpread(table, router)) {
+      return;
+    }
+    ClusterView view = Futures.await(gateway.readView());
+    KeySample sample = new KeySample();
+    LongAdder rowCount = new LongAdder();
+    for (int shardId = 0;
+        shardId < shardCount && rowCount.sum() < MIN_SAMPLED_ROW_COUNT;
+        shardId++) {
+      ReadToken token =
+          new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0)
+              .withVersion(version);
+      gateway
+          .getScans()
+          .startScan(
+              new RemoteScan(
+                  shardId,
+                  token,
+                  table,
+                  List.of(index.tableOrdinals().getFirst()),
+                  new IndexProjection(table, index).getPredicate(),
+                  null))
+          .readRows(
+              keys -> {
+                sample.addKeys(
+                    router, keys.getVector(0).flatten(), SAMPLING_STRIDE, SAMPLING_STRIDE);
+                rowCount.add(keys.getRowCount());
+              });
+    }
+    var _ = gateway.spreadKeys(index, sample.takeFrequentKeys(router, rowCount.doubleValue()));
   }
 
   private static void runWithPermit(TaskContext task, Runnable action) {

@@ -66,9 +66,11 @@ final class IndexWriter {
     deletes =
         new IndexDeletes(context, index.storage(), index.predicateSql() == null && index.isReady());
     sample = KeySample.canSpread(table, router) ? new KeySample() : null;
+    // A partial index may be far smaller than its table, and one that is being built will grow.
+    long countedId = index.isReady() ? index.getIndexId() : table.tableId();
     storedRowCount =
-        context.view().tableVersions().containsKey(table.tableId())
-            ? context.view().catalog().getStatistics(table.tableId()).rowCount()
+        context.view().tableVersions().containsKey(countedId)
+            ? context.view().catalog().getStatistics(countedId).rowCount()
             : 0;
   }
 

@@ -42,6 +42,8 @@ public final class KeySample {
 
   private final Map<Long, Entry> entriesByHash = new HashMap<>();
 
+  private long offeredCount;
+
   private static final class Entry {
     final @Nullable Object key;
     int occurrenceCount;
@@ -84,7 +86,9 @@ public final class KeySample {
     if (entriesByHash.size() > MAX_DISTINCT_COUNT) {
       entriesByHash.values().removeIf(entry -> --entry.occurrenceCount == 0);
     }
-    for (int row = stride - 1; row < keys.getRowCount(); row += stride) {
+    int firstRow = Math.floorMod(-offeredCount, stride);
+    offeredCount += keys.getRowCount();
+    for (int row = firstRow; row < keys.getRowCount(); row += stride) {
       if (!router.isSpread(keys, row)) {
         int sampledRow = row;
         Entry entry =

@@ -210,6 +210,9 @@ final class IndexBuilder {
 
   /** The analysis also spreads the frequent keys, before any of their rows is copied. */
   private void planBuild(IndexDescriptor index) {
+    if (index.predicateSql() != null) {
+      runSteps(List.of(new IndexBuildWorker.SampleKeys(index.getIndexId())));
+    }
     statistics.analyzeTable(index.tableId());
     SchemaCatalog catalog = Futures.await(gateway.readView()).catalog();
     catalog
