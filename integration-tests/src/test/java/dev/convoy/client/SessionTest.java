@@ -231,7 +231,7 @@ class SessionTest {
             "TABLE pg_locks",
             "SELECT relfrozenxid FROM pg_class",
             "SET tenant.id = 1",
-            "SELECT current_timestamp(0)",
+            "SELECT current_time(0)",
             "SELECT INTERVAL '1 2' DAY TO HOUR",
             "ALTER TABLE session_accounts FORCE ROW LEVEL SECURITY",
             "CREATE VIEW v AS SELECT 1 WITH CHECK OPTION",

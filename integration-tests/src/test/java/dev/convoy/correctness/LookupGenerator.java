@@ -27,7 +27,15 @@ final class LookupGenerator {
     String lateral =
         "SELECT o.id, g.* FROM " + outerTable + " o " + pick("", "LEFT ") + "JOIN LATERAL (SELECT ";
     String template =
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
+          case 8 ->
+              "SELECT o.id, (SELECT min(abs("
+                  + pickDifference()
+                  + "))"
+                  + source
+                  + ") FROM "
+                  + outerTable
+                  + " o";
           case 0, 1 ->
               "SELECT o.id, i.id"
                   + join
@@ -90,6 +98,7 @@ final class LookupGenerator {
                     "i.k = o.k",
                     "i.s <> 'a'",
                     "o.x > 0",
+                    "o.d = DATE '2026-01-04'",
                     "i.id <> o.id")),
             lookup));
   }
@@ -108,7 +117,7 @@ final class LookupGenerator {
                   "(i.x = o.x OR i.y = o.y)",
                   "(i.id = o.id OR i.s = o.s AND i.n > o.n OR i.d = o.d)");
           case 1 ->
-              pick("abs(%s)", "abs(%s)", "%s").formatted(pickDifference())
+              pick("abs(%s)", "abs(%s)", "abs(%s) / 21600", "%s").formatted(pickDifference())
                   + pick(less, less, " > ")
                   + pick("1", "2", "1.25", "0", "-1", "21600");
           case 2 ->
@@ -128,7 +137,8 @@ final class LookupGenerator {
                       "o.s || o.x LIKE %s || '%%'",
                       "starts_with(o.s || o.x, %s)",
                       "left(o.s || o.x, length(%1$s)) = %1$s",
-                      "%s LIKE o.s || '_'")
+                      "%s LIKE o.s || '_'",
+                      "substr(o.s || o.x, 1, i.k) = %s")
                   .formatted(pick("i.s", "left(i.s || i.x, i.k)", "'_' || i.x", "i.s || '\\'"));
           default -> createLatestRowCondition();
         });
@@ -146,7 +156,7 @@ final class LookupGenerator {
                 pick("", "", " AND q.s <> 'a'"));
     return "i.k = o.k AND "
         + pick(
-                "i.%1$s = (SELECT max(q.%1$s)%2$s)",
+                "i.%1$s " + pick("=", "IN") + " (SELECT max(q.%1$s)%2$s)",
                 "i.id = (SELECT q.id%2$s ORDER BY q.%1$s DESC, q.id LIMIT 1)",
                 "i.%1$s <= o.%1$s AND NOT EXISTS (SELECT 1%2$s AND q.%1$s "
                     + pick(">", ">", "<", ">=")

@@ -290,7 +290,7 @@ final class QueryBuilder {
     return List.copyOf(items);
   }
 
-  private FromItem buildTableReference(PostgresParser.TableReferenceContext context) {
+  FromItem buildTableReference(PostgresParser.TableReferenceContext context) {
     List<PostgresParser.JoinContext> joins = context.join();
     nesting.enter(joins.size());
     FromItem item = buildTablePrimary(context.tablePrimary());
@@ -333,7 +333,9 @@ final class QueryBuilder {
           terms.visitFunctionCall(context.functionCall()), context.ORDINALITY() != null, alias);
     }
     if (context.qualifiedName() != null) {
-      return new FromItem.Table(Lexemes.getQualifiedName(context.qualifiedName()), alias);
+      FromItem.Table table =
+          new FromItem.Table(Lexemes.getQualifiedName(context.qualifiedName()), alias);
+      return context.tableSample() == null ? table : buildSample(table, context.tableSample());
     }
     if (!(buildTableReference(context.tableReference()) instanceof FromItem.Joined join)) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "syntax error at or near \")\"");
@@ -349,5 +351,14 @@ final class QueryBuilder {
             join.usingAlias(),
             join.isNatural(),
             alias);
+  }
+
+  private FromItem buildSample(FromItem.Table table, PostgresParser.TableSampleContext context) {
+    String method = Lexemes.getName(context.identifier());
+    if (context.REPEATABLE() != null || !(method.equals("bernoulli") || method.equals("system"))) {
+      throw SqlException.createUnsupported(
+          "TABLESAMPLE " + (context.REPEATABLE() != null ? "with REPEATABLE" : method));
+    }
+    return new FromItem.Sample(table, terms.buildTerm(context.percentage));
   }
 }

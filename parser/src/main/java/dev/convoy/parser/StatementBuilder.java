@@ -3,6 +3,7 @@ package dev.convoy.parser;
 import dev.convoy.parser.grammar.PostgresBaseVisitor;
 import dev.convoy.parser.grammar.PostgresParser;
 import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.MergeClause;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
@@ -45,7 +46,33 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
           terms.buildOptionalTerm(delete.expression()),
           buildReturning(delete.returning()));
     }
+    if (context.merge() != null) {
+      PostgresParser.MergeContext merge = context.merge();
+      return new Statement.Merge(
+          with,
+          buildTarget(merge.writeTarget().qualifiedName(), merge.writeTarget().identifier()),
+          queries.buildTableReference(merge.tableReference()),
+          terms.buildTerm(merge.expression()),
+          merge.mergeClause().stream().map(this::buildMergeClause).toList());
+    }
     return new Statement.Select(queries.buildQuery(with, context.orderedQuery()));
+  }
+
+  private MergeClause buildMergeClause(PostgresParser.MergeClauseContext context) {
+    MergeClause.Action action =
+        context.DELETE() != null ? new MergeClause.Delete() : new MergeClause.DoNothing();
+    if (context.UPDATE() != null) {
+      action = new MergeClause.Update(buildSetClauses(context.setClauses()));
+    } else if (context.INSERT() != null) {
+      action =
+          new MergeClause.Insert(
+              Lexemes.getNames(context.identifierList()),
+              context.valuesRow() == null
+                  ? List.of()
+                  : terms.buildTerms(context.valuesRow().expressions()));
+    }
+    return new MergeClause(
+        context.NOT() == null, terms.buildOptionalTerm(context.expression()), action);
   }
 
   private Statement.Insert buildInsert(
@@ -60,6 +87,7 @@ final class StatementBuilder extends PostgresBaseVisitor<Statement> {
             ? null
             : new Statement.OnConflict(
                 Lexemes.getNames(conflict.identifierList()),
+                Lexemes.findName(conflict.identifier()),
                 conflict.NOTHING() != null ? List.of() : buildSetClauses(conflict.setClauses()),
                 terms.buildOptionalTerm(conflict.expression())),
         buildReturning(context.returning()));

@@ -24,7 +24,7 @@ final class SyntaxErrors {
               + "|AGGREGATE|CAST|COLLATION|DATABASE|DOMAIN|EXTENSION|FUNCTION|GROUP|INDEX|OPERATOR|POLICY|PROCEDURE|PUBLICATION"
               + "|ACCESS METHOD|CONVERSION|EVENT TRIGGER|LANGUAGE|ROUTINE|TEXT SEARCH|UNLOGGED SEQUENCE|USER MAPPING"
               + "|RULE|SCHEMA|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TRIGGER|TYPE)"
-              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|MERGE|NOTIFY|REFRESH|REINDEX|SECURITY LABEL"
+              + "|ALTER VIEW|CALL|CHECKPOINT|CLUSTER|COMMENT|DO|LISTEN|LOAD|LOCK|NOTIFY|REFRESH|REINDEX|SECURITY LABEL"
               + "|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND)"
               + "|SET (?:LOCAL |SESSION )?(?:ROLE|NAMES|SCHEMA|TIME ZONE INTERVAL|CONSTRAINTS|SESSION AUTHORIZATION|TRANSACTION SNAPSHOT)"
               + "|FETCH (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD))\\b");
@@ -44,15 +44,12 @@ final class SyntaxErrors {
           Map.entry("GENERATED", "a generated or identity column"),
           Map.entry(") PARTITION", "table partitioning"),
           Map.entry("INHERITS", "table inheritance"),
-          Map.entry("TABLESAMPLE", "TABLESAMPLE"),
           Map.entry("VARIADIC", "VARIADIC"),
           Map.entry("FOR", "a locking clause (FOR UPDATE, FOR SHARE)"),
           Map.entry("INTO", "SELECT INTO"),
           Map.entry("ROWS FROM", "ROWS FROM"),
-          Map.entry("CONFLICT ON", "ON CONFLICT ON CONSTRAINT"),
           Map.entry("] [", "a multidimensional array"),
           Map.entry(". *", "expansion of a composite value"),
-          Map.entry("MERGE", "MERGE"),
           Map.entry("DEFERRABLE", "a DEFERRABLE constraint"),
           Map.entry("[ [", "a multidimensional array"),
           Map.entry("= >", "a named argument"),

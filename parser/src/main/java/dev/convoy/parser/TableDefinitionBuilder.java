@@ -6,30 +6,53 @@ import dev.convoy.parser.syntax.Option;
 import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.TableChange;
+import dev.convoy.parser.syntax.TableElement;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds CREATE TABLE and ALTER TABLE, moving a column's PRIMARY KEY to the table. */
 final class TableDefinitionBuilder {
+  private static final Set<String> LIKE_OPTIONS =
+      Set.of(
+          "comments",
+          "compression",
+          "constraints",
+          "defaults",
+          "generated",
+          "identity",
+          "indexes",
+          "statistics",
+          "storage");
+
   private TableDefinitionBuilder() {}
 
   static Statement buildCreateTable(
       PostgresParser.CreateTableContext context, List<Option> options) {
     QualifiedName name =
         getTableName(context.qualifiedName(), context.temporary(), context.onCommit());
-    List<ColumnDefinition> columns = new ArrayList<>();
+    List<TableElement> elements = new ArrayList<>();
     List<List<String>> primaryKeys = new ArrayList<>();
     for (PostgresParser.TableElementContext element : context.tableElement()) {
       if (element.primaryKey() != null) {
         primaryKeys.add(Lexemes.getNames(element.primaryKey().identifierList()));
         continue;
       }
-      columns.add(buildColumn(element.columnDefinition()));
+      if (element.LIKE() != null) {
+        elements.add(
+            new TableElement.Like(
+                Lexemes.getQualifiedName(element.qualifiedName()),
+                isIncluded("defaults", element.likeOption()),
+                isIncluded("indexes", element.likeOption())));
+        continue;
+      }
+      ColumnDefinition column = buildColumn(element.columnDefinition());
+      elements.add(column);
       if (isPrimaryKey(element.columnDefinition())) {
-        primaryKeys.add(List.of(columns.getLast().name()));
+        primaryKeys.add(List.of(column.name()));
       }
     }
     if (primaryKeys.size() > 1) {
@@ -40,9 +63,23 @@ final class TableDefinitionBuilder {
     return new Statement.CreateTable(
         name,
         context.ifNotExists() != null,
-        List.copyOf(columns),
+        List.copyOf(elements),
         primaryKeys.isEmpty() ? List.of() : primaryKeys.getFirst(),
         options);
+  }
+
+  /** The last option that names {@code property} or ALL decides. */
+  private static boolean isIncluded(
+      String property, List<PostgresParser.LikeOptionContext> options) {
+    boolean isIncluded = false;
+    for (PostgresParser.LikeOptionContext option : options) {
+      String name = option.ALL() != null ? property : Lexemes.getName(option.identifier());
+      if (!LIKE_OPTIONS.contains(name)) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "unrecognized LIKE option \"" + name + "\"");
+      }
+      isIncluded = name.equals(property) ? option.INCLUDING() != null : isIncluded;
+    }
+    return isIncluded;
   }
 
   /** Returns the name of a new table. TEMPORARY is translated to the schema {@code pg_temp}. */

@@ -10,6 +10,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -397,6 +398,17 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
 
   @Override
   public Term visitKeywordFunction(PostgresParser.KeywordFunctionContext context) {
+    if (context.CURRENT_TIME() != null || context.LOCALTIME() != null) {
+      throw SqlException.createUnsupported("type time");
+    }
+    if (context.NUMBER() != null) {
+      return new Term.TypeCast(
+          new Term.FunctionCall(context.getStart().getText().toLowerCase(Locale.ROOT), List.of()),
+          new TypeName(
+              context.LOCALTIMESTAMP() != null ? "timestamp" : "timestamptz",
+              List.of(Lexemes.parseInteger(context.NUMBER().getText())),
+              false));
+    }
     return createCall(Lexemes.getName(context));
   }
 

@@ -33,7 +33,6 @@ final class UnsupportedClauses {
               "ALTER TABLE ... $1"),
           new Rule("@\\( (?:INSERT|UPDATE|DELETE) ", "a data-modifying statement in WITH or COPY"),
           new Rule("TABLE .* EXCLUDE @(?:\\(|USING) ", "an exclusion constraint"),
-          new Rule("CREATE .* [(,] @LIKE ", "CREATE TABLE (LIKE ...)"),
           new Rule(
               "CREATE .* @(TABLESPACE|USING|WITHOUT OIDS|COMPRESSION|INCLUDE|INITIALLY|PARTITION OF) ",
               "CREATE ... $1"),
@@ -45,9 +44,7 @@ final class UnsupportedClauses {
           new Rule(
               " (INTERVAL|TIME|TIMESTAMP|TIMESTAMPTZ|NUMERIC|CHAR|VARCHAR) \\( \\d+ \\) @'",
               "a $1 literal with a precision"),
-          new Rule(
-              " (CURRENT_TIME|CURRENT_TIMESTAMP|LOCALTIME|LOCALTIMESTAMP) @\\( \\d",
-              "$1 with a precision"),
+          new Rule(" (CURRENT_TIME|LOCALTIME) @\\( \\d", "$1 with a precision"),
           new Rule("@OVERRIDING (?:SYSTEM|USER) ", "OVERRIDING"),
           new Rule("CONFLICT \\( [^()]*\\) @WHERE ", "ON CONFLICT with an index predicate"),
           new Rule("(?:INSERT|UPDATE) .* @\\[ ", "assignment to an array element"),

@@ -114,6 +114,7 @@ public final class Binder {
           new WriteBinder(context, update.with(), update.target()).bindUpdate(update);
       case Statement.Delete delete ->
           new WriteBinder(context, delete.with(), delete.target()).bindDelete(delete);
+      case Statement.Merge merge -> new MergeBinder(context, merge).bindMerge();
       case Statement.CopyFrom copy -> bindCopyFrom(context, copy);
       case Statement.CopyTo copy ->
           new BoundStatement.CopyTo(bindQuery(context, copy.query()), copy.options());

@@ -32,11 +32,13 @@ public sealed interface BoundStatement
   enum WriteKind {
     INSERT,
     UPDATE,
-    DELETE
+    DELETE,
+    MERGE
   }
 
   /**
-   * INSERT, UPDATE or DELETE. Each row of {@code query} is one affected row, and has these columns:
+   * INSERT, UPDATE, DELETE or MERGE. Each row of {@code query} is one affected row, and has these
+   * columns:
    *
    * <ol>
    *   <li>if {@code deletesRows}: the id of the row to delete (NULL: none) and its shard-key value
@@ -44,6 +46,7 @@ public sealed interface BoundStatement
    *       columns} for each index of the table;
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
+   *   <li>if the kind is MERGE: whether that row is inserted;
    *   <li>the RETURNING values, one per element of {@code returningNames}.
    * </ol>
    *
@@ -65,6 +68,7 @@ public sealed interface BoundStatement
     public int getAddressColumnCount() {
       return query.getColumnTypes().size()
           - returningNames.size()
+          - (kind == WriteKind.MERGE ? 1 : 0)
           - (kind == WriteKind.DELETE ? 0 : table.columns().size());
     }
 

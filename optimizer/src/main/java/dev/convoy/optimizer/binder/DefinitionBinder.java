@@ -58,10 +58,10 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreateTable(Statement.CreateTable create) {
-    List<ColumnDescriptor> columns =
-        create.columns().stream().map(DefinitionBinder::bindColumn).toList();
+    TableElements elements = new TableElements(context, create);
     return new BoundStatement.CreateTable(
-        createNamedTable(create.name(), columns, create.primaryKey(), create.options()),
+        createNamedTable(
+            create.name(), elements.getColumns(), elements.getPrimaryKey(), elements.getOptions()),
         create.ifNotExists(),
         null);
   }

@@ -229,6 +229,14 @@ final class ExpressionBinder {
   }
 
   private Expression bindCast(Term operand, TypeName typeName) {
+    if (TimestampRounding.isRounded(typeName)) {
+      Expression time = bindCast(operand, new TypeName(typeName.name()));
+      return new CallBinder(scope, this)
+          .expandFunction(
+              typeName.name(),
+              TimestampRounding.createFunction(time.type(), typeName.modifiers().getFirst()),
+              List.of(time));
+    }
     SqlType type = TypeResolver.resolveType(typeName);
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {

@@ -6,6 +6,8 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.evaluation.DeferredErrors;
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -30,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class FromBinder {
   /** A bound FROM item. */
   record Source(PlanNode plan, Namespace namespace, List<SortKey> order) {}
+
+  private static final Constant FULL_PERCENTAGE = new Constant(SqlType.DOUBLE, 100.0);
 
   /** The scope of the block, with an empty namespace. */
   private final Scope scope;
@@ -89,8 +93,43 @@ final class FromBinder {
               bindFunction(function, lateralScope.createBlock()),
               function.call().name(),
               function.alias());
+      case FromItem.Sample sample -> bindSample(sample, lateralScope);
       case FromItem.Joined join -> bindJoin(join, lateralScope);
     };
+  }
+
+  private Source bindSample(FromItem.Sample sample, Scope lateralScope) {
+    Source table = bindItem(sample.table(), lateralScope);
+    Expression percentage =
+        context.coerceArgument(
+            "TABLESAMPLE",
+            scope.enterClause(Clause.FROM).bindTerm(sample.percentage()),
+            SqlType.DOUBLE);
+    Expression isValid =
+        new And(
+            List.of(
+                context.factory.createComparison(
+                    ComparisonOperator.GREATER_OR_EQUAL,
+                    percentage,
+                    new Constant(SqlType.DOUBLE, 0.0)),
+                context.factory.createComparison(
+                    ComparisonOperator.LESS_OR_EQUAL, percentage, FULL_PERCENTAGE)));
+    Expression isSampled =
+        context.factory.createComparison(
+            ComparisonOperator.LESS,
+            context.factory.createTotalCall(
+                "*", List.of(context.factory.createCall("random", List.of()), FULL_PERCENTAGE)),
+            percentage);
+    PlanBuilder builder = new PlanBuilder(context, table.plan());
+    builder.addFilter(
+        new Coalesce(
+            List.of(
+                DeferredErrors.createRaise(
+                    PlanBuilder.createNotTrue(isValid),
+                    SqlState.INVALID_TABLESAMPLE_ARGUMENT,
+                    "sample percentage must be between 0 and 100"),
+                isSampled)));
+    return new Source(builder.getPlan(), table.namespace(), List.of());
   }
 
   private Source createSource(

@@ -295,7 +295,7 @@ final class PlanBuilder {
     return index;
   }
 
-  private static Expression createNotTrue(Expression condition) {
+  static Expression createNotTrue(Expression condition) {
     return new Not(new Coalesce(List.of(condition, Constant.FALSE)));
   }
 

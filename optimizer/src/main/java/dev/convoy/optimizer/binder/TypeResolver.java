@@ -13,7 +13,7 @@ import java.util.Set;
 final class TypeResolver {
   private static final int MAX_NUMERIC_PRECISION = 1000;
   private static final int MAX_TEXT_LENGTH = 10_485_760;
-  private static final int MICROSECOND_PRECISION = 6;
+  static final int MICROSECOND_PRECISION = 6;
   private static final int MAX_REAL_BIT_COUNT = 24;
   private static final Map<String, String> INTERNAL_NAMES =
       Map.of(

@@ -46,10 +46,10 @@ import org.jspecify.annotations.Nullable;
 final class WriteBinder {
   private final BindingContext context;
   private final CommonTables commonTables;
-  private final Scope scope;
+  final Scope scope;
   private final TableDescriptor table;
-  private final TargetTable target;
-  private final String targetName;
+  final TargetTable target;
+  final String targetName;
 
   WriteBinder(BindingContext context, List<Query.CommonTable> with, FromItem.Table targetItem) {
     this.context = context;
@@ -129,21 +129,22 @@ final class WriteBinder {
         query.body() instanceof Query.ValueRows values && query.equals(new Query(values))
             ? bindValueRows(
                 values,
-                selectOrdinals(insert, ordinals, QueryBinder.getColumnCount(values)),
+                selectOrdinals(insert.columnNames(), ordinals, QueryBinder.getColumnCount(values)),
                 insert.onConflict() != null)
             : QueryBinder.bindQuery(scope, query);
     return source.withValues(
         target.completeRow(
-            selectOrdinals(insert, ordinals, source.values().size()), source.values()));
+            selectOrdinals(insert.columnNames(), ordinals, source.values().size()),
+            source.values()));
   }
 
-  private static List<Integer> selectOrdinals(
-      Statement.Insert insert, List<Integer> ordinals, int valueCount) {
+  static List<Integer> selectOrdinals(
+      List<String> columnNames, List<Integer> ordinals, int valueCount) {
     if (valueCount > ordinals.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
     }
-    if (valueCount < insert.columnNames().size()) {
+    if (valueCount < columnNames.size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
     }
@@ -183,6 +184,19 @@ final class WriteBinder {
   }
 
   private boolean hasConflictKey(Statement.OnConflict onConflict) {
+    String constraintName = onConflict.constraintName();
+    if (constraintName != null) {
+      if (table.primaryKey().isEmpty() || !constraintName.equals(table.name() + "_pkey")) {
+        throw new SqlException(
+            SqlState.UNDEFINED_OBJECT,
+            "constraint \""
+                + constraintName
+                + "\" for table \""
+                + table.name()
+                + "\" does not exist; a primary key is named TABLE_pkey");
+      }
+      return true;
+    }
     if (onConflict.columnNames().isEmpty()) {
       if (!onConflict.assignments().isEmpty()) {
         throw new SqlException(
@@ -321,30 +335,30 @@ final class WriteBinder {
             .enterClause(Clause.WHERE)
             .bindCondition("WHERE", where));
     if (!from.isEmpty()) {
-      builder.setPlan(
-          new TopNPerKey(
-              builder.getPlan(),
-              getRowKey(scan).stream()
-                  .filter(Column.class::isInstance)
-                  .map(Column.class::cast)
-                  .toList(),
-              List.of(),
-              1));
+      builder.setPlan(new TopNPerKey(builder.getPlan(), getRowKeyColumns(scan), List.of(), 1));
     }
     return new FromBinder.Source(builder.getPlan(), source.namespace(), List.of());
   }
 
-  private List<Column> getRow(Scan scan) {
+  List<Column> getRow(Scan scan) {
     return scan.columns().subList(0, target.getColumnCount());
   }
 
   /** Returns the values that locate a row in the table and in each of its indexes. */
-  private List<Expression> getRowAddress(Scan scan) {
+  List<Expression> getRowAddress(Scan scan) {
     List<Expression> address = new ArrayList<>(getRowKey(scan));
     for (IndexDescriptor index : context.catalog.getIndexes(table.tableId())) {
       index.getRoutingOrdinals().forEach(ordinal -> address.add(scan.columns().get(ordinal)));
     }
     return address;
+  }
+
+  /** Returns the columns that identify a row of {@code scan}. */
+  List<Column> getRowKeyColumns(Scan scan) {
+    return getRowKey(scan).stream()
+        .filter(Column.class::isInstance)
+        .map(Column.class::cast)
+        .toList();
   }
 
   /** Returns the row id and the shard-key value. */
@@ -356,12 +370,12 @@ final class WriteBinder {
             : scan.columns().get(table.shardKey()));
   }
 
-  private Namespace createNamespace(String name, List<Column> row) {
+  Namespace createNamespace(String name, List<Column> row) {
     return Namespace.createTable(name, FromBinder.getColumnNames(table), row);
   }
 
   /** Returns columns of exactly the table's types that hold {@code values}. */
-  private List<Column> computeRow(PlanBuilder builder, List<Expression> values) {
+  List<Column> computeRow(PlanBuilder builder, List<Expression> values) {
     List<Expression> prepared = values.stream().map(builder::prepareExpression).toList();
     List<Column> row = new ArrayList<>();
     for (ColumnDescriptor descriptor : table.columns()) {
@@ -379,7 +393,7 @@ final class WriteBinder {
     return List.copyOf(row);
   }
 
-  private BoundStatement.Write createWrite(
+  BoundStatement.Write createWrite(
       BoundStatement.WriteKind kind,
       PlanBuilder builder,
       List<Expression> deletedRow,

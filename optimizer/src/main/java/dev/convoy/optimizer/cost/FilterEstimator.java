@@ -142,6 +142,7 @@ public final class FilterEstimator {
       case Coalesce(List<Expression> operands)
           when operands.equals(List.of(operands.getFirst(), Constant.FALSE)) ->
           estimateOperand(operands.getFirst());
+      case Coalesce _ when ExpressionFailures.isTrueUnlessRaising(conjunct) -> 1;
       case Column _, Cast _, Case _, Coalesce _ -> UNKNOWN_SELECTIVITY;
     };
   }

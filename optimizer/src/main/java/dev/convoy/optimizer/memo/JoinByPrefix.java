@@ -19,6 +19,7 @@ import dev.convoy.plan.node.With;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ final class JoinByPrefix implements ExplorationRule {
     return conjunct instanceof Comparison comparison
             && comparison.operator() == ComparisonOperator.EQUAL
         ? Stream.of(operands, operands.reversed())
-            .filter(pair -> isCall(pair.getFirst(), "left"))
+            .filter(pair -> isLeadingPart(pair.getFirst()))
             .map(
                 pair ->
                     new PrefixTest(
@@ -95,6 +96,14 @@ final class JoinByPrefix implements ExplorationRule {
             .findFirst()
             .orElse(null)
         : null;
+  }
+
+  private static boolean isLeadingPart(Expression value) {
+    return isCall(value, "left")
+        || (value instanceof Call call
+            && Set.of("substring", "substr").contains(call.function().name())
+            && call.arguments().get(1) instanceof Constant(_, Long start)
+            && start == 1);
   }
 
   private static boolean isCall(Expression expression, String name) {

@@ -9,6 +9,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
@@ -19,6 +20,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.property.Nullability;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
@@ -290,7 +292,7 @@ final class CorrelationSplitting {
             List.of(
                 term.replace(List.of(conjunct), false, first),
                 term.replace(List.of(conjunct), false, rest));
-        return isInvertible
+        return isInvertible && !excludesByNull(first, rest) && !excludesByNull(rest, first)
             ? Plans.concatenate(parts, List.of(term.replace(List.of(conjunct), true, first, rest)))
             : parts;
       }
@@ -312,6 +314,13 @@ final class CorrelationSplitting {
       }
     }
     return isInvertible ? splitInterval(term, correlation.inequalities()) : List.of();
+  }
+
+  /**
+   * Returns whether {@code test} is {@code x IS NULL} and {@code other} is not true for such a row.
+   */
+  private static boolean excludesByNull(Expression test, Expression other) {
+    return test instanceof IsNull(Column column) && Nullability.rejectsNull(other, Set.of(column));
   }
 
   private static List<Term> splitInterval(Term term, List<Comparison> bounds) {

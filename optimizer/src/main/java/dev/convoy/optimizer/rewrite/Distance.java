@@ -6,7 +6,6 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +55,15 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
   }
 
   /**
-   * Returns the operand over {@code innerColumns} and then the one over other columns, or null if
-   * they are not so divided.
+   * Returns the operand over {@code innerColumns} and then the one over other columns or a constant
+   * time, or null if they are not so divided.
    */
   @Nullable List<Expression> divideOperands(Set<Column> innerColumns) {
     Comparison oriented =
         Correlation.findOrientedComparison(
             new Comparison(ComparisonOperator.EQUAL, getMinuend(), getSubtrahend()), innerColumns);
-    return oriented == null || Expressions.getColumns(oriented.right()).isEmpty()
+    return oriented == null
+            || (oriented.right() instanceof Constant && !RangeCorrelation.isTime(oriented.right()))
         ? null
         : oriented.getOperands();
   }

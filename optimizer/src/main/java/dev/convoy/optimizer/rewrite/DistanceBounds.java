@@ -1,6 +1,8 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.optimizer.cost.ShiftedValue;
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -20,6 +22,7 @@ import dev.convoy.types.function.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Turns a constant limit of the {@link Distance} between an inner value p and an outer value s into
@@ -48,10 +51,42 @@ final class DistanceBounds {
         NodeExpressions.mapExpressions(
             node,
             expression ->
-                Expressions.rewrite(expression, part -> convertComparison(part, innerColumns)));
+                Expressions.rewrite(
+                    expression,
+                    part ->
+                        convertComparison(
+                            node instanceof Filter ? moveShiftOutward(part, innerColumns) : part,
+                            innerColumns)));
     return NodeExpressions.getExpressions(bounded).equals(NodeExpressions.getExpressions(node))
         ? node
         : bounded;
+  }
+
+  /**
+   * {@code p + c op s} becomes {@code p op s - c} for times, so that it forms one range with
+   * another bound of p.
+   */
+  private Expression moveShiftOutward(Expression expression, Set<Column> innerColumns) {
+    if (!(Correlation.findOrientedComparison(expression, innerColumns)
+            instanceof Comparison(ComparisonOperator operator, Call shifted, Expression outer))
+        || Predicates.isEquality(operator)
+        || !RangeCorrelation.isTime(shifted)
+        || !Predicates.isPure(shifted)
+        || Expressions.getColumns(outer).isEmpty()) {
+      return expression;
+    }
+    ShiftedValue shift = ShiftedValue.decompose(shifted);
+    return shift.minShift() == shift.maxShift()
+            && shifted.arguments().size() == 2
+            && shift.base().equals(shifted.arguments().getFirst())
+        ? new Comparison(
+            operator,
+            shift.base(),
+            context.createCall(
+                shifted.function().name().equals("+") ? "-" : "+",
+                outer,
+                shifted.arguments().getLast()))
+        : expression;
   }
 
   private Expression convertComparison(Expression expression, Set<Column> innerColumns) {
@@ -60,6 +95,22 @@ final class DistanceBounds {
             Comparison(ComparisonOperator operator, Expression value, Constant(_, Number number)))
         || !Double.isFinite(number.doubleValue())) {
       return expression;
+    }
+    // A quotient of seconds keeps at least 16 digits, more than a limit has.
+    if (value instanceof Call quotient
+        && quotient.function().name().equals("/")
+        && number instanceof BigDecimal count
+        && quotient.arguments().getLast() instanceof Constant(_, BigDecimal unit)
+        && unit.signum() > 0
+        && Stream.ofNullable(Distance.find(quotient.arguments().getFirst()))
+            .anyMatch(Distance::isInSeconds)) {
+      Expression scaled =
+          new Comparison(
+              operator,
+              quotient.arguments().getFirst(),
+              new Constant(SqlType.NUMERIC, count.multiply(unit)));
+      Expression bounds = convertComparison(scaled, innerColumns);
+      return bounds.equals(scaled) ? expression : bounds;
     }
     Distance distance =
         Distance.find(
@@ -106,13 +157,10 @@ final class DistanceBounds {
                   new Interval(0, 0, limit.movePointRight(MICROSECOND_SCALE).longValueExact()))
               : amount);
     }
-    // The sum is computed in a type in which it cannot overflow.
+    // Only a bigint near its limits overflows here, which a strict plan resolves.
     Expression widened =
         outer.type().isInteger()
-            ? context.factory.coerce(
-                outer,
-                outer.type().kind() == TypeKind.BIGINT ? SqlType.NUMERIC : SqlType.BIGINT,
-                CoercionContext.IMPLICIT)
+            ? context.factory.coerce(outer, SqlType.BIGINT, CoercionContext.IMPLICIT)
             : outer;
     return context.factory.createComparison(
         operator, inner, context.createTotalCall("+", widened, amount));

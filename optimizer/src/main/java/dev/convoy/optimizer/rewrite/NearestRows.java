@@ -5,11 +5,16 @@ import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -34,6 +39,39 @@ final class NearestRows {
   }
 
   PlanNode rewrite(PlanNode node) {
+    return node instanceof Apply apply ? reduceMinimum(apply) : reduceLimit(node);
+  }
+
+  /** {@code min(abs(p - s))} is the distance of the nearest row. */
+  private PlanNode reduceMinimum(Apply apply) {
+    if (!(Plans.findScalarAggregate(apply)
+            instanceof Aggregate(PlanNode input, _, List<AggregateCall> calls, _))
+        || calls.size() != 1
+        || !calls.getFirst().name().equals("min")
+        || calls.getFirst().filter() != null) {
+      return apply;
+    }
+    Column value = calls.getFirst().arguments().getFirst();
+    Limit first =
+        new Limit(
+            input,
+            List.of(new SortKey(value, false, false)),
+            Predicates.createBigint(1),
+            Predicates.ZERO,
+            false);
+    PlanNode reduced = reduceLimit(first);
+    return Plans.isSameNode(reduced, first)
+        ? apply
+        : new Apply(
+            JoinKind.LEFT,
+            apply.left(),
+            new Project(reduced, List.of(new Assignment(calls.getFirst().output(), value))),
+            Constant.TRUE,
+            null,
+            apply.guard());
+  }
+
+  private PlanNode reduceLimit(PlanNode node) {
     if (!(node instanceof Limit limit)
         || limit.order().isEmpty()
         || Limits.findReadCount(limit).orElse(0) == 0
@@ -50,7 +88,7 @@ final class NearestRows {
         distance == null || !distance.isAbsolute() || first.isDescending()
             ? null
             : distance.divideOperands(context.properties.getOutputColumns(project.input()));
-    if (distance == null || operands == null) {
+    if (distance == null || operands == null || operands.getLast() instanceof Constant) {
       return node;
     }
     Projection projection =

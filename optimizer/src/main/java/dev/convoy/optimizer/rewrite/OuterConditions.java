@@ -1,6 +1,10 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
@@ -15,9 +19,11 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
+import dev.convoy.plan.property.Nullability;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * <pre>Apply[inner or semi](L, Filter[p](R)) = Apply[same kind](Filter[p](L), R)</pre>
@@ -34,7 +40,49 @@ final class OuterConditions {
     this.outerColumns = outerColumns;
   }
 
-  static Apply filterOuterRows(Apply apply, RewriteContext context) {
+  /**
+   * Moves the checks that outer times are finite to the outer rows, where they need not guard the
+   * bounds of a range. A check rejects only a NULL, which the comparison that it came with rejects
+   * too.
+   */
+  private static Apply moveChecks(Apply apply, RewriteContext context) {
+    List<Expression> checks = new ArrayList<>();
+    Predicate<Expression> isOuterCheck =
+        conjunct ->
+            ExpressionFailures.isSpeculativeCheck(conjunct)
+                && Predicates.isPure(conjunct)
+                && context.isComputable(conjunct, apply.left());
+    PlanNode right =
+        !apply.guard().equals(Constant.TRUE)
+            ? apply.right()
+            : Plans.rewriteBottomUp(
+                apply.right(),
+                node -> {
+                  List<Expression> conjuncts =
+                      node instanceof Filter filter
+                          ? Expressions.getConjuncts(filter.predicate())
+                          : List.of();
+                  List<Expression> others =
+                      conjuncts.stream().filter(isOuterCheck.negate()).toList();
+                  List<Expression> moved = conjuncts.stream().filter(isOuterCheck).toList();
+                  if (moved.isEmpty()
+                      || !moved.stream()
+                          .allMatch(
+                              check ->
+                                  check.getOperands().getFirst() instanceof Column time
+                                      && Nullability.rejectsNull(new And(others), Set.of(time)))) {
+                    return node;
+                  }
+                  moved.forEach(check -> checks.add(new Coalesce(List.of(check, Constant.TRUE))));
+                  return Plans.createFilter(node.getInputs().getFirst(), others);
+                });
+    return checks.isEmpty()
+        ? apply
+        : (Apply) apply.withInputs(List.of(Plans.createFilter(apply.left(), checks), right));
+  }
+
+  static Apply filterOuterRows(Apply original, RewriteContext context) {
+    Apply apply = moveChecks(original, context);
     if (apply.kind() != JoinKind.INNER && apply.kind() != JoinKind.SEMI) {
       return apply;
     }

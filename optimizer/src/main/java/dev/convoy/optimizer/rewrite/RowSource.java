@@ -3,6 +3,7 @@ package dev.convoy.optimizer.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -180,7 +181,12 @@ record RowSource(PlanNode source, List<Expression> conjuncts, Map<Column, Expres
     Expression test =
         Expressions.createConjunction(
             RangeAnalysis.mergeRanges(
-                other.conjuncts.stream().filter(conjunct -> !conjuncts.contains(conjunct)).toList(),
+                other.conjuncts.stream()
+                    .filter(
+                        conjunct ->
+                            !conjuncts.contains(conjunct)
+                                && !ExpressionFailures.isTrueUnlessRaising(conjunct))
+                    .toList(),
                 known));
     boolean isNonNull = Nullability.isNonNull(test, known.keySet());
     return isNonNull ? test : new Coalesce(List.of(test, Constant.FALSE));

@@ -41,7 +41,7 @@ import java.util.Set;
  * <ul>
  *   <li>the overflow of a floating-point or interval aggregate;
  *   <li>the overflow of the inner operand of a correlation;
- *   <li>an infinite operand of a difference of times that is compared with a constant;
+ *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
  *   <li>any error of a WITH query that only subqueries read.
  * </ul>
  *
@@ -135,7 +135,7 @@ public final class StrictPlans {
             original,
             expression ->
                 Expressions.rewrite(
-                    expression, part -> isTimeDifference(part) ? createOpaque(part) : part));
+                    expression, part -> isSeparableDifference(part) ? createOpaque(part) : part));
     return switch (node) {
       case Aggregate aggregate -> {
         Projection input = context.createProjection(aggregate.input());
@@ -239,10 +239,11 @@ public final class StrictPlans {
             .toList());
   }
 
-  private static boolean isTimeDifference(Expression expression) {
+  private static boolean isSeparableDifference(Expression expression) {
     return expression instanceof Call call
         && call.function().name().equals("-")
-        && call.arguments().stream().allMatch(RangeCorrelation::isTime);
+        && (call.type().kind() == TypeKind.BIGINT
+            || call.arguments().stream().allMatch(RangeCorrelation::isTime));
   }
 
   /**

@@ -62,7 +62,9 @@ final class SubqueryPlacement {
 
   private Optional<PlanNode> findPlacement(Apply apply, Expression predicate) {
     PlanNode subquery = apply.right();
-    if ((apply.kind() != JoinKind.INNER && Plans.findScalarAggregate(apply) == null)
+    if ((apply.kind() != JoinKind.INNER
+            && apply.kind() != JoinKind.SEMI
+            && Plans.findScalarAggregate(apply) == null)
         || !apply.guard().equals(Constant.TRUE)
         || !properties.isCorrelated(subquery)
         || !properties.isUnique(subquery, Set.of())

@@ -107,7 +107,8 @@ isolationLevel: SERIALIZABLE | REPEATABLE READ | READ (COMMITTED | UNCOMMITTED);
 
 indexKey: expression operatorClass=qualifiedName? (ASC | DESC)? (NULLS (FIRST | LAST))?;
 
-tableElement: primaryKey | columnDefinition;
+tableElement: primaryKey | columnDefinition | LIKE qualifiedName likeOption*;
+likeOption: (INCLUDING | EXCLUDING) (ALL | identifier);
 primaryKey: (CONSTRAINT identifier)? PRIMARY KEY identifierList;
 columnDefinition: identifier typeName columnConstraint*;
 
@@ -127,15 +128,20 @@ tableChange
 
 // Queries and writes
 
-dataStatement: withClause? (orderedQuery | insert | update | delete);
+dataStatement: withClause? (orderedQuery | insert | update | delete | merge);
 
 insert
     : INSERT INTO qualifiedName (AS identifier)? identifierList? (query | DEFAULT VALUES) onConflict? returning?
     ;
 
-onConflict: ON CONFLICT identifierList? DO (NOTHING | UPDATE setClauses (WHERE expression)?);
+onConflict: ON CONFLICT (identifierList | ON CONSTRAINT identifier)? DO (NOTHING | UPDATE setClauses (WHERE expression)?);
 update: UPDATE writeTarget setClauses (FROM fromList)? (WHERE expression)? returning?;
 delete: DELETE FROM writeTarget (USING fromList)? (WHERE expression)? returning?;
+merge: MERGE INTO writeTarget USING tableReference ON expression mergeClause+;
+mergeClause
+    : WHEN MATCHED (AND expression)? THEN (UPDATE setClauses | DELETE | DO NOTHING)
+    | WHEN NOT MATCHED (AND expression)? THEN (INSERT (identifierList? VALUES valuesRow | DEFAULT VALUES) | DO NOTHING)
+    ;
 writeTarget: ONLY? qualifiedName (AS? identifier)?;
 setClauses: SET setClause (COMMA setClause)*;
 setClause: (identifier | identifierList) EQUAL expression;
@@ -203,10 +209,11 @@ joinType: INNER | (LEFT | RIGHT | FULL) OUTER?;
 tablePrimary
     : LATERAL? subquery alias?
     | LATERAL? functionCall (WITH ORDINALITY)? alias?
-    | ONLY? qualifiedName alias?
+    | ONLY? qualifiedName alias? tableSample?
     | OPEN tableReference CLOSE_PAREN alias?
     ;
 
+tableSample: TABLESAMPLE identifier open percentage=expression CLOSE_PAREN (REPEATABLE open expression CLOSE_PAREN)?;
 alias: AS? identifier identifierList?;
 
 // Expressions. Alternatives are in descending order of precedence.
@@ -268,7 +275,7 @@ primary
       (FOR length=expression)? CLOSE_PAREN # substring
     | TRIM open (BOTH | LEADING | TRAILING)? characters=expressions? (FROM source=expressions)? CLOSE_PAREN # trim
     | ( CURRENT_DATE | CURRENT_TIME | CURRENT_TIMESTAMP | LOCALTIME | LOCALTIMESTAMP | CURRENT_USER | CURRENT_ROLE
-      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? ) # keywordFunction
+      | SESSION_USER | USER | CURRENT_CATALOG | CURRENT_SCHEMA (OPEN CLOSE_PAREN)? | (CURRENT_TIMESTAMP | LOCALTIMESTAMP) OPEN NUMBER CLOSE_PAREN ) # keywordFunction
     | functionCall (WITHIN GROUP OPEN orderBy CLOSE_PAREN)? (FILTER OPEN WHERE expression CLOSE_PAREN)?
       (OVER (identifier | windowDefinition))? # call
     | identifier (DOT label)* (DOT STAR)? # name
@@ -338,6 +345,7 @@ unreservedWord
     | UNKNOWN | UNLOGGED | UPDATE | VACUUM | VARYING | VIEW | WITHIN | WITHOUT | WORK | WRITE | YEAR | ZONE
     | CONNECTION | DATABASE | GLOBAL | OWNED | OWNER | PRESERVE | PRIVILEGES | REASSIGN | SCHEMA | SYSTEM | TABLES
     | TEMP | TEMPORARY | UNLISTEN | UNTIL | VALID
+    | EXCLUDING | INCLUDING | MATCHED | MERGE
     ;
 
 // Tokens
@@ -384,6 +392,7 @@ WITHIN: 'WITHIN'; WITHOUT: 'WITHOUT'; WORK: 'WORK'; WRITE: 'WRITE'; YEAR: 'YEAR'
 CONNECTION: 'CONNECTION'; DATABASE: 'DATABASE'; GLOBAL: 'GLOBAL'; OWNED: 'OWNED'; OWNER: 'OWNER';
 PRESERVE: 'PRESERVE'; PRIVILEGES: 'PRIVILEGES'; REASSIGN: 'REASSIGN'; SCHEMA: 'SCHEMA'; SYSTEM: 'SYSTEM';
 TABLES: 'TABLES'; TEMP: 'TEMP'; TEMPORARY: 'TEMPORARY'; UNLISTEN: 'UNLISTEN'; UNTIL: 'UNTIL'; VALID: 'VALID';
+EXCLUDING: 'EXCLUDING'; INCLUDING: 'INCLUDING'; MATCHED: 'MATCHED'; MERGE: 'MERGE';
 
 OPEN: '(';
 CLOSE_PAREN: ')';

@@ -11,6 +11,12 @@ public sealed interface FromItem {
   /** A table, view or common table expression. */
   record Table(QualifiedName name, @Nullable Alias alias) implements FromItem {}
 
+  /**
+   * {@code TABLESAMPLE}: each row of {@code table} with a probability of {@code percentage}
+   * percent.
+   */
+  record Sample(Table table, Term percentage) implements FromItem {}
+
   /** A parenthesized query. */
   record Derived(Query query, boolean isLateral, @Nullable Alias alias) implements FromItem {}
 

@@ -22,7 +22,11 @@ public sealed interface Statement {
       implements Bindable {}
 
   /** ON CONFLICT. {@code assignments} is empty for DO NOTHING. */
-  record OnConflict(List<String> columnNames, List<SetClause> assignments, @Nullable Term where) {}
+  record OnConflict(
+      List<String> columnNames,
+      @Nullable String constraintName,
+      List<SetClause> assignments,
+      @Nullable Term where) {}
 
   /**
    * {@code SET a = value}, or {@code SET (a, b) = value} with a row or a subquery if {@code isRow}.
@@ -48,6 +52,15 @@ public sealed interface Statement {
       List<SelectItem> returning)
       implements Bindable {}
 
+  /** MERGE. */
+  record Merge(
+      List<Query.CommonTable> with,
+      FromItem.Table target,
+      FromItem source,
+      Term condition,
+      List<MergeClause> clauses)
+      implements Bindable {}
+
   /**
    * COPY FROM STDIN. The unparenthesized syntax is translated: CSV is the option {@code format
    * csv}.
@@ -62,7 +75,7 @@ public sealed interface Statement {
   record CreateTable(
       QualifiedName name,
       boolean ifNotExists,
-      List<ColumnDefinition> columns,
+      List<TableElement> elements,
       List<String> primaryKey,
       List<Option> options)
       implements Bindable {}

@@ -2,9 +2,12 @@ package dev.convoy.plan.evaluation;
 
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.function.Casts;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -34,6 +37,13 @@ public final class ExpressionFailures {
    */
   public static boolean isSpeculativeCheck(Expression expression) {
     return expression instanceof Call call && call.function().name().equals("require_finite");
+  }
+
+  /** Returns whether {@code expression} is a speculative check that also accepts NULL. */
+  public static boolean isTrueUnlessRaising(Expression expression) {
+    return expression instanceof Coalesce(List<Expression> operands)
+        && operands.equals(List.of(operands.getFirst(), Constant.TRUE))
+        && isSpeculativeCheck(operands.getFirst());
   }
 
   /**

@@ -74,6 +74,7 @@ public final class PreparedQuery {
               Statement.Insert _,
               Statement.Update _,
               Statement.Delete _,
+              Statement.Merge _,
               Statement.Explain _,
               Statement.DeclareCursor _ ->
               true;

@@ -3,6 +3,7 @@ package dev.convoy.server.statement;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.ReadListener;
+import dev.convoy.parser.syntax.MergeClause;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
@@ -107,7 +108,21 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
           addSelectIf(
               Privilege.DELETE,
               delete.where() != null || !delete.using().isEmpty() || !delete.returning().isEmpty());
+      case Statement.Merge merge -> {
+        Set<Privilege> privileges = EnumSet.of(Privilege.SELECT);
+        merge.clauses().forEach(clause -> privileges.add(getPrivilege(clause.action())));
+        yield privileges;
+      }
       default -> throw new IllegalArgumentException("not a write: " + statement.getClass());
+    };
+  }
+
+  private static Privilege getPrivilege(MergeClause.Action action) {
+    return switch (action) {
+      case MergeClause.Insert _ -> Privilege.INSERT;
+      case MergeClause.Update _ -> Privilege.UPDATE;
+      case MergeClause.Delete _ -> Privilege.DELETE;
+      case MergeClause.DoNothing _ -> Privilege.SELECT;
     };
   }
 

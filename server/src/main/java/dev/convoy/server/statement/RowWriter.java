@@ -42,6 +42,8 @@ public record RowWriter(StatementContext context) {
               }
               if (write.keepsPrimaryKey()) {
                 reinsertRows(table, batch.selectColumns(rowColumns));
+              } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
+                insertFlaggedRows(table, batch.selectColumns(rowColumns), batch.getVector(rowEnd));
               } else if (write.kind() != BoundStatement.WriteKind.DELETE) {
                 insertRows(table, batch.selectColumns(rowColumns));
               }
@@ -114,6 +116,16 @@ public record RowWriter(StatementContext context) {
     prepareToWrite();
     NotNullConstraint.checkRows(table, rows);
     context.transaction().insertRows(table, rows);
+  }
+
+  private void insertFlaggedRows(TableDescriptor table, Batch batch, Vector flags) {
+    int[] rows =
+        IntStream.range(0, batch.getRowCount())
+            .filter(row -> Boolean.TRUE.equals(flags.getValue(row)))
+            .toArray();
+    if (rows.length > 0) {
+      insertRows(table, new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length));
+    }
   }
 
   private void reinsertRows(TableDescriptor table, Batch rows) {

@@ -1,0 +1,88 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.FromItem;
+import dev.convoy.parser.syntax.Option;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.parser.syntax.TableElement;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The columns, primary key and options of CREATE TABLE, with each LIKE clause expanded. */
+final class TableElements {
+  private final List<ColumnDescriptor> columns = new ArrayList<>();
+  private List<String> primaryKey;
+  private List<Option> options;
+
+  TableElements(BindingContext context, Statement.CreateTable create) {
+    primaryKey = create.primaryKey();
+    options = create.options();
+    for (TableElement element : create.elements()) {
+      switch (element) {
+        case ColumnDefinition column -> columns.add(DefinitionBinder.bindColumn(column));
+        case TableElement.Like like -> copyDefinition(context, like);
+      }
+    }
+  }
+
+  List<ColumnDescriptor> getColumns() {
+    return List.copyOf(columns);
+  }
+
+  List<String> getPrimaryKey() {
+    return primaryKey;
+  }
+
+  List<Option> getOptions() {
+    return options;
+  }
+
+  private void copyDefinition(BindingContext context, TableElement.Like like) {
+    // Binding the source as a FROM item checks the privilege to read it.
+    new FromBinder(Scope.createRoot(context))
+        .bindItems(null, List.of(new FromItem.Table(like.source(), null)));
+    TableDescriptor source =
+        context
+            .findTable(like.source())
+            .orElseThrow(
+                () -> SqlException.createUnsupported("LIKE the view \"" + like.source() + "\""));
+    for (ColumnDescriptor column : source.columns()) {
+      columns.add(
+          new ColumnDescriptor(
+              column.name(),
+              column.type(),
+              column.isNullable(),
+              like.includesDefaults() ? column.defaultSql() : null));
+    }
+    if (like.includesIndexes()) {
+      copyKeys(source);
+    }
+  }
+
+  /** Copies the primary key, and the shard key and sort key unless the statement has its own. */
+  private void copyKeys(TableDescriptor source) {
+    List<String> names = FromBinder.getColumnNames(source);
+    if (!primaryKey.isEmpty() && !source.primaryKey().isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys are not allowed: LIKE copies that of \"" + source.name() + "\"");
+    }
+    List<Option> copied =
+        new ArrayList<>(
+            List.of(new Option("sort_key", source.sortKey().stream().map(names::get).toList())));
+    if (primaryKey.isEmpty()) {
+      primaryKey = source.primaryKey().stream().map(names::get).toList();
+      if (source.shardKey() >= 0
+          && options.stream().noneMatch(option -> option.name().equals("distribution"))) {
+        copied.add(new Option("shard_key", List.of(names.get(source.shardKey()))));
+      }
+    }
+    // Of two options with one name, the later one counts.
+    copied.addAll(options);
+    options = List.copyOf(copied);
+  }
+}
