@@ -145,6 +145,13 @@ final class GroupSurvey {
                     && Voters.isMajority(nodeIds, id -> isEmpty(id) || retiredIds.contains(id)));
   }
 
+  /** Returns whether some majority has no running replica. */
+  boolean hasRestartedMajority() {
+    return voters.sets().stream()
+        .anyMatch(
+            nodeIds -> Voters.isMajority(nodeIds, id -> !matches(id, ReplicaStatus::isRunning)));
+  }
+
   /**
    * Returns whether every majority contains a replica that has answered, has reached {@code term}
    * and has forgotten nothing. A running replica has forgotten nothing; of the others, {@code

@@ -116,14 +116,12 @@ public final class RecoveryProtocol {
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
   private boolean lacksEntries(GroupSurvey survey, CommitFloor floor) {
     return survey.getLastPosition().isBefore(floor.position())
-        || (isMetadataGroup() && hasLostMajority(survey, floor));
+        || (isMetadataGroup() && !isNewGroup(survey, floor) && survey.hasLostMajority());
   }
 
-  /** The logs of a new group are empty without a loss. */
-  private static boolean hasLostMajority(GroupSurvey survey, CommitFloor floor) {
-    // A leader proposes its second entry only after it has committed the first.
-    boolean hasCommitted = floor.position().index() > 0 || survey.getLastPosition().index() > 1;
-    return hasCommitted && survey.hasLostMajority();
+  /** A leader proposes its second entry only after it has committed the first. */
+  private static boolean isNewGroup(GroupSurvey survey, CommitFloor floor) {
+    return floor.position().index() == 0 && survey.getLastPosition().index() <= 1;
   }
 
   private boolean isProven(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
@@ -137,8 +135,11 @@ public final class RecoveryProtocol {
           || (barrierTerm > 0
               && survey.coversEveryMajority(membership.getOldDiskTolerance(), barrierTerm));
     }
+    // A majority that has restarted may have forgotten the prepare of a transaction that is open.
     return survey.getRetiredIds().equals(fencedRetiredIds)
-        || (isComplete && !survey.hasRetiredVoter() && !hasLostMajority(survey, floor));
+        || (isComplete
+            && !survey.hasRetiredVoter()
+            && (isNewGroup(survey, floor) || !survey.hasRestartedMajority()));
   }
 
   private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey) {

@@ -24,6 +24,11 @@ final class Clients {
   private static final int SHARD_ID = 0;
 
   private final World world;
+
+  /** The mean rounds between two writes of one node, and between a prepare and its commit. */
+  private final int writeInterval;
+
+  private final int commitInterval;
   private final List<TransactionId> acknowledged = new ArrayList<>();
   private final List<Prepared> open = new ArrayList<>();
   private long lastVersion;
@@ -36,28 +41,43 @@ final class Clients {
 
   Clients(World world) {
     this.world = world;
+    // With few commits, a shard's log is often ahead of what the commit log has recorded.
+    writeInterval = world.pick(List.of(4, 16));
+    commitInterval = world.pick(List.of(1, 2, 16));
   }
 
   /** Transactions stay open across rounds, and so across faults. */
   void runRound() {
     for (NodeProcess gateway : world.listActiveProcesses()) {
-      switch (world.random.nextInt(4)) {
-        case 0 -> world.tryTask(gateway, () -> open.add(prepare(gateway)));
-        case 1 -> world.tryTask(gateway, () -> read(gateway));
-        default -> {}
+      if (world.random.nextInt(writeInterval) == 0) {
+        world.tryTask(gateway, () -> open.add(prepare(gateway)));
+      } else if (world.random.nextInt(4) == 0) {
+        world.tryTask(gateway, () -> read(gateway));
       }
     }
     for (Prepared prepared : List.copyOf(open)) {
-      if (world.random.nextInt(prepared.transaction().sequence() % 4 == 0 ? 12 : 1) == 0) {
+      if (world.random.nextInt(commitInterval) == 0) {
         open.remove(prepared);
         world.tryTask(prepared.gateway(), () -> commit(prepared));
       }
     }
   }
 
+  /**
+   * Returns whether a write and a read succeed, and the write reaches the gateway's own replica.
+   */
   boolean isServedBy(NodeProcess gateway) {
-    return world.tryTask(gateway, () -> commit(prepare(gateway)))
-        && world.tryTask(gateway, () -> read(gateway));
+    return world.tryTask(
+        gateway,
+        () -> {
+          Prepared prepared = prepare(gateway);
+          commit(prepared);
+          read(gateway);
+          ModelReplica local = gateway.replicas.get(SHARD_ID);
+          if (local != null && !local.log.hasPosition(prepared.position())) {
+            throw World.UNAVAILABLE;
+          }
+        });
   }
 
   void forfeitWrites() {

@@ -3,6 +3,7 @@ package dev.convoy.cluster.simulation;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Voters;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The disks that are lost and not yet rebuilt, which bound the faults that a schedule may add. */
 final class DiskLosses {
@@ -103,8 +105,15 @@ final class DiskLosses {
             .allMatch(groupId -> process.findRaft(groupId).isPresent());
   }
 
+  /** Those of the most current log, and of the most current one that the survivors can find. */
   private List<List<Integer>> listCurrentSets(int groupId) {
-    return Maps.filterKeys(world.disks, nodeId -> !isAbandoned(nodeId)).values().stream()
+    return Stream.of(world.disks, Maps.filterKeys(world.disks, nodeId -> !isAbandoned(nodeId)))
+        .flatMap(disks -> listLastSets(disks.values(), groupId).stream())
+        .toList();
+  }
+
+  private static List<List<Integer>> listLastSets(Collection<Disk> disks, int groupId) {
+    return disks.stream()
         .map(disk -> disk.logs.get(groupId))
         .filter(Objects::nonNull)
         .max(Comparator.comparing(Disk.Log::getLastPosition))

@@ -1,8 +1,10 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.placement.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A fault, its end, or an operator's command. It is skipped where it does not apply. */
@@ -22,6 +24,8 @@ record Event(Kind kind, int nodeId) {
     BACK_UP(2),
     /** Moves the node to the other side of the partition. */
     PARTITION(2),
+    /** Cuts the links of the node to a random half of the others. */
+    CUT_LINKS(2),
     PAUSE(1),
     DROP_MESSAGES(1),
     /** Ends partitions, pauses and the loss of messages. */
@@ -54,11 +58,20 @@ record Event(Kind kind, int nodeId) {
             .filter(kind -> kind != Kind.START && random.nextInt(3) == 0)
             .toList();
     List<Kind> kinds = WEIGHTED_KINDS.stream().filter(kind -> !omitted.contains(kind)).toList();
+    // Faults that hit the same few nodes overlap in one group.
+    List<Integer> nodeIds = IntStream.rangeClosed(1, layout.getNodeCount()).boxed().toList();
+    List<Integer> focusIds =
+        layout
+            .createTopology()
+            .getGroup(random.nextBoolean() ? 0 : Topology.METADATA_GROUP_ID)
+            .nodeIds();
+    List<Integer> weightedIds =
+        Stream.of(nodeIds, focusIds, focusIds).flatMap(List::stream).toList();
     return Stream.generate(
             () ->
                 new Event(
                     kinds.get(random.nextInt(kinds.size())),
-                    1 + random.nextInt(layout.getNodeCount())))
+                    weightedIds.get(random.nextInt(weightedIds.size()))))
         .limit(random.nextInt(4, 25))
         .toList();
   }

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The system properties {@code simulation.*} lengthen the runs; see docs/fault-testing.md. */
@@ -99,6 +100,25 @@ class RecoverySimulationTest {
 
     orderings.addAll(Collections2.permutations(events));
     assertThat(runOrderings(fault.layout, orderings, false, Schedule::runAtRandomTimes)).isEmpty();
+  }
+
+  /** Each sequence needs one rule: the fence, the restart after one, the check of incarnations. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SEPARATE_ROLES | PAUSE 6, CRASH 4, HEAL 6, ERASE 5, HEAL 6, HEAL 6, START 4",
+        "SEPARATE_ROLES | PARTITION 6, PARTITION 4, RESTORE 5, PAUSE 4, PARTITION 6, START 5, START 5",
+        "THREE_NODES | CRASH 5, PAUSE 1, STOP_CLEANLY 2, START 2, HEAL 1, PAUSE 3, CRASH 1, RESTORE 2, HEAL 3, HEAL 3"
+      })
+  void keepsEveryPromiseWhileAReplicaStartsWithoutAMember(Layout layout, String events) {
+    assertThat(
+            runOrderings(
+                layout,
+                Collections.nCopies(TIMING_COUNT, Event.parseEvents(events)),
+                false,
+                Schedule::runAtRandomTimes))
+        .isEmpty();
   }
 
   @Test

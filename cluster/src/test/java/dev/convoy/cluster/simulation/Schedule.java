@@ -127,6 +127,10 @@ final class Schedule {
           world.partitionedIds.add(nodeId);
         }
       }
+      case CUT_LINKS ->
+          world.disks.keySet().stream()
+              .filter(id -> id != nodeId && world.random.nextBoolean())
+              .forEach(id -> world.cutLinks.add(Set.of(nodeId, id)));
       case PAUSE -> world.pausedIds.add(nodeId);
       case DROP_MESSAGES -> world.lossRate = 0.3;
       case HEAL -> healNetwork();
@@ -160,6 +164,7 @@ final class Schedule {
   private void healNetwork() {
     world.partitionedIds.clear();
     world.pausedIds.clear();
+    world.cutLinks.clear();
     world.lossRate = 0;
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,9 @@ final class World {
 
   /** These nodes reach only each other. */
   final Set<Integer> partitionedIds = new TreeSet<>();
+
+  /** Each element is two nodes that cannot reach each other. */
+  final Set<Set<Integer>> cutLinks = new HashSet<>();
 
   final Set<Integer> pausedIds = new TreeSet<>();
 
@@ -75,6 +79,7 @@ final class World {
         senderId == receiverId
             || (partitionedIds.contains(senderId) == partitionedIds.contains(receiverId)
                 && !pausedIds.contains(receiverId)
+                && !cutLinks.contains(Set.of(senderId, receiverId))
                 && (lossRate == 0 || random.nextDouble() >= lossRate));
     return isDelivered ? Optional.ofNullable(processes.get(receiverId)) : Optional.empty();
   }
