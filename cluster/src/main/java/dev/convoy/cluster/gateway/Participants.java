@@ -206,6 +206,11 @@ final class Participants {
     Shard shard = shards.get(shardId);
     Map.Entry<Integer, Long> fingerprint =
         shard == null ? null : shard.fingerprints.lowerEntry(statementNumber);
+    if (shard != null
+        && fingerprint != null
+        && shard.position.getEra() < view.getPosition(shardId).getEra()) {
+      throw CommitRequest.Participant.createFenceFailure(shardId);
+    }
     return shard == null || fingerprint == null
         ? new ReadToken(view.getPosition(shardId), view.getResolution(shardId), null, 0, 0)
         : new ReadToken(

@@ -2,6 +2,7 @@ package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node tells a peer, in every poll and in every reply.
@@ -9,9 +10,11 @@ import java.util.List;
  * @param incarnation the random id of the sender's process
  * @param receiverIncarnations the last processes of the receiver that the sender has met, oldest
  *     first
+ * @param topology null if the receiver had that version at its last greeting
  */
 public record Greeting(
     long incarnation,
     List<Long> receiverIncarnations,
     ClusterKnowledge knowledge,
-    Topology topology) {}
+    long topologyVersion,
+    @Nullable Topology topology) {}

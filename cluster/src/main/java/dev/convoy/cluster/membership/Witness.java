@@ -5,7 +5,6 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +22,8 @@ public final class Witness {
   /** The process of this node that each peer met before the present one. */
   private final Map<Integer, Long> previousIncarnations = new HashMap<>();
 
-  /** The nodes that have greeted this process. */
-  private final Set<Integer> greetedIds = new HashSet<>();
+  /** The topology version in the last greeting of each node that has greeted this process. */
+  private final Map<Integer, Long> peerVersions = new HashMap<>();
 
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
@@ -102,14 +101,18 @@ public final class Witness {
   public synchronized Greeting createGreeting(int receiverId) {
     Topology current = topology.getTopology();
     return new Greeting(
-        incarnation, incarnations.getOrDefault(receiverId, List.of()), getKnowledge(), current);
+        incarnation,
+        incarnations.getOrDefault(receiverId, List.of()),
+        getKnowledge(),
+        current.version(),
+        current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null);
   }
 
   /** Throws XX001, and learns nothing, if the sender belongs to another cluster. */
   public synchronized void acceptGreeting(int senderId, Greeting greeting) {
     learn(greeting.knowledge());
     topology.offer(greeting.topology());
-    greetedIds.add(senderId);
+    peerVersions.put(senderId, greeting.topologyVersion());
     List<Long> met = greeting.receiverIncarnations();
     int index = met.indexOf(incarnation);
     previousIncarnations.put(senderId, index > 0 ? met.get(index - 1) : 0L);
@@ -136,7 +139,7 @@ public final class Witness {
   }
 
   synchronized boolean hasGreeted(int nodeId) {
-    return greetedIds.contains(nodeId);
+    return peerVersions.containsKey(nodeId);
   }
 
   /** Retires {@code nodeId}. The metadata group enters a new era if it may lose entries by that. */

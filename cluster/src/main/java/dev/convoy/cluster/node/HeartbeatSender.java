@@ -49,7 +49,12 @@ final class HeartbeatSender {
     if (heartbeat.isDone()
         && now - heartbeatNanos >= Heartbeat.getInterval(topology.getTopology()).toNanos()) {
       if (heartbeat.isCompletedExceptionally() && !isFailing) {
-        LOG.warn("Waiting for the metadata group: {}", heartbeat.exceptionNow().getMessage());
+        LOG.warn(
+            "Waiting for the metadata group: {}{}",
+            heartbeat.exceptionNow().getMessage(),
+            topology.getTopology().version() == 0
+                ? ". To join a cluster whose founders have all left, name running nodes in --peers"
+                : "");
       } else if (isFailing && !heartbeat.isCompletedExceptionally()) {
         LOG.info("Reached the metadata group");
       }

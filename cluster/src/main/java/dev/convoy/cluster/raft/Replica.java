@@ -145,7 +145,7 @@ public final class Replica<S extends ReplicatedState> {
       if (current.running() == null) {
         current.disk().getVotes().forbidVotesThrough(term, host.getLocalNodeId());
       } else {
-        current.running().getNode().raiseTerm(term);
+        current.running().raiseTerm(term);
       }
     } catch (IOException e) {
       throw new SqlException(

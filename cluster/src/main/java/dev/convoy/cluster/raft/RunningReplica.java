@@ -214,6 +214,15 @@ public final class RunningReplica<S extends ReplicatedState> {
     node.transferLeadershipTo(PeerIds.toPeerId(nodeId));
   }
 
+  /** A leader that this deposes campaigns again at once. */
+  void raiseTerm(long term) {
+    boolean isDeposed = node.isLeader(false) && term > getTerm();
+    node.raiseTerm(term);
+    if (isDeposed) {
+      node.expireLeader();
+    }
+  }
+
   JRaftNode getNode() {
     return node;
   }

@@ -251,6 +251,41 @@ final class RecoveryTest {
   }
 
   @Test
+  void foundsNoSecondClusterOnAnErasedMetadataNode() throws IOException {
+    try (TestCluster cluster =
+        new TestCluster(directory, 2, 1, 1, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(1, 2);
+      cluster.eraseDisk(1);
+      cluster.start(1);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(OBSERVATION_MILLIS));
+      assertThat(cluster.getNode(1).getState()).isEqualTo(NodeState.RECOVERING);
+      cluster.start(2);
+      waitUntilLossIsReported(() -> accounts.read(1));
+    }
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherCluster() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      cluster.stop(1, 2, 3);
+      cluster.backUpDisk(3);
+      for (int nodeId : List.of(1, 2, 3)) {
+        cluster.eraseDisk(nodeId);
+      }
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(3);
+      cluster.restoreDisk(3);
+      cluster.start(3);
+      assertThatThrownBy(() -> accounts.read(3)).hasMessageContaining("different clusters");
+      assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
+      accounts.commitInsert(1, 0, 10);
+    }
+  }
+
+  @Test
   void handsOverLeadershipBeforeAShutdown() {
     try (TestCluster cluster = new TestCluster(directory, 3, 3, 3)) {
       int leaderId = cluster.getNode(1).getStatus().metadataLeaderId();

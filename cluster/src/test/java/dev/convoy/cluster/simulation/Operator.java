@@ -43,8 +43,7 @@ final class Operator {
             peers.forEach(
                 peer ->
                     peer.witness.acceptGreeting(
-                        process.nodeId,
-                        new Greeting(1, List.of(), retirement, peer.getTopology())));
+                        process.nodeId, new Greeting(1, List.of(), retirement, 0, null)));
           } else {
             process.witness.abandonNode(lostId);
             greetAll(process).forEach(NodeProcess::saveEvidence);
