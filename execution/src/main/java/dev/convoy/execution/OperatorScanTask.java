@@ -1,7 +1,7 @@
 package dev.convoy.execution;
 
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.storage.ScanTask;
+import dev.convoy.storage.scan.ScanTask;
 
 /** Runs a scan under the CPU permit of a task. */
 public record OperatorScanTask(TaskContext task) implements ScanTask {

@@ -2,6 +2,7 @@ package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;

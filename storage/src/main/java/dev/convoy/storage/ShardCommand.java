@@ -1,6 +1,8 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.replica.ReplicaStore;
+import dev.convoy.storage.write.PayloadEncoder;
 import java.util.List;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.table.SegmentFiles;
+import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;

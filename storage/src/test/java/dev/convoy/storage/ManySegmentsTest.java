@@ -12,6 +12,8 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.types.SqlType;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -8,6 +8,8 @@ import static dev.convoy.storage.TestShard.requestAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.checkpoint.Checkpoint;
+import dev.convoy.storage.checkpoint.ManifestFiles;
 import dev.convoy.types.SqlType;
 import java.io.IOException;
 import java.nio.file.Path;

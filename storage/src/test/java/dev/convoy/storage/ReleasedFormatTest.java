@@ -12,6 +12,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;

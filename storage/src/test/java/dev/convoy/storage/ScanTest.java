@@ -26,6 +26,8 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchBuilder;

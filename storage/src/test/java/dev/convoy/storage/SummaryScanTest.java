@@ -18,6 +18,8 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.scan.SummaryScan;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.VectorHasher;

@@ -6,7 +6,7 @@ import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.storage.PayloadEncoder;
+import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;

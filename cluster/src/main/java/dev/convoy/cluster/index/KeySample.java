@@ -2,7 +2,7 @@ package dev.convoy.cluster.index;
 
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.TableSummary;
+import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;

@@ -9,7 +9,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
-import dev.convoy.storage.ScanRequest;
+import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.LongVector;

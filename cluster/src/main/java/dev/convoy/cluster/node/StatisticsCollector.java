@@ -15,7 +15,7 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
-import dev.convoy.storage.TableSummary;
+import dev.convoy.storage.statistics.TableSummary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

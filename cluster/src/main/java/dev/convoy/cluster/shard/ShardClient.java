@@ -4,7 +4,7 @@ import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
-import dev.convoy.storage.TableSummary;
+import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.TableSummary;
+import dev.convoy.storage.statistics.TableSummary;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 

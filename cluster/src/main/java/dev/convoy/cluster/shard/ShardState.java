@@ -2,14 +2,14 @@ package dev.convoy.cluster.shard;
 
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
-import dev.convoy.storage.Checkpoint;
 import dev.convoy.storage.CommandResult;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ReadSnapshot;
-import dev.convoy.storage.ReplicaStore;
 import dev.convoy.storage.ShardCommand;
-import dev.convoy.storage.TableReader;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.checkpoint.Checkpoint;
+import dev.convoy.storage.replica.ReplicaStore;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;

@@ -1,7 +1,7 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.storage.ReplicaStore;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;

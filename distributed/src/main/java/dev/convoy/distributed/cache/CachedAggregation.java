@@ -16,7 +16,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.storage.SplittableScan;
+import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.VectorHasher;

@@ -11,7 +11,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
-import dev.convoy.storage.TableReader;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.TrafficCounters;

@@ -1,10 +1,10 @@
 package dev.convoy.distributed.cache;
 
 import dev.convoy.plan.node.Scan;
-import dev.convoy.storage.ScanRequest;
-import dev.convoy.storage.ScanTask;
-import dev.convoy.storage.SplittableScan;
-import dev.convoy.storage.TableReader;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.ScanTask;
+import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;

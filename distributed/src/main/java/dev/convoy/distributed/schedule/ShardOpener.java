@@ -1,6 +1,6 @@
 package dev.convoy.distributed.schedule;
 
-import dev.convoy.storage.TableReader;
+import dev.convoy.storage.scan.TableReader;
 import java.util.concurrent.CompletableFuture;
 
 /** Gives access to the replicas on the local node. */

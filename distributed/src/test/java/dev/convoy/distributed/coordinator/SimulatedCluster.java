@@ -18,7 +18,7 @@ import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
-import dev.convoy.storage.TableReader;
+import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.EvaluationContext;

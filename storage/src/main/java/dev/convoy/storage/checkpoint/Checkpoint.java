@@ -1,0 +1,216 @@
+package dev.convoy.storage.checkpoint;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.RecentRows;
+import dev.convoy.storage.table.SegmentFiles;
+import dev.convoy.storage.table.SegmentIndex;
+import dev.convoy.storage.table.SketchCache;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.storage.write.ReplicaState;
+import dev.convoy.storage.write.TransactionState;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.BatchBuilder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a replica after one command. Capturing it copies no rows and visits no segment. It
+ * pins its segments until it is closed.
+ */
+public final class Checkpoint implements AutoCloseable {
+  private static final int ROWS_PER_ENTRY = 64;
+
+  private final List<ManifestEntry> leadingEntries = new ArrayList<>();
+  // These stamps may be decided later. All others are final.
+  private final IdentityHashMap<WriteStamp, Long> pendingReferences = new IdentityHashMap<>();
+  private final List<TableCapture> tables;
+  private final SegmentFiles.Pin pin;
+
+  /** A file of a checkpoint. Files with equal names and checksums are identical, on any replica. */
+  public record File(String name, String checksum) {}
+
+  /** Later commands only append to {@code recentRows}, and change their delete stamps. */
+  private record TableCapture(
+      StoredTable table,
+      TableDescriptor descriptor,
+      SegmentIndex segments,
+      RecentRows recentRows,
+      List<@Nullable WriteStamp> deleteStamps) {}
+
+  public Checkpoint(ReplicaState state) {
+    leadingEntries.add(
+        new ManifestEntry.Replica(
+            state.resolvedVersion,
+            state.horizon,
+            state.nextSegmentId,
+            state.compactionCount,
+            new TreeMap<>(state.dropVersions),
+            List.copyOf(state.compactionJobs)));
+    state.transactions.forEach(this::captureTransaction);
+    tables =
+        state.tables.values().stream()
+            .map(
+                table ->
+                    new TableCapture(
+                        table,
+                        table.getDescriptor(),
+                        table.getSegmentIndex(),
+                        table.getRecentRows(),
+                        table.getRecentRows().copyDeleteStamps()))
+            .toList();
+    pin = state.files.pin();
+  }
+
+  private void captureTransaction(TransactionId id, TransactionState transaction) {
+    leadingEntries.add(
+        new ManifestEntry.Transaction(
+            id,
+            transaction.version,
+            transaction.heapBytes,
+            List.copyOf(transaction.rollbacks),
+            new TreeMap<>(transaction.firstSegmentIds),
+            new TreeMap<>(transaction.markCounts)));
+    transaction
+        .chunksByWriteNumber
+        .values()
+        .forEach(
+            chunks ->
+                chunks
+                    .values()
+                    .forEach(chunk -> leadingEntries.add(new ManifestEntry.Chunk(chunk))));
+    transaction.stampsByWriteNumber.forEach(
+        (writeNumber, stamp) -> {
+          leadingEntries.add(
+              new ManifestEntry.Write(
+                  id,
+                  writeNumber,
+                  stamp.getStatementNumber(),
+                  stamp.getVersion(),
+                  transaction.widerTables.get(writeNumber)));
+          if (stamp.isPending()) {
+            pendingReferences.put(
+                stamp, ManifestEntry.FIRST_PENDING_STAMP - pendingReferences.size());
+          }
+        });
+  }
+
+  static String getSegmentFileName(long segmentId) {
+    return segmentId + ".segment";
+  }
+
+  /** Writes and syncs the files into the existing {@code directory}. Segments are hard links. */
+  public List<File> writeTo(Path directory) throws IOException {
+    List<File> files = new ArrayList<>();
+    ManifestFiles manifest = new ManifestFiles(directory);
+    for (ManifestEntry entry : leadingEntries) {
+      manifest.writeEntry(entry);
+    }
+    for (TableCapture table : tables) {
+      manifest.writeEntry(new ManifestEntry.Table(table.descriptor()));
+      for (StoredSegment stored : table.segments().listSegments()) {
+        File file = new File(getSegmentFileName(stored.id()), stored.checksum());
+        stored.segment().sync(path -> hasChecksum(path, file.checksum()));
+        Files.createLink(directory.resolve(file.name()), stored.segment().getPath());
+        files.add(file);
+        manifest.writeEntry(encodeSegment(stored));
+      }
+      for (int start = 0; start < table.deleteStamps().size(); start += ROWS_PER_ENTRY) {
+        manifest.writeEntry(
+            encodeRows(
+                table, start, Math.min(start + ROWS_PER_ENTRY, table.deleteStamps().size())));
+      }
+      if (table.segments().getTotals().segmentCount() > SketchCache.MAX_REBUILT_SEGMENT_COUNT) {
+        SketchCache.Merged merged =
+            table
+                .table()
+                .getSketchCache()
+                .mergeReadableSketches(table.segments(), table.descriptor().columns().size());
+        manifest.writeEntry(new ManifestEntry.Sketches(merged.nextSegmentId(), merged.sketches()));
+      }
+    }
+    files.addAll(manifest.finishParts());
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+    return files;
+  }
+
+  private long getReference(@Nullable WriteStamp stamp) {
+    return stamp == null
+        ? Outcome.ABORTED
+        : pendingReferences.getOrDefault(stamp, stamp.getVersion());
+  }
+
+  private ManifestEntry encodeSegment(StoredSegment stored) {
+    DeleteMarks marks = stored.marks();
+    return new ManifestEntry.SegmentFile(
+        stored.id(),
+        stored.checksum(),
+        getReference(stored.stamp()),
+        marks.positions(),
+        Arrays.stream(marks.stamps()).mapToLong(this::getReference).toArray(),
+        marks.layers().stream().map(this::encodeLayer).toList());
+  }
+
+  private ManifestEntry.MarkLayer encodeLayer(DeleteMarks.Layer layer) {
+    byte[] bytes = new byte[layer.positions().serializedSizeInBytes()];
+    layer.positions().serialize(ByteBuffer.wrap(bytes));
+    return new ManifestEntry.MarkLayer(getReference(layer.stamp()), bytes);
+  }
+
+  private ManifestEntry encodeRows(TableCapture capture, int start, int end) {
+    ByteWriter output = new ByteWriter();
+    synchronized (capture.table()) {
+      RecentRows recent = capture.recentRows();
+      BatchBuilder rows = new BatchBuilder(recent.getRows().getTypes());
+      rows.appendRange(recent.getRows(), start, end - start);
+      PayloadEncoder.writeRowList(rows.toBatch(), output);
+      return new ManifestEntry.Rows(
+          output.toByteArray(),
+          IntStream.range(start, end)
+              .mapToLong(row -> getReference(recent.getInsertStamp(row)))
+              .toArray(),
+          IntStream.range(start, end)
+              .mapToLong(row -> getReference(capture.deleteStamps().get(row)))
+              .toArray());
+    }
+  }
+
+  /**
+   * Reads all of {@code file} in {@code directory}, and returns whether it exists and has its
+   * checksum.
+   */
+  public static boolean isIntact(Path directory, File file) {
+    return hasChecksum(directory.resolve(file.name()), file.checksum());
+  }
+
+  private static boolean hasChecksum(Path path, String checksum) {
+    try {
+      byte[] bytes = Files.readAllBytes(path);
+      return checksum.equals(SegmentFiles.computeChecksum(bytes, bytes.length));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    pin.close();
+  }
+}

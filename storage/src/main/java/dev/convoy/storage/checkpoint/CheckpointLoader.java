@@ -1,0 +1,202 @@
+package dev.convoy.storage.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.SketchCache;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.storage.write.ReplicaState;
+import dev.convoy.storage.write.TransactionState;
+import dev.convoy.types.vector.Batch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/** Fills an empty {@link ReplicaState} from a checkpoint, whose segments it links. */
+public final class CheckpointLoader {
+  // Opening a segment waits for one disk read, so many run at once.
+  private static final int OPENING_THREAD_COUNT = 8;
+  private static final int SEGMENTS_PER_TASK = 256;
+
+  private final Path directory;
+  private final ReplicaState state;
+  private final List<WriteStamp> pendingStamps = new ArrayList<>();
+  private final Map<StoredTable, List<UnopenedSegment>> segmentsByTable = new LinkedHashMap<>();
+  private @Nullable StoredTable currentTable;
+  private WriteStamp lastDecidedStamp = WriteStamp.MERGED;
+
+  private record UnopenedSegment(long id, String checksum, WriteStamp stamp, DeleteMarks marks) {}
+
+  public CheckpointLoader(Path directory, ReplicaState state) {
+    this.directory = directory;
+    this.state = state;
+  }
+
+  /**
+   * After a failure, the state lists the segments that were linked, so that discarding it deletes
+   * them.
+   */
+  public void loadState() throws IOException {
+    try (ExecutorService executor = Executors.newFixedThreadPool(OPENING_THREAD_COUNT)) {
+      ManifestFiles.readEntries(directory, this::loadEntry);
+      segmentsByTable.forEach(
+          (table, segments) ->
+              openSegments(
+                  table, segments, segments.size() > SEGMENTS_PER_TASK ? executor : Runnable::run));
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  private void loadEntry(ManifestEntry entry) {
+    switch (entry) {
+      case ManifestEntry.Replica replica -> {
+        state.resolvedVersion = replica.resolvedVersion();
+        state.horizon = replica.horizon();
+        state.nextSegmentId = replica.nextSegmentId();
+        state.compactionCount = replica.compactionCount();
+        state.dropVersions.putAll(replica.dropVersions());
+        state.compactionJobs.addAll(replica.compactionJobs());
+      }
+      case ManifestEntry.Transaction stored -> {
+        TransactionState transaction = state.getOrCreateTransaction(stored.id());
+        transaction.version = stored.version();
+        transaction.heapBytes = stored.heapBytes();
+        transaction.rollbacks.addAll(stored.rollbacks());
+        transaction.firstSegmentIds.putAll(stored.firstSegmentIds());
+        transaction.markCounts.putAll(stored.markCounts());
+      }
+      case ManifestEntry.Write write -> {
+        WriteStamp stamp =
+            new WriteStamp(write.transaction(), write.statementNumber(), write.version());
+        TransactionState transaction = state.getOrCreateTransaction(write.transaction());
+        transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
+        if (write.widerTable() != null) {
+          transaction.widerTables.put(write.writeNumber(), write.widerTable());
+        }
+        if (stamp.isPending()) {
+          pendingStamps.add(stamp);
+        }
+      }
+      case ManifestEntry.Chunk(ShardCommand.PayloadChunk chunk) ->
+          state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
+      case ManifestEntry.Table(TableDescriptor descriptor) -> {
+        currentTable = new StoredTable(descriptor, state.files);
+        currentTable.widenTo(descriptor);
+        state.tables.put(descriptor.tableId(), currentTable);
+        segmentsByTable.put(currentTable, new ArrayList<>());
+      }
+      case ManifestEntry.SegmentFile file ->
+          requireNonNull(segmentsByTable.get(currentTable))
+              .add(
+                  new UnopenedSegment(
+                      file.id(), file.checksum(), getStamp(file.stamp()), decodeMarks(file)));
+      case ManifestEntry.Rows rows -> loadRows(requireNonNull(currentTable), rows);
+      case ManifestEntry.Sketches sketches ->
+          requireNonNull(currentTable)
+              .getSketchCache()
+              .restoreSketches(
+                  new SketchCache.Merged(sketches.nextSegmentId(), sketches.sketches()));
+    }
+  }
+
+  private WriteStamp getStamp(long reference) {
+    if (reference <= ManifestEntry.FIRST_PENDING_STAMP) {
+      return pendingStamps.get((int) (ManifestEntry.FIRST_PENDING_STAMP - reference));
+    }
+    if (lastDecidedStamp.getVersion() != reference) {
+      lastDecidedStamp = WriteStamp.ofOutcome(reference);
+    }
+    return lastDecidedStamp;
+  }
+
+  private DeleteMarks decodeMarks(ManifestEntry.SegmentFile file) {
+    DeleteMarks marks =
+        new DeleteMarks(
+            file.markPositions(),
+            Arrays.stream(file.markStamps()).mapToObj(this::getStamp).toArray(WriteStamp[]::new),
+            file.markLayers().stream().map(this::decodeLayer).toList());
+    return marks.isEmpty() ? DeleteMarks.NONE : marks.compress();
+  }
+
+  private DeleteMarks.Layer decodeLayer(ManifestEntry.MarkLayer layer) {
+    RoaringBitmap positions = new RoaringBitmap();
+    try {
+      positions.deserialize(ByteBuffer.wrap(layer.positions()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new DeleteMarks.Layer(getStamp(layer.stamp()), positions);
+  }
+
+  private void loadRows(StoredTable table, ManifestEntry.Rows entry) {
+    Batch rows =
+        PayloadEncoder.readRowList(
+            entry.rows(), StoredTable.getTypesWithRowId(table.getDescriptor()));
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long deleteStamp = entry.deleteStamps()[row];
+      table
+          .getRecentRows()
+          .appendRow(
+              rows,
+              row,
+              getStamp(entry.insertStamps()[row]),
+              deleteStamp == Outcome.ABORTED ? null : getStamp(deleteStamp));
+    }
+  }
+
+  private void openSegments(StoredTable table, List<UnopenedSegment> segments, Executor executor) {
+    List<StoredSegment> opened = Collections.synchronizedList(new ArrayList<>());
+    try {
+      CompletableFuture.allOf(
+              segments.stream()
+                  .gather(Gatherers.windowFixed(SEGMENTS_PER_TASK))
+                  .map(
+                      task ->
+                          CompletableFuture.runAsync(
+                              () -> task.forEach(segment -> opened.add(openSegment(segment))),
+                              executor))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      table.finishRestore(opened);
+    }
+  }
+
+  private StoredSegment openSegment(UnopenedSegment entry) {
+    try {
+      return new StoredSegment(
+          entry.id(),
+          state.files.link(directory.resolve(Checkpoint.getSegmentFileName(entry.id()))),
+          entry.checksum(),
+          entry.stamp(),
+          entry.marks(),
+          System.nanoTime());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

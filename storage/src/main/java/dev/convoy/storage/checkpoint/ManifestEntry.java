@@ -1,0 +1,69 @@
+package dev.convoy.storage.checkpoint;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.types.io.Appended;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record of a checkpoint's manifest, which holds a replica's state apart from segment contents. A
+ * <em>stamp reference</em> is an outcome, or from {@link #FIRST_PENDING_STAMP} downward the index
+ * of a pending {@link Write}.
+ */
+sealed interface ManifestEntry {
+  long FIRST_PENDING_STAMP = -2;
+
+  record Replica(
+      long resolvedVersion,
+      long horizon,
+      long nextSegmentId,
+      long compactionCount,
+      Map<Long, Long> dropVersions,
+      List<CompactionJob> compactionJobs)
+      implements ManifestEntry {}
+
+  /** Precedes its writes and chunks. */
+  record Transaction(
+      TransactionId id,
+      long version,
+      long heapBytes,
+      List<ShardCommand.Rollback> rollbacks,
+      Map<Long, Long> firstSegmentIds,
+      Map<Long, Long> markCounts)
+      implements ManifestEntry {}
+
+  record Write(
+      TransactionId transaction,
+      int writeNumber,
+      int statementNumber,
+      long version,
+      @Appended @Nullable TableDescriptor widerTable)
+      implements ManifestEntry {}
+
+  record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
+
+  /** The entries up to the next table belong to this one. */
+  record Table(TableDescriptor descriptor) implements ManifestEntry {}
+
+  record SegmentFile(
+      long id,
+      String checksum,
+      long stamp,
+      int[] markPositions,
+      long[] markStamps,
+      List<MarkLayer> markLayers)
+      implements ManifestEntry {}
+
+  /** {@code positions} has the portable format of Roaring bitmaps. */
+  record MarkLayer(long stamp, byte[] positions) {}
+
+  /** Some recent rows. The delete stamp of a row without a mark is aborted. */
+  record Rows(byte[] rows, long[] insertStamps, long[] deleteStamps) implements ManifestEntry {}
+
+  /** The merged distinct-count sketches of the segments before {@code nextSegmentId}. */
+  record Sketches(long nextSegmentId, List<byte[]> sketches) implements ManifestEntry {}
+}

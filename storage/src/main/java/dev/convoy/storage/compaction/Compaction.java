@@ -1,0 +1,222 @@
+package dev.convoy.storage.compaction;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.scan.TableScan;
+import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.SegmentWriter;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.RecentRows;
+import dev.convoy.storage.table.SegmentFiles;
+import dev.convoy.storage.table.StoredColumns;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a {@link CompactionJob}. Creating and installing it must exclude commands; merging
+ * need not.
+ */
+public final class Compaction implements AutoCloseable {
+  // Each gateway that wrote rows needs a range.
+  private static final int MAX_ROW_ID_RANGE_COUNT = 256;
+  private static final int DROPPED = -1;
+
+  private final CompactionJob job;
+  private final StoredTable table;
+  private final SegmentFiles files;
+  private final SegmentFiles.Pin pin;
+  private final List<StoredSegment> inputs = new ArrayList<>();
+  private final TableDescriptor descriptor;
+  private final List<SqlType> types;
+  // The surviving recent rows, then those of each input.
+  private final BatchBuilder rows;
+  private final int[] recentRows;
+  // For each input, the index in rows of each position.
+  private final List<int[]> rowsByPosition = new ArrayList<>();
+  private int[] outputPositions = new int[0];
+  private @Nullable Segment output;
+  private String outputChecksum = "";
+
+  public Compaction(CompactionJob job, StoredTable table, SegmentFiles files) {
+    this.job = job;
+    this.table = table;
+    this.files = files;
+    inputs.addAll(findInputs());
+    descriptor =
+        job.columnCount() == null
+            ? StoredColumns.describeOriginal(table.getDescriptor())
+            : StoredColumns.describe(table.getDescriptor(), job.columnCount());
+    types =
+        Stream.concat(StoredTable.getTypesWithRowId(descriptor).stream(), Stream.of(SqlType.BIGINT))
+            .toList();
+    rows = new BatchBuilder(types);
+    RecentRows recent = table.getRecentRows();
+    recentRows =
+        IntStream.range(0, recent.getRowCount())
+            .filter(
+                row ->
+                    recent.getInsertStamp(row).isCommittedThrough(job.command().recentRowsVersion())
+                        && !isCollectable(recent.findDeleteStamp(row)))
+            .toArray();
+    LongVector versions = new LongVector(SqlType.BIGINT);
+    IntStream.range(0, recent.getRowCount())
+        .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
+    Batch all = recent.getRows();
+    Batch values = all.selectColumns(IntStream.range(0, descriptor.columns().size()).toArray());
+    rows.appendSelected(
+        PayloadEncoder.appendColumns(values, all.getVector(all.getColumnCount() - 1), versions),
+        recentRows,
+        0,
+        recentRows.length);
+    pin = files.pin();
+  }
+
+  /** Returns the inputs with their current delete marks, in the command's order. */
+  private List<StoredSegment> findInputs() {
+    List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
+    List<StoredSegment> found =
+        table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
+            .filter(stored -> stored.stamp().isCommitted())
+            .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
+            .toList();
+    if (found.size() < ids.size()) {
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED,
+          "table " + table.getDescriptor().name() + " lacks one of the committed segments " + ids);
+    }
+    return found;
+  }
+
+  private boolean isCollectable(@Nullable WriteStamp delete) {
+    return delete != null && delete.isCommittedThrough(job.horizon());
+  }
+
+  /** Writes the output segment, unless no row survives. */
+  public void merge() {
+
+    long[] recentIds = ((LongVector) rows.getVector(types.size() - 2)).getValues();
+    ValueSet rowIdRanges = ValueSet.ofValues(Arrays.copyOf(recentIds, recentRows.length));
+    if (recentRows.length == 0
+        && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
+      return;
+    }
+    for (StoredSegment input : inputs) {
+      appendSurvivors(input);
+      rowIdRanges = rowIdRanges.union(input.segment().getRowIdRanges());
+    }
+    if (rows.getRowCount() == 0) {
+      return;
+    }
+    // No snapshot can tell versions through the horizon apart, and a constant column takes no
+    // space.
+    long[] versions = ((LongVector) rows.getVector(types.size() - 1)).getValues();
+    Arrays.setAll(versions, row -> versions[row] <= job.horizon() ? 0 : versions[row]);
+    RowLayout layout =
+        RowLayout.compute(descriptor, rows.toBatch(), job.command().clusteringOrdinal());
+    outputPositions = new int[rows.getRowCount()];
+    for (int position = 0; position < outputPositions.length; position++) {
+      outputPositions[layout.rows()[position]] = position;
+    }
+    ByteWriter bytes = new ByteWriter();
+    SegmentWriter.writeSegment(
+        rows.toBatch(), layout, rowIdRanges.coarsen(MAX_ROW_ID_RANGE_COUNT), bytes);
+    outputChecksum = SegmentFiles.computeChecksum(bytes.getBuffer(), bytes.getSize());
+    output = files.create(bytes.getBuffer(), bytes.getSize());
+  }
+
+  private void appendSurvivors(StoredSegment input) {
+    Batch batch =
+        TableScan.readSegment(
+            input.segment(),
+            descriptor,
+            IntStream.concat(
+                    IntStream.range(0, descriptor.columns().size()),
+                    IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL))
+                .boxed()
+                .toList());
+    long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
+    long segmentVersion = input.stamp().getVersion();
+    Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));
+    int[] rowIndexes = new int[batch.getRowCount()];
+    input
+        .marks()
+        .forEachMark(
+            (stamp, position) -> rowIndexes[position] = isCollectable(stamp) ? DROPPED : 0);
+    for (int start = 0, end; start < rowIndexes.length; start = end + 1) {
+      for (end = start; end < rowIndexes.length && rowIndexes[end] != DROPPED; end++) {
+        rowIndexes[end] = rows.getRowCount() + end - start;
+      }
+      rows.appendRange(batch, start, end - start);
+    }
+    rowsByPosition.add(rowIndexes);
+  }
+
+  /**
+   * Replaces the inputs by the output, which takes over their delete marks, including those added
+   * since.
+   */
+  public void install() {
+    RecentRows recent = table.getRecentRows();
+    List<StoredSegment> added =
+        output == null
+            ? List.of()
+            : List.of(
+                new StoredSegment(
+                    job.outputSegmentId(),
+                    output,
+                    outputChecksum,
+                    WriteStamp.MERGED,
+                    moveMarks(recent),
+                    System.nanoTime()));
+    table.replaceContents(
+        inputs, added, recent.copyUnflushedRows(job.command().recentRowsVersion()));
+    output = null;
+  }
+
+  private DeleteMarks moveMarks(RecentRows recent) {
+    @Nullable WriteStamp[] stampsByPosition = new WriteStamp[outputPositions.length];
+    for (int i = 0; i < recentRows.length; i++) {
+      stampsByPosition[outputPositions[i]] = recent.findDeleteStamp(recentRows[i]);
+    }
+    List<StoredSegment> current = findInputs();
+    for (int input = 0; input < inputs.size(); input++) {
+      int[] inputRows = rowsByPosition.get(input);
+      current
+          .get(input)
+          .marks()
+          .forEachMark(
+              (stamp, position) -> {
+                if (inputRows[position] != DROPPED) {
+                  stampsByPosition[outputPositions[inputRows[position]]] = stamp;
+                }
+              });
+    }
+    return DeleteMarks.collect(stampsByPosition);
+  }
+
+  @Override
+  public void close() {
+    if (output != null) {
+      files.delete(output);
+    }
+    pin.close();
+  }
+}

@@ -1,0 +1,350 @@
+package dev.convoy.storage.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.ReadSnapshot;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.checkpoint.Checkpoint;
+import dev.convoy.storage.checkpoint.CheckpointLoader;
+import dev.convoy.storage.compaction.Compaction;
+import dev.convoy.storage.compaction.CompactionPlanner;
+import dev.convoy.storage.scan.TableReader;
+import dev.convoy.storage.statistics.TableSummarizer;
+import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.storage.table.SegmentFiles;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.storage.write.ReplicaState;
+import dev.convoy.storage.write.TransactionState;
+import dev.convoy.types.SqlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One shard replica. Thread-safe. Scans never wait for commands, and commands wait for compaction
+ * only while it is far behind.
+ */
+public final class ReplicaStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStore.class);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+  // Each merge slows one shard, and with it every query, so merges that gain little are rare.
+  private static final Duration COLD_MERGE_INTERVAL = Duration.ofMinutes(5);
+
+  // A search for a merge of this duration is followed by a pause of one settling time: 2% of a
+  // core.
+  private static final double SLOW_SEARCH_NANOS = 1e8;
+  private static final int MAX_SEARCH_PAUSE = 4;
+
+  /** The most heap that the committed recent rows of one replica should take. */
+  public static final long MAX_RECENT_BYTES = 16 << 20;
+
+  // Beyond this multiple of the limit, commands wait for the logged flushes.
+  private static final int STALL_FACTOR = 4;
+
+  private final SegmentFiles files;
+  private final Executor compactionExecutor;
+  private final Consumer<SqlException> corruptionListener;
+  // Held by whatever changes the state or needs all of it.
+  private final Object commandLock = new Object();
+  // Held while a job runs, and taken before commandLock.
+  private final Object compactionLock = new Object();
+  private volatile long recentByteLimit = MAX_RECENT_BYTES;
+  private volatile ReplicaState state;
+  private volatile long searchEndNanos = System.nanoTime();
+  // The pause before the next search for a merge, in units of the settling time.
+  private volatile double searchPause = 1;
+  private volatile long coldSearchNanos =
+      System.nanoTime() - ThreadLocalRandom.current().nextLong(COLD_MERGE_INTERVAL.toNanos());
+  private boolean isCompacting;
+  private boolean isClosed;
+
+  /**
+   * Creates an empty store and clears {@code directory}: durable state is a checkpoint plus the log
+   * after it.
+   *
+   * @param corruptionListener is told when a stored block fails its checksum; it must not block
+   */
+  public ReplicaStore(
+      Path directory, Executor compactionExecutor, Consumer<SqlException> corruptionListener) {
+    this.files = new SegmentFiles(directory, corruptionListener);
+    this.compactionExecutor = compactionExecutor;
+    this.corruptionListener = corruptionListener;
+    this.state = new ReplicaState(files);
+  }
+
+  /**
+   * Applies the next command of the log. After an exception (XX001, or an I/O failure) the store
+   * must be restored.
+   */
+  public CommandResult apply(ShardCommand command) {
+    CommandResult result;
+    synchronized (commandLock) {
+      if (isClosed) {
+        throw new IllegalStateException("the store is closed");
+      }
+      result = state.apply(command);
+    }
+    if (command instanceof ShardCommand.Compact) {
+      boolean hasProgressed = true;
+      while (hasProgressed && getRecentBytes() > STALL_FACTOR * recentByteLimit) {
+        hasProgressed = tryRunCompaction();
+      }
+    }
+    if (command instanceof ShardCommand.Compact || command instanceof ShardCommand.Resolve) {
+      scheduleCompaction();
+    }
+    return result;
+  }
+
+  /** The caller ensures that this replica has applied every prepare that {@code snapshot} sees. */
+  public TableReader createReader(ReadSnapshot snapshot) {
+    return (request, task) -> state.startScan(snapshot, request, task);
+  }
+
+  public long getResolvedVersion() {
+    return state.resolvedVersion;
+  }
+
+  public long getHorizon() {
+    return state.horizon;
+  }
+
+  public List<TransactionId> getPendingTransactions() {
+    return state.transactions.entrySet().stream()
+        .filter(entry -> entry.getValue().isPending())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Sets the heap beyond which committed recent rows are flushed, also those of small tables. */
+  public void setRecentByteLimit(long byteCount) {
+    recentByteLimit = byteCount;
+  }
+
+  private long getRecentBytes() {
+    return state.tables.values().stream().mapToLong(StoredTable::getRecentBytes).sum();
+  }
+
+  /** Returns the heap that recent rows and delete marks take. */
+  public long estimateWriteHeapBytes() {
+    return getRecentBytes()
+        + state.tables.values().stream()
+            .mapToLong(table -> table.getSegmentIndex().getTotals().markBytes())
+            .sum();
+  }
+
+  /** Returns the heap that the small writes of {@code transaction} take. */
+  public long estimateHeapBytes(TransactionId transaction) {
+    TransactionState found = state.transactions.get(transaction);
+    return found == null ? 0 : found.heapBytes;
+  }
+
+  public Set<Long> getTableIds() {
+    return Set.copyOf(state.tables.keySet());
+  }
+
+  /** See {@link StoredTable#estimateRowCount}. */
+  public long estimateRowCount(long tableId) {
+    StoredTable table = state.tables.get(tableId);
+    return table != null ? table.estimateRowCount() : 0;
+  }
+
+  /** Returns the size of each table's segment files, by table id. */
+  public Map<Long, Long> measureTableBytes() {
+    Map<Long, Long> byteCounts = new HashMap<>();
+    state.tables.forEach(
+        (tableId, table) ->
+            byteCounts.put(
+                tableId,
+                table.getSegments().stream()
+                    .mapToLong(stored -> stored.segment().getByteCount())
+                    .sum()));
+    return byteCounts;
+  }
+
+  /** Returns the size of all segment files. */
+  public long getStoredBytes() {
+    return files.getStoredBytes();
+  }
+
+  /** Returns the total size of the segments deleted so far. A checkpoint may still link them. */
+  public long getDeletedBytes() {
+    return files.getDeletedBytes();
+  }
+
+  public TableSummary summarizeTable(TableDescriptor table) {
+    return TableSummarizer.summarize(
+        Objects.requireNonNullElseGet(
+            state.tables.get(table.tableId()), () -> new StoredTable(table, files)),
+        table);
+  }
+
+  /**
+   * Returns the compactions for the leader to log, in order: flushes, or one merge if no job is
+   * running here.
+   */
+  public List<ShardCommand.Compact> planCompactions() {
+    return planCompactions(SETTLING_TIME, COLD_MERGE_INTERVAL);
+  }
+
+  public List<ShardCommand.Compact> planCompactions(
+      Duration settlingTime, Duration coldMergeInterval) {
+    long now = System.nanoTime();
+    List<CompactionPlanner> planners;
+    synchronized (commandLock) {
+      ReplicaState current = state;
+      List<ShardCommand.Compact> flushes = CompactionPlanner.planFlushes(current, recentByteLimit);
+      if (!flushes.isEmpty() || !current.compactionJobs.isEmpty()) {
+        return flushes;
+      }
+      planners =
+          current.tables.values().stream()
+              .filter(table -> !current.dropVersions.containsKey(table.getDescriptor().tableId()))
+              .map(table -> new CompactionPlanner(table, current, now - settlingTime.toNanos()))
+              .toList();
+    }
+    // The search visits every segment, so one that is slow or finds nothing is not repeated at
+    // once.
+    if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
+      return List.of();
+    }
+    Optional<ShardCommand.Compact> merge = planMerge(planners, false);
+    boolean isFruitless = merge.isEmpty();
+    if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+      coldSearchNanos = now;
+      merge = planMerge(planners, true);
+    }
+    searchEndNanos = System.nanoTime();
+    searchPause =
+        Math.clamp(
+            (double) (searchEndNanos - now) / SLOW_SEARCH_NANOS,
+            isFruitless ? 1 : 0,
+            MAX_SEARCH_PAUSE);
+    return merge.stream().toList();
+  }
+
+  private static Optional<ShardCommand.Compact> planMerge(
+      List<CompactionPlanner> planners, boolean includesColdSegments) {
+    return planners.stream()
+        .flatMap(planner -> planner.planMerge(includesColdSegments).stream())
+        .findFirst();
+  }
+
+  /**
+   * Starts the next job, unless one is running. A job that failed is tried again after the next
+   * resolution.
+   */
+  private void scheduleCompaction() {
+    synchronized (commandLock) {
+      if (isCompacting || state.compactionJobs.isEmpty()) {
+        return;
+      }
+      isCompacting = true;
+    }
+    compactionExecutor.execute(
+        () -> {
+          try {
+            if (!tryRunCompaction()) {
+              return;
+            }
+          } finally {
+            synchronized (commandLock) {
+              isCompacting = false;
+            }
+          }
+          scheduleCompaction();
+        });
+  }
+
+  /** Runs the next job. Returns false if there is none, or if it fails. */
+  private boolean tryRunCompaction() {
+    try {
+      synchronized (compactionLock) {
+        return runNextCompaction();
+      }
+    } catch (SqlException e) {
+      corruptionListener.accept(e);
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("compaction failed", e);
+    }
+    return false;
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // A restored checkpoint can hold an equal job for other table objects.
+  private boolean runNextCompaction() {
+    CompactionJob job;
+    Compaction compaction;
+    synchronized (commandLock) {
+      job = state.compactionJobs.peek();
+      if (job == null) {
+        return false;
+      }
+      compaction =
+          new Compaction(job, requireNonNull(state.tables.get(job.command().tableId())), files);
+    }
+    try (compaction) {
+      compaction.merge();
+      synchronized (commandLock) {
+        if (state.compactionJobs.peek() == job) {
+          compaction.install();
+          state.compactionJobs.remove();
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Captures the state after the last applied command. */
+  public Checkpoint createCheckpoint() {
+    synchronized (commandLock) {
+      return new Checkpoint(state);
+    }
+  }
+
+  /**
+   * Replaces the state by that of a checkpoint on the same file system. Running scans are not
+   * affected.
+   */
+  public void restoreCheckpoint(Path checkpointDirectory) throws IOException {
+    ReplicaState restored = new ReplicaState(files);
+    ReplicaState discarded = restored;
+    try {
+      new CheckpointLoader(checkpointDirectory, restored).loadState();
+      synchronized (commandLock) {
+        if (!isClosed) {
+          discarded = state;
+          state = restored;
+        }
+      }
+    } finally {
+      discarded.discard();
+    }
+    scheduleCompaction();
+  }
+
+  @Override
+  public void close() {
+    synchronized (commandLock) {
+      isClosed = true;
+      state.discard();
+    }
+  }
+}

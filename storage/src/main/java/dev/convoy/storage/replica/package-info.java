@@ -1,0 +1,2 @@
+/** The thread-safe entry point to one shard replica. */
+package dev.convoy.storage.replica;

@@ -1,0 +1,100 @@
+package dev.convoy.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.storage.segment.ColumnFormat;
+import dev.convoy.storage.segment.ColumnHeader;
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.DigitPattern;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.TextCodes;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.TextVector;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.UUID;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that only rows whose column is among some non-NULL keys are needed. Other rows may still be
+ * returned.
+ */
+final class KeyHint {
+  /** With more keys, 1% false positives per key would rule out too few segments. */
+  static final int MAX_BLOOM_KEY_COUNT = 128;
+
+  private static final int MIN_VALUES_PER_KEY = 1024;
+
+  private final int columnIndex;
+  private final FlatVector keys;
+  private final long @Nullable [] hashes;
+  private @Nullable DigitPattern cachedPattern;
+  private ValueSet digitCodes = ValueSet.EMPTY;
+  private @Nullable ValueSet prefixCodes;
+
+  KeyHint(int columnIndex, FlatVector keys) {
+    this.columnIndex = columnIndex;
+    this.keys = keys;
+    if (keys.getRowCount() <= MAX_BLOOM_KEY_COUNT) {
+      hashes = new long[keys.getRowCount()];
+      VectorHasher.hashVector(keys, hashes);
+    } else {
+      hashes = null;
+    }
+  }
+
+  int getColumnIndex() {
+    return columnIndex;
+  }
+
+  /** Returns whether the keys are few among the possible values of {@code column}. */
+  boolean isSelective(ColumnHeader column) {
+    return Long.compareUnsigned(
+            column.maximum() - column.minimum(), (long) MIN_VALUES_PER_KEY * keys.getRowCount())
+        >= 0;
+  }
+
+  boolean mayMatch(Segment segment, int storedOrdinal) {
+    return hashes == null || segment.mayContainAny(storedOrdinal, hashes);
+  }
+
+  /**
+   * Returns a superset of the keys' codes in the open text or UUID column of {@code reader}, or
+   * null.
+   */
+  @Nullable ValueSet findCodes(ColumnReader reader) {
+    if (reader.getHeader().format() == ColumnFormat.UUID) {
+      prefixCodes =
+          prefixCodes == null
+              ? collectCodes(
+                  row -> ((UUID) requireNonNull(keys.getValue(row))).getMostSignificantBits())
+              : prefixCodes;
+      return prefixCodes;
+    }
+    if (!(keys instanceof TextVector text)) {
+      return null;
+    }
+    if (reader.getHeader().format() == ColumnFormat.TEXT) {
+      prefixCodes =
+          prefixCodes == null
+              ? collectCodes(row -> TextCodes.getPrefixCode(text, row))
+              : prefixCodes;
+      return prefixCodes;
+    }
+    if (reader.getHeader().format() != ColumnFormat.DIGITS) {
+      return null;
+    }
+    DigitPattern pattern = reader.getPattern();
+    if (cachedPattern == null || !cachedPattern.isSameAs(pattern)) {
+      cachedPattern = pattern;
+      digitCodes = collectCodes(row -> pattern.parseRow(text, row));
+    }
+    return digitCodes;
+  }
+
+  private ValueSet collectCodes(IntToLongFunction codes) {
+    return ValueSet.ofValues(IntStream.range(0, keys.getRowCount()).mapToLong(codes).toArray());
+  }
+}

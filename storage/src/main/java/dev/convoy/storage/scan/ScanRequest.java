@@ -1,0 +1,63 @@
+package dev.convoy.storage.scan;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.KeyFilter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A scan. {@code columns[i]} is the table column {@code ordinals[i]}, which may be {@link
+ * TableDescriptor#ROW_ID_ORDINAL}. The first {@code outputCount} columns are returned.
+ *
+ * @param keyFilters hints: rows that they reject may still be returned
+ */
+public record ScanRequest(
+    TableDescriptor table,
+    List<Column> columns,
+    List<Integer> ordinals,
+    int outputCount,
+    Expression filter,
+    List<ColumnKeyFilter> keyFilters,
+    EvaluationContext context) {
+  /** A runtime filter on one of the scan's columns. */
+  public record ColumnKeyFilter(Column column, KeyFilter filter) {}
+
+  /** Returns the request for all rows of {@code scan}, whatever its split. */
+  public static ScanRequest create(
+      Scan scan, List<ColumnKeyFilter> keyFilters, EvaluationContext context) {
+    return new ScanRequest(
+        scan.table(),
+        scan.columns(),
+        scan.ordinals(),
+        scan.outputCount(),
+        scan.filter(),
+        keyFilters,
+        context);
+  }
+
+  /** Returns an unfiltered scan of the columns at {@code ordinals}. */
+  public static ScanRequest createUnfiltered(TableDescriptor table, List<Integer> ordinals) {
+    List<Column> columns = new ArrayList<>();
+    for (int ordinal : ordinals) {
+      SqlType type =
+          ordinal == TableDescriptor.ROW_ID_ORDINAL
+              ? SqlType.BIGINT
+              : table.columns().get(ordinal).type();
+      columns.add(new Column(columns.size(), "column" + ordinal, type));
+    }
+    return new ScanRequest(
+        table,
+        columns,
+        ordinals,
+        columns.size(),
+        Constant.TRUE,
+        List.of(),
+        EvaluationContext.DEFAULT);
+  }
+}

@@ -1,0 +1,266 @@
+package dev.convoy.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.storage.segment.ColumnFormat;
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.InversionReader;
+import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.ValueSelector;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.Visibility;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.TextVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Selects and decodes the rows of one scan, segment after segment. Not thread-safe. */
+final class SegmentScanner {
+  // Every so many blocks, the next filter in turn runs first and is measured. A prime, so that it
+  // does not follow a pattern in the data.
+  private static final int MEASUREMENT_INTERVAL = 13;
+
+  private final ScanFilter filter;
+  private final Visibility visibility;
+  private final ColumnReader[] readers;
+  private final ColumnReader[] outputReaders;
+  private final ColumnReader versionReader;
+  private final ValueSelector selector = new ValueSelector();
+  private final List<BlockFilter.CodeSet> valueFilters = new ArrayList<>();
+  private final List<BlockFilter.JoinKeys> keyFilters = new ArrayList<>();
+  private final List<BlockFilter.Conjunct> conjuncts = new ArrayList<>();
+  private int[] scratch = new int[0];
+  private int filteredBlockCount;
+  private boolean selectsDeletedRows;
+
+  private final InversionReader inversionReader = new InversionReader();
+
+  private @Nullable StoredSegment stored;
+  private boolean readsInversions;
+
+  // The filters that the current segment needs: those that may run in any order on any row, and the
+  // others.
+  private final List<BlockFilter> pureFilters = new ArrayList<>();
+  private final List<BlockFilter> orderedFilters = new ArrayList<>();
+  private final List<BlockFilter> pureFiltersByCost = new ArrayList<>();
+
+  SegmentScanner(ScanFilter filter, Visibility visibility) {
+    this.filter = filter;
+    this.visibility = visibility;
+    ScanRequest request = filter.getRequest();
+    readers = new ColumnReader[request.columns().size()];
+    Arrays.setAll(readers, i -> filter.createReader(filter.getStoredOrdinals()[i]));
+    outputReaders = Arrays.copyOf(readers, request.outputCount());
+    versionReader = new ColumnReader(SqlType.BIGINT, Segment.VERSION_ORDINAL);
+    filter
+        .getValueSets()
+        .forEach(
+            (index, values) ->
+                valueFilters.add(new BlockFilter.CodeSet(readers[index], values, selector)));
+    request
+        .keyFilters()
+        .forEach(
+            source ->
+                keyFilters.add(
+                    new BlockFilter.JoinKeys(
+                        readers[filter.getColumnIndex(source.column())], source)));
+    filter
+        .getResiduals()
+        .forEach(residual -> conjuncts.add(new BlockFilter.Conjunct(readers, residual)));
+  }
+
+  /**
+   * Returns false only if {@code candidate} is invisible, or its header or Bloom filters show that
+   * no row matches.
+   */
+  boolean isCandidate(StoredSegment candidate) {
+    Segment segment = candidate.segment();
+    if (!mayMatchRanges(segment)) {
+      return false;
+    }
+    for (KeyHint hint : filter.getKeyHints()) {
+      if (!hint.mayMatch(segment, readers[hint.getColumnIndex()].getStoredOrdinal())) {
+        return false;
+      }
+    }
+    InversionFilter inversions = InversionFilter.find(filter, segment);
+    return (inversions == null || inversions.stored().rowCount() > 0)
+        && visibility.seesInsert().test(candidate.stamp());
+  }
+
+  /** Returns false only if the column ranges of {@code segment} show that no row matches. */
+  boolean mayMatchRanges(Segment segment) {
+    for (BlockFilter.CodeSet valueFilter : valueFilters) {
+      if (!valueFilter.mayMatchSegment(segment)) {
+        return false;
+      }
+    }
+    for (BlockFilter.JoinKeys keyFilter : keyFilters) {
+      if (!keyFilter.mayMatchSegment(segment)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Moves to {@code next}, a candidate. */
+  void openSegment(StoredSegment next) {
+    Segment segment = next.segment();
+    segment.recordScan();
+    stored = next;
+
+    for (ColumnReader reader : readers) {
+      reader.open(segment);
+    }
+    versionReader.open(segment);
+    scratch = scratch.length == 0 ? new int[Batch.MAX_ROW_COUNT] : scratch;
+    pureFilters.clear();
+    orderedFilters.clear();
+    pureFilters.addAll(valueFilters);
+    for (KeyHint hint : filter.getKeyHints()) {
+      addCodeFilter(readers[hint.getColumnIndex()], hint.findCodes(readers[hint.getColumnIndex()]));
+    }
+    addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
+    pureFilters.addAll(keyFilters);
+    InversionFilter inversions = InversionFilter.find(filter, segment);
+    readsInversions = inversions != null;
+    if (inversions != null) {
+      inversionReader.open(
+          segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
+      for (ColumnReader reader : readers) {
+        reader.restrictTo(inversionReader);
+      }
+    }
+    for (BlockFilter.Conjunct conjunct : conjuncts) {
+      if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
+        addConjunct(conjunct);
+      }
+    }
+    pureFilters.removeIf(
+        candidate ->
+            candidate instanceof BlockFilter.CodeSet codes && codes.matchesSegment(segment));
+    sortFilters();
+  }
+
+  private void sortFilters() {
+    pureFiltersByCost.clear();
+    pureFiltersByCost.addAll(pureFilters);
+    pureFiltersByCost.sort(Comparator.comparingDouble(BlockFilter::getNanosPerRejectedRow));
+  }
+
+  private void addCodeFilter(ColumnReader reader, @Nullable ValueSet codes) {
+    if (codes != null) {
+      pureFilters.add(new BlockFilter.CodeSet(reader, codes, selector));
+    }
+  }
+
+  private void addConjunct(BlockFilter.Conjunct conjunct) {
+    ScanFilter.Residual residual = conjunct.getResidual();
+    if (!residual.isPure()) {
+      orderedFilters.add(conjunct);
+      return;
+    }
+    if (residual.getColumnIndexes().length == 1) {
+      ColumnReader reader = readers[residual.getColumnIndexes()[0]];
+      if (reader.getHeader().format() == ColumnFormat.DICTIONARY) {
+        addCodeFilter(reader, findMatchingEntries(residual, reader.getDictionary()));
+        return;
+      }
+      if (reader.getHeader().format() == ColumnFormat.TEXT) {
+        addCodeFilter(reader, PredicateSets.findPrefixCodes(residual.getPredicate()));
+      }
+    }
+    pureFilters.add(conjunct);
+  }
+
+  private ValueSet findMatchingEntries(ScanFilter.Residual residual, TextVector dictionary) {
+    int count = residual.selectRows(new Batch(dictionary.getRowCount(), dictionary), scratch);
+    ValueSet entries = ValueSet.ofValues(Arrays.stream(scratch, 0, count).asLongStream().toArray());
+    return count > 0 && dictionary.isNull(scratch[count - 1])
+        ? entries.union(ValueSet.NULL)
+        : entries;
+  }
+
+  /** Makes {@link #selectRows} select the deleted rows instead of the visible ones. */
+  void selectDeletedRows() {
+    selectsDeletedRows = true;
+  }
+
+  /** Returns false only if the statistics of {@code block} show that no row matches. */
+  boolean mayMatchBlock(int block) {
+    for (BlockFilter pureFilter : pureFilters) {
+      if (!pureFilter.mayMatchBlock(block)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Sets {@code selection} to the visible, matching rows of {@code block}. */
+  void selectRows(int block, RowSelection selection) {
+    StoredSegment current = requireNonNull(stored);
+    selection.selectBlock(block, current.segment().getBlockRowCount(block));
+    if (readsInversions) {
+      selection.retainRows(scratch, inversionReader.readRows(block, scratch));
+      if (selection.getRowCount() == 0) {
+        return;
+      }
+    }
+    if (selectsDeletedRows) {
+      selection.retainRows(scratch, findDeletedRows(current, block));
+      applyFilters(pureFiltersByCost, block, selection);
+      applyFilters(orderedFilters, block, selection);
+      return;
+    }
+    List<BlockFilter> filters = pureFiltersByCost;
+    if (filters.size() > 1 && ++filteredBlockCount % MEASUREMENT_INTERVAL == 0) {
+      BlockFilter measured =
+          pureFilters.get(filteredBlockCount / MEASUREMENT_INTERVAL % pureFilters.size());
+      measured.filterAndMeasureRows(block, selection, scratch);
+      sortFilters();
+      filters = new ArrayList<>(pureFiltersByCost);
+      filters.remove(measured);
+    }
+    applyFilters(filters, block, selection);
+    if (selection.getRowCount() == 0) {
+      return;
+    }
+
+    // Deleted rows are removed late, because whole blocks decode fastest, but before they can raise
+    // an error.
+    int deletedCount = findDeletedRows(current, block);
+    if (deletedCount > 0) {
+      selection.removeRows(scratch, deletedCount);
+    }
+    applyFilters(orderedFilters, block, selection);
+  }
+
+  private void applyFilters(List<BlockFilter> filters, int block, RowSelection selection) {
+    for (int i = 0; i < filters.size() && selection.getRowCount() > 0; i++) {
+      filters.get(i).filterRows(block, selection, scratch);
+    }
+  }
+
+  /** Writes the deleted rows of {@code block} to {@code scratch}, and returns their count. */
+  private int findDeletedRows(StoredSegment current, int block) {
+    Segment segment = current.segment();
+    return current
+        .marks()
+        .findRows(
+            segment.getBlockStart(block),
+            segment.getBlockStart(block + 1),
+            visibility.seesDelete(),
+            scratch);
+  }
+
+  /** Returns the output columns of {@code selection}, valid until the next call of any method. */
+  Batch readOutput(RowSelection selection) {
+    return ColumnReader.readBatch(outputReaders, selection);
+  }
+}

@@ -1,0 +1,327 @@
+package dev.convoy.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.segment.Statistic;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.Visibility;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Returns the visible, matching rows of a table's segments, then those of its recent rows. */
+public final class TableScan implements SplittableScan {
+  // The matches of several blocks are combined until a batch has this many rows.
+  private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
+
+  private static final BitSet NO_BLOCKS = new BitSet();
+
+  private final ScanFilter filter;
+  private final Visibility visibility;
+  private final StoredTable.Contents contents;
+  private final ScanTask task;
+  private final SegmentScanner scanner;
+
+  private final int[] outputIndexes;
+  private final RowSelection blockSelection = new RowSelection();
+  private final RowSelection batchSelection = new RowSelection();
+  // The blocks that a summary scan has answered, by segment id.
+  private final Map<Long, BitSet> skippedBlocksById = new HashMap<>();
+  private List<StoredSegment> segments;
+  private @Nullable ScanPrefetcher prefetcher;
+  private @Nullable Segment currentSegment;
+  private BitSet skippedBlocks = NO_BLOCKS;
+  // A search for keys reads only the key columns entirely, until two blocks of one segment match.
+  private boolean isSearch;
+  private int matchingBlockCount;
+  private int nextBlock;
+  private int blockCount;
+  private int nextRecentRow;
+  private boolean isClosed;
+
+  public TableScan(
+      ScanFilter filter, Visibility visibility, StoredTable.Contents contents, ScanTask task) {
+    this.filter = filter;
+    this.visibility = visibility;
+    this.contents = contents;
+    segments = contents.segments();
+    this.task = task;
+    scanner = new SegmentScanner(filter, visibility);
+
+    if (visibility.selectsDeletedRows()) {
+      scanner.selectDeletedRows();
+    }
+
+    isSearch = !filter.getKeyHints().isEmpty();
+
+    outputIndexes = IntStream.range(0, filter.getRequest().outputCount()).toArray();
+  }
+
+  /**
+   * Returns the columns at the stored {@code ordinals} of all rows of one segment, deleted or not,
+   * in stored order.
+   */
+  public static Batch readSegment(Segment segment, TableDescriptor table, List<Integer> ordinals) {
+    segment.loadColumns(ordinals);
+    FlatVector[] vectors = new FlatVector[ordinals.size()];
+    RowSelection selection = new RowSelection();
+    for (int i = 0; i < vectors.length; i++) {
+      ColumnReader reader = ColumnReader.create(table, ordinals.get(i));
+      reader.open(segment);
+
+      vectors[i] = FlatVector.create(reader.getType());
+      vectors[i].reset(segment.getRowCount());
+      vectors[i].clear();
+      for (int block = 0; block < segment.getBlockCount(); block++) {
+        selection.selectBlock(block, segment.getBlockRowCount(block));
+        vectors[i].appendAll(reader.read(selection));
+      }
+    }
+    return new Batch(segment.getRowCount(), vectors);
+  }
+
+  @Override
+  public boolean searchesJoinKeys() {
+    return filter.getRequest().keyFilters().stream()
+        .anyMatch(keyFilter -> keyFilter.filter().getKeys() != null);
+  }
+
+  @Override
+  public void reverseSegments() {
+    segments = segments.reversed();
+  }
+
+  @Override
+  public TableScan openParts(List<Part> parts, boolean appliesKeyFilters) {
+    ScanRequest request = filter.getRequest();
+    ScanFilter partFilter =
+        appliesKeyFilters || request.keyFilters().isEmpty()
+            ? filter
+            : new ScanFilter(
+                new ScanRequest(
+                    request.table(),
+                    request.columns(),
+                    request.ordinals(),
+                    request.outputCount(),
+                    request.filter(),
+                    List.of(),
+                    request.context()));
+    List<StoredSegment> stored =
+        parts.stream().map(part -> ((SegmentPart) part).getStored()).toList();
+    // This scan holds the pin.
+    return new TableScan(
+        partFilter, visibility, new StoredTable.Contents(stored, new Batch(0), () -> {}), task);
+  }
+
+  @Override
+  public TableScan openShare(
+      ScanRequest request, ScanTask shareTask, int shareIndex, int shareCount) {
+    List<StoredSegment> share =
+        Arrays.stream(selectShare(segments.size(), shareIndex, shareCount))
+            .mapToObj(segments::get)
+            .toList();
+    Batch recent = contents.recentRows();
+    int[] rows = selectShare(recent.getRowCount(), shareIndex, shareCount);
+    return new TableScan(
+        new ScanFilter(request),
+        visibility,
+        new StoredTable.Contents(share, copyRows(recent, rows, rows.length), () -> {}),
+        shareTask);
+  }
+
+  private static int[] selectShare(int count, int shareIndex, int shareCount) {
+    return IntStream.iterate(shareIndex, i -> i < count, i -> i + shareCount).toArray();
+  }
+
+  @Override
+  public BatchSource openDeletedRows(Part part) {
+    TableScan scan = openParts(List.of(part), false);
+    scan.scanner.selectDeletedRows();
+    return scan;
+  }
+
+  @Override
+  public List<Part> detachParts(int minRowCount) {
+    List<Part> parts = new ArrayList<>();
+    List<StoredSegment> remaining = new ArrayList<>();
+    for (StoredSegment stored : segments) {
+      if (stored.segment().getRowCount() < minRowCount) {
+        remaining.add(stored);
+      } else if (scanner.isCandidate(stored)) {
+        parts.add(new SegmentPart(stored, filter, visibility));
+      }
+    }
+    segments = remaining;
+    return parts;
+  }
+
+  @Override
+  public double estimateRowsPerRun(List<Statistic> statistics) {
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    double rowCount = 1;
+    double runCount = 1;
+    for (StoredSegment stored : segments) {
+      Segment segment = stored.segment();
+      if (scanner.mayMatchRanges(segment)) {
+        rowCount += segment.getRowCount();
+        runCount +=
+            summaries.canRead(segment) ? segment.getSummary().runCount() : segment.getRowCount();
+      }
+    }
+    return rowCount / runCount;
+  }
+
+  /**
+   * Returns the runs that summaries store. Once all have been read, this unread scan omits their
+   * rows.
+   */
+  Supplier<@Nullable Batch> detachStoredRuns(List<Statistic> statistics) {
+    SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
+    Map<Boolean, List<StoredSegment>> bySummary =
+        segments.stream()
+            .collect(Collectors.partitioningBy(stored -> summaries.canRead(stored.segment())));
+    List<StoredSegment> remaining = new ArrayList<>(requireNonNull(bySummary.get(false)));
+    segments = remaining;
+    ScanPrefetcher summarized =
+        new ScanPrefetcher(
+            requireNonNull(bySummary.get(true)),
+            scanner::isCandidate,
+            summaries::listReadRanges,
+            task);
+    return () -> {
+      Batch runs = isClosed ? null : summaries.readRuns();
+      for (StoredSegment stored;
+          !isClosed && runs == null && (stored = summarized.awaitNextSegment()) != null;
+          runs = summaries.readRuns()) {
+        BitSet answeredBlocks = summaries.openSegment(stored);
+        if (answeredBlocks.cardinality() < stored.segment().getBlockCount()) {
+          remaining.add(stored);
+          skippedBlocksById.put(stored.id(), answeredBlocks);
+        }
+      }
+      return runs;
+    };
+  }
+
+  @Override
+  public @Nullable Batch readBatch() {
+    if (isClosed) {
+      return null;
+    }
+    do {
+      selectBatch();
+      if (batchSelection.getRowCount() > 0) {
+        return scanner.readOutput(batchSelection);
+      }
+    } while (openNextSegment());
+    return readRecentRows();
+  }
+
+  /**
+   * Fills {@code batchSelection} from the current segment. A block's rows that do not fit wait in
+   * {@code blockSelection}.
+   */
+  private void selectBatch() {
+    batchSelection.clear();
+    while (batchSelection.getRowCount() < MIN_BATCH_ROW_COUNT) {
+      if (blockSelection.getRowCount() > 0) {
+        if (batchSelection.getRowCount() + blockSelection.getRowCount() > Batch.MAX_ROW_COUNT) {
+          return;
+        }
+        batchSelection.append(blockSelection);
+        blockSelection.clear();
+      } else if (nextBlock == blockCount) {
+        return;
+      } else {
+        selectBlock(nextBlock++);
+      }
+    }
+  }
+
+  private void selectBlock(int block) {
+    if (skippedBlocks.get(block) || !scanner.mayMatchBlock(block)) {
+      return;
+    }
+    task.checkpoint();
+    scanner.selectRows(block, blockSelection);
+    if (isSearch && blockSelection.getRowCount() > 0 && ++matchingBlockCount == 2) {
+      isSearch = false;
+      requireNonNull(prefetcher)
+          .changeRanges(filter::listReadRanges, requireNonNull(currentSegment));
+    }
+  }
+
+  private boolean openNextSegment() {
+    if (prefetcher == null) {
+      prefetcher =
+          new ScanPrefetcher(segments, scanner::isCandidate, filter::listSearchedRanges, task);
+    }
+    StoredSegment stored = prefetcher.awaitNextSegment();
+    if (stored == null) {
+      return false;
+    }
+    scanner.openSegment(stored);
+    currentSegment = stored.segment();
+    skippedBlocks = skippedBlocksById.getOrDefault(stored.id(), NO_BLOCKS);
+    matchingBlockCount = 0;
+    nextBlock = 0;
+    blockCount = stored.segment().getBlockCount();
+    return true;
+  }
+
+  private @Nullable Batch readRecentRows() {
+    Batch recent = contents.recentRows();
+    while (nextRecentRow < recent.getRowCount()) {
+      int count = Math.min(Batch.MAX_ROW_COUNT, recent.getRowCount() - nextRecentRow);
+      int[] rows = IntStream.range(nextRecentRow, nextRecentRow + count).toArray();
+      nextRecentRow += count;
+      Batch batch = copyRows(recent, rows, count);
+      for (ScanFilter.Residual residual : filter.getResiduals()) {
+        batch =
+            batch.getRowCount() == 0
+                ? batch
+                : copyRows(
+                    batch,
+                    rows,
+                    residual.selectRows(batch.selectColumns(residual.getColumnIndexes()), rows));
+      }
+      if (batch.getRowCount() > 0) {
+        return batch.selectColumns(outputIndexes);
+      }
+    }
+    return null;
+  }
+
+  private Batch copyRows(Batch batch, int[] rows, int count) {
+    if (count == batch.getRowCount()) {
+      return batch;
+    }
+    BatchBuilder builder =
+        new BatchBuilder(filter.getRequest().columns().stream().map(Column::type).toList());
+    builder.appendSelected(batch, rows, 0, count);
+    return builder.toBatch();
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    contents.pin().close();
+  }
+}

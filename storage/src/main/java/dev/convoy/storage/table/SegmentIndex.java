@@ -1,0 +1,219 @@
+package dev.convoy.storage.table;
+
+import dev.convoy.storage.segment.ValueSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments of a table: a node of an immutable B-tree, ordered by the minimum of the order
+ * column and then by id. Each node summarizes its segments, so a search or a change visits few
+ * nodes. Nodes that shrink are not merged.
+ */
+public final class SegmentIndex {
+  static final SegmentIndex EMPTY = new SegmentIndex(List.of(), List.of());
+
+  private static final int MAX_FANOUT = 32;
+  // Each gateway allocates row ids from a range of its own.
+  private static final int MAX_ROW_ID_RANGE_COUNT = 1024;
+  private static final Comparator<StoredSegment> ORDER =
+      Comparator.<StoredSegment>comparingLong(stored -> stored.segment().getOrderMinimum())
+          .thenComparingLong(StoredSegment::id);
+
+  // A leaf has members, and any other node has children.
+  private final List<StoredSegment> members;
+  private final List<SegmentIndex> children;
+  private final Totals totals;
+
+  // Computed on first use. A race computes an equal value twice.
+  private @Nullable ColumnRanges ranges;
+  private @Nullable ValueSet rowIds;
+
+  /** {@code markBytes} is the heap that the delete marks take. */
+  public record Totals(
+      int segmentCount, long byteCount, long markBytes, long minimumId, long maximumId) {
+    static final Totals NONE = new Totals(0, 0, 0, Long.MAX_VALUE, Long.MIN_VALUE);
+
+    static Totals of(StoredSegment stored) {
+      return new Totals(
+          1,
+          stored.segment().getByteCount(),
+          stored.marks().estimateHeapBytes(),
+          stored.id(),
+          stored.id());
+    }
+
+    Totals add(Totals other) {
+      return new Totals(
+          segmentCount + other.segmentCount,
+          byteCount + other.byteCount,
+          markBytes + other.markBytes,
+          Math.min(minimumId, other.minimumId),
+          Math.max(maximumId, other.maximumId));
+    }
+  }
+
+  private SegmentIndex(List<StoredSegment> members, List<SegmentIndex> children) {
+    this.members = List.copyOf(members);
+    this.children = List.copyOf(children);
+    Totals sum = Totals.NONE;
+    for (StoredSegment member : members) {
+      sum = sum.add(Totals.of(member));
+    }
+    for (SegmentIndex child : children) {
+      sum = sum.add(child.totals);
+    }
+    totals = sum;
+  }
+
+  static SegmentIndex of(List<StoredSegment> segments) {
+    return createRoot(createLeaves(segments.stream().sorted(ORDER).toList()));
+  }
+
+  public Totals getTotals() {
+    return totals;
+  }
+
+  /** The node must not be empty. */
+  public ColumnRanges getRanges() {
+    ColumnRanges current = ranges;
+    if (current == null) {
+      current =
+          Stream.concat(
+                  members.stream().map(member -> ColumnRanges.of(member.segment())),
+                  children.stream().map(SegmentIndex::getRanges))
+              .reduce(ColumnRanges::union)
+              .orElseThrow();
+      ranges = current;
+    }
+    return current;
+  }
+
+  /** Returns a superset of the row ids. */
+  ValueSet getRowIds() {
+    ValueSet current = rowIds;
+    if (current == null) {
+      current =
+          Stream.concat(
+                  members.stream().map(member -> member.segment().getRowIdRanges()),
+                  children.stream().map(SegmentIndex::getRowIds))
+              .reduce(ValueSet.EMPTY, ValueSet::union)
+              .coarsen(MAX_ROW_ID_RANGE_COUNT);
+      rowIds = current;
+    }
+    return current;
+  }
+
+  /** Returns, in order, the members of the leaves whose whole path passes {@code mayMatch}. */
+  public List<StoredSegment> findSegments(Predicate<SegmentIndex> mayMatch) {
+    List<StoredSegment> found = new ArrayList<>();
+    collectSegments(mayMatch, found);
+    return found;
+  }
+
+  private void collectSegments(Predicate<SegmentIndex> mayMatch, List<StoredSegment> found) {
+    if (totals.segmentCount() > 0 && mayMatch.test(this)) {
+      found.addAll(members);
+      for (SegmentIndex child : children) {
+        child.collectSegments(mayMatch, found);
+      }
+    }
+  }
+
+  public List<StoredSegment> listSegments() {
+    return findSegments(_ -> true);
+  }
+
+  public List<StoredSegment> findByIds(ValueSet ids) {
+    return findSegments(node -> ids.overlaps(node.totals.minimumId(), node.totals.maximumId()))
+        .stream()
+        .filter(stored -> ids.overlaps(stored.id(), stored.id()))
+        .toList();
+  }
+
+  /** Returns the segments that have delete marks. */
+  List<StoredSegment> findMarked() {
+    return findSegments(node -> node.totals.markBytes() > 0).stream()
+        .filter(stored -> !stored.marks().isEmpty())
+        .toList();
+  }
+
+  /** Adds {@code stored}, or replaces the segment that has its id. */
+  SegmentIndex put(StoredSegment stored) {
+    return createRoot(change(stored, false));
+  }
+
+  SegmentIndex remove(StoredSegment stored) {
+    return createRoot(change(stored, true));
+  }
+
+  /** Returns the nodes that replace this one: none, one or two. */
+  private List<SegmentIndex> change(StoredSegment stored, boolean isRemoval) {
+    List<SegmentIndex> nodes =
+        children.isEmpty() ? changeMembers(stored, isRemoval) : changeChild(stored, isRemoval);
+    if (nodes.size() == 1 && nodes.getFirst().totals.segmentCount() == totals.segmentCount()) {
+      // Only delete marks have changed.
+      nodes.getFirst().ranges = ranges;
+      nodes.getFirst().rowIds = rowIds;
+    }
+    return nodes;
+  }
+
+  private List<SegmentIndex> changeMembers(StoredSegment stored, boolean isRemoval) {
+    List<StoredSegment> changed = new ArrayList<>(members);
+    int index = Collections.binarySearch(changed, stored, ORDER);
+    if (index >= 0) {
+      changed.remove(index);
+    }
+    if (!isRemoval) {
+      changed.add(index >= 0 ? index : -index - 1, stored);
+    }
+    return createLeaves(changed);
+  }
+
+  private List<SegmentIndex> changeChild(StoredSegment stored, boolean isRemoval) {
+    int index = children.size() - 1;
+    while (index > 0 && ORDER.compare(children.get(index).getFirstSegment(), stored) > 0) {
+      index--;
+    }
+    List<SegmentIndex> changed = new ArrayList<>(children);
+    changed.addAll(index, changed.remove(index).change(stored, isRemoval));
+    return createParents(changed);
+  }
+
+  private StoredSegment getFirstSegment() {
+    return children.isEmpty() ? members.getFirst() : children.getFirst().getFirstSegment();
+  }
+
+  private static SegmentIndex createRoot(List<SegmentIndex> nodes) {
+    return nodes.isEmpty()
+        ? EMPTY
+        : nodes.size() == 1 ? nodes.getFirst() : createRoot(createParents(nodes));
+  }
+
+  private static List<SegmentIndex> createLeaves(List<StoredSegment> segments) {
+    return divideEvenly(segments, part -> new SegmentIndex(part, List.of()));
+  }
+
+  private static List<SegmentIndex> createParents(List<SegmentIndex> nodes) {
+    return divideEvenly(nodes, part -> new SegmentIndex(List.of(), part));
+  }
+
+  private static <T> List<SegmentIndex> divideEvenly(
+      List<T> entries, Function<List<T>, SegmentIndex> createNode) {
+    List<SegmentIndex> nodes = new ArrayList<>();
+    for (int start = 0, remaining = Math.ceilDiv(entries.size(), MAX_FANOUT);
+        remaining > 0;
+        remaining--) {
+      int end = start + (entries.size() - start) / remaining;
+      nodes.add(createNode.apply(entries.subList(start, end)));
+      start = end;
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,122 @@
+package dev.convoy.storage.table;
+
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.ColumnHistory;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.Vector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Translates a table's current columns to its stored ones; see {@link ColumnHistory}. A dropped
+ * column is stored as NULL. Older rows lack the added columns.
+ */
+public final class StoredColumns {
+  private StoredColumns() {}
+
+  /** Returns {@code table} with its dropped columns. */
+  public static TableDescriptor describe(TableDescriptor table) {
+    return table.history() == null ? table : describe(table, table.history().types().size());
+  }
+
+  /** Returns {@code table} with the columns that it was created with. */
+  public static TableDescriptor describeOriginal(TableDescriptor table) {
+    return table.history() == null ? table : describe(table, table.history().getOriginalCount());
+  }
+
+  /** Returns {@code table} with its first {@code count} stored columns. */
+  public static TableDescriptor describe(TableDescriptor table, int count) {
+    ColumnHistory history = table.getHistory();
+    List<ColumnDescriptor> columns = new ArrayList<>();
+    for (int storedOrdinal = 0; storedOrdinal < count; storedOrdinal++) {
+      int ordinal = Collections.binarySearch(history.storedOrdinals(), storedOrdinal);
+      columns.add(
+          ordinal >= 0
+              ? table.columns().get(ordinal)
+              : new ColumnDescriptor("", history.types().get(storedOrdinal), true, null));
+    }
+    return new TableDescriptor(
+        table.tableId(),
+        table.schema(),
+        table.name(),
+        columns,
+        table.distribution(),
+        table.getStoredOrdinal(table.shardKey()),
+        table.primaryKey().stream().map(table::getStoredOrdinal).toList(),
+        table.sortKey().stream().map(table::getStoredOrdinal).toList(),
+        history.getPrefix(count));
+  }
+
+  /**
+   * Returns whether the stored columns of {@code table} start with those of {@code other}. Neither
+   * has dropped columns.
+   */
+  public static boolean startsWith(TableDescriptor table, TableDescriptor other) {
+    int count = other.columns().size();
+    return other.history() == null
+        || (count <= table.columns().size()
+            && table.getHistory().getPrefix(count).equals(other.history()));
+  }
+
+  /**
+   * Raises 40001 if the transaction that reads {@code requested} has added another column than the
+   * one that has been committed since.
+   */
+  static void requireCompatible(TableDescriptor committed, TableDescriptor requested) {
+    if (committed.history() == null || requested.history() == null) {
+      return;
+    }
+    int count = Math.min(committed.history().types().size(), requested.history().types().size());
+    if (!committed.history().getPrefix(count).equals(requested.history().getPrefix(count))) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to a concurrent change of relation \""
+              + requested.name()
+              + "\"");
+    }
+  }
+
+  /** Inserts the dropped columns into {@code rows} of {@code table}. */
+  public static Batch insertDroppedColumns(TableDescriptor table, Batch rows) {
+    ColumnHistory history = table.history();
+    if (history == null) {
+      return rows;
+    }
+    Vector[] vectors =
+        history.types().stream()
+            .map(type -> ConstantVector.of(type, null, rows.getRowCount()))
+            .toArray(Vector[]::new);
+    for (int ordinal = 0; ordinal < rows.getColumnCount(); ordinal++) {
+      vectors[table.getStoredOrdinal(ordinal)] = rows.getVector(ordinal);
+    }
+    return new Batch(rows.getRowCount(), vectors);
+  }
+
+  /**
+   * Inserts the stored columns of {@code table} that {@code rows} lack, before their last column,
+   * the row id.
+   */
+  public static Batch insertAddedColumns(TableDescriptor table, Batch rows) {
+    ColumnHistory history = table.history();
+    int presentCount = rows.getColumnCount() - 1;
+    if (history == null || presentCount >= history.types().size()) {
+      return rows;
+    }
+    Vector[] vectors = new Vector[history.types().size()];
+    Arrays.setAll(
+        vectors,
+        i ->
+            i < presentCount
+                ? rows.getVector(i)
+                : ConstantVector.of(
+                    history.types().get(i), history.getInitialValue(i), rows.getRowCount()));
+    return new Batch(rows.getRowCount(), vectors)
+        .appendColumns(rows.selectColumns(new int[] {presentCount}));
+  }
+}

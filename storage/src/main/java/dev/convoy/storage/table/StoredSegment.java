@@ -1,0 +1,29 @@
+package dev.convoy.storage.table;
+
+import dev.convoy.storage.segment.Segment;
+
+/**
+ * A segment of a table.
+ *
+ * @param id equal on all replicas, as is {@code checksum}, the hash of the file
+ * @param creationNanos when this process opened the segment
+ */
+public record StoredSegment(
+    long id,
+    Segment segment,
+    String checksum,
+    WriteStamp stamp,
+    DeleteMarks marks,
+    long creationNanos) {
+  /** Segments with about this many rows are not merged again. */
+  public static final int SMALL_ROW_COUNT = 1 << 16;
+
+  /** Returns whether the deletes of all rows have committed through {@code version}. */
+  public boolean isDeletedThrough(long version) {
+    return marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
+  }
+
+  StoredSegment withMarks(DeleteMarks newMarks) {
+    return new StoredSegment(id, segment, checksum, stamp, newMarks, creationNanos);
+  }
+}

@@ -1,0 +1,183 @@
+package dev.convoy.storage.table;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The rows of one table on one replica. One thread at a time changes it, and may read it freely;
+ * other threads use the synchronized methods. Its descriptor has the stored columns that committed
+ * writes have used.
+ */
+public final class StoredTable {
+  private volatile TableDescriptor descriptor;
+  private final SegmentFiles files;
+  private final SketchCache sketchCache = new SketchCache();
+  private SegmentIndex segments = SegmentIndex.EMPTY;
+  private RecentRows recentRows;
+  private volatile long recentBytes;
+
+  public StoredTable(TableDescriptor table, SegmentFiles files) {
+    descriptor = StoredColumns.describeOriginal(table);
+    this.files = files;
+    this.recentRows = new RecentRows(getTypesWithRowId(descriptor));
+  }
+
+  public static List<SqlType> getTypesWithRowId(TableDescriptor table) {
+    return Stream.concat(table.getColumnTypes().stream(), Stream.of(SqlType.BIGINT)).toList();
+  }
+
+  public TableDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  /** Adopts the further columns of {@code committed}, which has no dropped ones. */
+  public synchronized void widenTo(TableDescriptor committed) {
+    if (committed.columns().size() > descriptor.columns().size()) {
+      descriptor = committed;
+      recentRows = recentRows.widenTo(committed);
+    }
+  }
+
+  public SketchCache getSketchCache() {
+    return sketchCache;
+  }
+
+  public List<StoredSegment> getSegments() {
+    return getSegmentIndex().listSegments();
+  }
+
+  public synchronized SegmentIndex getSegmentIndex() {
+    return segments;
+  }
+
+  public synchronized RecentRows getRecentRows() {
+    return recentRows;
+  }
+
+  /** What a scan reads: pinned segments, and its own copy of the matching recent rows. */
+  public record Contents(List<StoredSegment> segments, Batch recentRows, SegmentFiles.Pin pin) {}
+
+  public synchronized Contents captureContents(RowFilter filter, Visibility visibility) {
+    StoredColumns.requireCompatible(descriptor, filter.getTable());
+    Batch recent =
+        (Arrays.stream(filter.getStoredOrdinals())
+                    .allMatch(ordinal -> ordinal < descriptor.columns().size())
+                ? recentRows
+                : recentRows.widenTo(filter.getTable()))
+            .copyVisibleRows(filter.getStoredOrdinals(), filter.getValueSets(), visibility);
+    return new Contents(segments.findSegments(filter::mayMatch), recent, files.pin());
+  }
+
+  /** Counts the rows that exist if every pending transaction commits. */
+  public long estimateRowCount() {
+    return estimateRecentRowCount()
+        + getSegments().stream()
+            .mapToLong(
+                stored ->
+                    stored.segment().getRowCount() - stored.marks().count(DeleteMarks::isPresent))
+            .sum();
+  }
+
+  private synchronized long estimateRecentRowCount() {
+    long rowCount = 0;
+    for (int row = 0; row < recentRows.getRowCount(); row++) {
+      rowCount +=
+          Visibility.PROBABLE_ROWS.seesRow(
+                  recentRows.getInsertStamp(row), recentRows.findDeleteStamp(row))
+              ? 1
+              : 0;
+    }
+    return rowCount;
+  }
+
+  public synchronized void appendRows(Batch rows, WriteStamp stamp) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      recentRows.appendRow(rows, row, stamp, null);
+    }
+    recentBytes = recentRows.estimateHeapBytes();
+  }
+
+  public long getRecentBytes() {
+    return recentBytes;
+  }
+
+  /** Sets the segments of a restored table, whose recent rows are complete. */
+  public synchronized void finishRestore(List<StoredSegment> restored) {
+    segments = SegmentIndex.of(restored);
+    recentBytes = recentRows.estimateHeapBytes();
+    if (!restored.isEmpty()) {
+      // Otherwise the first query and the first delete would compute these.
+      var _ = segments.getRanges();
+      var _ = segments.getRowIds();
+    }
+  }
+
+  /** Atomically removes and adds segments, and replaces the recent rows. */
+  public void replaceContents(
+      List<StoredSegment> removed, List<StoredSegment> added, RecentRows newRecentRows) {
+    SegmentIndex newSegments = getSegmentIndex();
+    for (StoredSegment stored : removed) {
+      newSegments = newSegments.remove(stored);
+    }
+    for (StoredSegment stored : added) {
+      newSegments = newSegments.put(stored);
+    }
+    synchronized (this) {
+      segments = newSegments;
+      recentRows = newRecentRows;
+      recentBytes = recentRows.estimateHeapBytes();
+    }
+    files.retire(removed);
+  }
+
+  public synchronized void addSegment(StoredSegment stored) {
+    segments = segments.put(stored);
+  }
+
+  public void removeAllSegments() {
+    List<StoredSegment> removed = getSegments();
+    synchronized (this) {
+      segments = SegmentIndex.EMPTY;
+    }
+    files.retire(removed);
+  }
+
+  /** Removes the aborted segments, whose ids are at least {@code firstSegmentId}. */
+  public void removeAbortedSegments(long firstSegmentId) {
+    replaceContents(
+        getSegmentIndex().findByIds(ValueSet.ofRange(firstSegmentId, Long.MAX_VALUE)).stream()
+            .filter(stored -> stored.stamp().isAborted())
+            .toList(),
+        List.of(),
+        getRecentRows());
+  }
+
+  public void removeAbortedMarks() {
+    replaceContents(
+        List.of(),
+        getSegmentIndex().findMarked().stream()
+            .filter(stored -> stored.marks().count(WriteStamp::isAborted) > 0)
+            .map(stored -> stored.withMarks(stored.marks().compress()))
+            .toList(),
+        getRecentRows());
+  }
+
+  /**
+   * Marks the rows at {@code locations}, which {@link RowLocations#find} returned since the last
+   * change.
+   */
+  public synchronized void markDeleted(RowLocations locations, WriteStamp stamp) {
+    for (int row : locations.recentRows()) {
+      recentRows.markDeleted(row, stamp);
+    }
+    for (RowLocations.SegmentRows rows : locations.segmentRows()) {
+      segments =
+          segments.put(rows.stored().withMarks(rows.stored().marks().add(rows.positions(), stamp)));
+    }
+  }
+}

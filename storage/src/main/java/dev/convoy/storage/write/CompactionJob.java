@@ -1,0 +1,18 @@
+package dev.convoy.storage.write;
+
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.types.io.Appended;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A logged compaction. Its output depends only on the log: rows and marks through {@code horizon}
+ * and the command's {@code recentRowsVersion} are final when it is logged, and jobs run in log
+ * order.
+ *
+ * @param columnCount the stored columns of the output, or null for the original ones
+ */
+public record CompactionJob(
+    ShardCommand.Compact command,
+    long horizon,
+    long outputSegmentId,
+    @Appended @Nullable Integer columnCount) {}

@@ -1,0 +1,166 @@
+package dev.convoy.storage.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.TransactionId;
+import dev.convoy.storage.scan.ScanFilter;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.TableScan;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.storage.table.RowLocations;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.Visibility;
+import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * The write-write and primary-key checks of a prepare. Whether they pass does not depend on the
+ * layout.
+ */
+final class ConflictChecks {
+  private ConflictChecks() {}
+
+  /**
+   * Checks that {@code transaction} may delete the rows at {@code locations}, which were found for
+   * {@code rowIds}.
+   */
+  static CommandResult checkDeletes(
+      StoredTable table, long[] rowIds, RowLocations locations, TransactionId transaction) {
+    if (locations.rowCount() < rowIds.length) {
+      return Arrays.stream(rowIds).distinct().count() < rowIds.length
+          ? rejectRepeatedDelete(table)
+          : new CommandResult.Conflict();
+    }
+    CommandResult result = CommandResult.ACCEPTED;
+    for (Iterator<RowLocations.RowStamps> rows = locations.streamStamps(table).iterator();
+        rows.hasNext(); ) {
+      RowLocations.RowStamps row = rows.next();
+      WriteStamp delete = row.delete();
+      if (delete != null) {
+        if (delete.isCommitted()) {
+          return new CommandResult.Conflict();
+        }
+        result =
+            delete.getTransaction().equals(transaction)
+                ? rejectRepeatedDelete(table)
+                : new CommandResult.Blocked(delete.getTransaction());
+      } else if (isPendingElsewhere(row.insert(), transaction)) {
+        result = new CommandResult.Blocked(row.insert().getTransaction());
+      }
+    }
+    return result;
+  }
+
+  private static CommandResult rejectRepeatedDelete(StoredTable table) {
+    return new CommandResult.Failed(
+        SqlState.CARDINALITY_VIOLATION,
+        "statement cannot change a row of table \""
+            + table.getDescriptor().name()
+            + "\" a second time");
+  }
+
+  private static boolean isPendingElsewhere(WriteStamp stamp, TransactionId transaction) {
+    return stamp.isPending() && !stamp.getTransaction().equals(transaction);
+  }
+
+  /**
+   * Checks that {@code table} has none of {@code keys}, the primary-key columns of the rows to
+   * insert.
+   */
+  static CommandResult checkPrimaryKeys(StoredTable table, Batch keys, TransactionId transaction) {
+    TableDescriptor descriptor = table.getDescriptor();
+    if (keys.getColumnCount() == 0 || isOutsideStoredRange(table, keys)) {
+      return CommandResult.ACCEPTED;
+    }
+    List<Integer> ordinals = new ArrayList<>(descriptor.primaryKey());
+    ordinals.add(TableDescriptor.ROW_ID_ORDINAL);
+    ScanFilter filter = new ScanFilter(ScanRequest.createUnfiltered(descriptor, ordinals));
+    for (int i = 0; i < keys.getColumnCount(); i++) {
+      filter.addKeyHint(i, keys.getVector(i).flatten());
+    }
+    Visibility visibility = Visibility.forKeyCheck(transaction);
+    try (BatchSource scan =
+        new TableScan(filter, visibility, table.captureContents(filter, visibility), () -> {})) {
+      KeyIndex index = null;
+      for (Batch batch = scan.readBatch(); batch != null; batch = scan.readBatch()) {
+        index = index == null ? new KeyIndex(keys) : index;
+        int row = index.findFirstMatch(batch);
+        if (row != KeyIndex.NOT_FOUND) {
+          return rejectKey(table, batch, row, transaction);
+        }
+      }
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  /** The usual case of ascending keys, which needs neither a sort nor a scan. */
+  private static boolean isOutsideStoredRange(StoredTable table, Batch keys) {
+    if (!(keys.getVector(0).flatten() instanceof LongVector longs)) {
+      return false;
+    }
+    var statistics = Arrays.stream(longs.getValues(), 0, keys.getRowCount()).summaryStatistics();
+    int ordinal = table.getDescriptor().primaryKey().getFirst();
+    ValueSet range = ValueSet.ofRange(statistics.getMin(), statistics.getMax());
+    return !table.getRecentRows().mayOverlap(ordinal, range)
+        && table
+            .getSegmentIndex()
+            .findSegments(node -> node.getRanges().mayOverlap(ordinal, range))
+            .stream()
+            .map(stored -> stored.segment().getColumn(ordinal))
+            .noneMatch(column -> range.overlaps(column.minimum(), column.maximum()));
+  }
+
+  private static CommandResult rejectKey(
+      StoredTable table, Batch keysAndRowIds, int row, TransactionId transaction) {
+    long rowId =
+        (Long)
+            requireNonNull(
+                keysAndRowIds.getVector(keysAndRowIds.getColumnCount() - 1).getValue(row));
+    RowLocations.RowStamps stamps =
+        RowLocations.find(table, new long[] {rowId}).streamStamps(table).findFirst().orElseThrow();
+    if (isPendingElsewhere(stamps.insert(), transaction)) {
+      return new CommandResult.Blocked(stamps.insert().getTransaction());
+    }
+    WriteStamp delete = stamps.delete();
+    return delete != null
+        ? new CommandResult.Blocked(delete.getTransaction())
+        : new CommandResult.Failed(
+            SqlState.UNIQUE_VIOLATION,
+            describeDuplicateKey(table.getDescriptor(), keysAndRowIds, row));
+  }
+
+  /** {@code keys} starts with the primary-key columns of {@code table}. */
+  static String describeDuplicateKey(TableDescriptor table, Batch keys, int row) {
+    StringJoiner names = new StringJoiner(", ");
+    StringJoiner values = new StringJoiner(", ");
+    for (int i = 0; i < table.primaryKey().size(); i++) {
+      ColumnDescriptor column = table.columns().get(table.primaryKey().get(i));
+      names.add(column.name());
+      values.add(
+          TextFormat.format(
+              column.type(),
+              requireNonNull(keys.getVector(i).getValue(row)),
+              EvaluationContext.DEFAULT));
+    }
+    return "duplicate key value violates unique constraint \""
+        + table.name()
+        + "_pkey\": key ("
+        + names
+        + ")=("
+        + values
+        + ") already exists";
+  }
+}

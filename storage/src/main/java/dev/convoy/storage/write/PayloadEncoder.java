@@ -1,0 +1,213 @@
+package dev.convoy.storage.write;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.SegmentWriter;
+import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.storage.table.StoredColumns;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.BoxedValueCodec;
+import dev.convoy.types.io.ByteReader;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes inserted rows once, on the gateway. A payload is a segment or a list of rows, then one
+ * byte that says which.
+ */
+public final class PayloadEncoder {
+  /** The most rows in a payload. Larger payloads scan faster and need less compaction. */
+  public static final int MAX_ROW_COUNT = 1 << 18;
+
+  private static final byte ROWS = 1;
+  private static final byte SEGMENT = 2;
+  // A bit of the last byte.
+  private static final byte REINSERTED = 4;
+  private static final int MIN_SEGMENT_ROW_COUNT = 512;
+  private static final int MIN_SEGMENT_BYTES = 1 << 18;
+
+  private static final long MAX_ID_RANGE_LENGTH = 1 << 26;
+  private static final int MAX_ID_RANGE_COUNT = 32;
+
+  private PayloadEncoder() {}
+
+  /**
+   * Encodes {@code rows}, which have all columns of {@code table}. They get the cluster-unique ids
+   * from {@code firstRowId} to {@code firstRowId + rowCount - 1}. Raises 23505 if two have the same
+   * primary key.
+   */
+  public static byte[] encodeRows(TableDescriptor table, Batch rows, long firstRowId) {
+    return encodeRows(table, rows, firstRowId, new LongVector(SqlType.BIGINT));
+  }
+
+  /**
+   * As {@link #encodeRows(TableDescriptor, Batch, long)}, and writes each row's id to {@code
+   * rowIds}.
+   */
+  public static byte[] encodeRows(
+      TableDescriptor table, Batch rows, long firstRowId, LongVector rowIds) {
+    int rowCount = rows.getRowCount();
+    checkDistinctKeys(table, rows);
+    TableDescriptor storedTable = StoredColumns.describe(table);
+    Batch storedRows = StoredColumns.insertDroppedColumns(table, rows);
+    RowLayout layout = chooseLayout(storedTable, storedRows);
+    rowIds.reset(rowCount);
+    // Ids follow the stored order, so they take no space.
+    for (int position = 0; position < rowCount; position++) {
+      rowIds.getValues()[layout == null ? position : layout.rows()[position]] =
+          firstRowId + position;
+    }
+    return writePayload(appendColumns(storedRows, rowIds), layout);
+  }
+
+  /** Encodes the rows of an index, whose last column holds their ids. */
+  public static byte[] encodeIndexRows(TableDescriptor storage, Batch rows) {
+    return writePayload(rows, chooseLayout(storage, rows));
+  }
+
+  /** Returns the non-empty {@code payload} of {@code storedTable} as a segment. */
+  static byte[] convertToSegment(TableDescriptor storedTable, byte[] payload) {
+    if (isSegment(payload)) {
+      return payload;
+    }
+    Batch rows = readRowList(payload, StoredTable.getTypesWithRowId(storedTable));
+    byte[] converted = writePayload(rows, RowLayout.compute(storedTable, rows, RowLayout.NONE));
+    if (isReinserted(payload)) {
+      markReinserted(converted);
+    }
+    return converted;
+  }
+
+  /** Returns null for rows that are too few for a segment. */
+  private static @Nullable RowLayout chooseLayout(TableDescriptor table, Batch rows) {
+    return rows.getRowCount() >= MIN_SEGMENT_ROW_COUNT
+            || SegmentWriter.estimateDecodedBytes(rows) >= MIN_SEGMENT_BYTES
+        ? RowLayout.compute(table, rows, RowLayout.NONE)
+        : null;
+  }
+
+  /** The last column of {@code rows} holds their ids. */
+  private static byte[] writePayload(Batch rows, @Nullable RowLayout layout) {
+    if (rows.getRowCount() == 0) {
+      return new byte[0];
+    }
+    ByteWriter output =
+        new ByteWriter(Math.toIntExact(256 + SegmentWriter.estimateDecodedBytes(rows) / 4));
+    if (layout == null) {
+      writeRowList(rows, output);
+    } else {
+      LongVector versions = new LongVector(SqlType.BIGINT);
+      versions.reset(rows.getRowCount());
+      LongVector rowIds = (LongVector) rows.getVector(rows.getColumnCount() - 1).flatten();
+      SegmentWriter.writeSegment(
+          appendColumns(rows, versions), layout, computeIdRanges(rowIds), output);
+    }
+    output.writeByte(layout == null ? ROWS : SEGMENT);
+    return output.toByteArray();
+  }
+
+  /**
+   * Returns a few ranges that contain {@code rowIds}. The ids of different gateways are far apart.
+   */
+  private static ValueSet computeIdRanges(LongVector rowIds) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    long[] ids = rowIds.getValues();
+    for (int row = 0; row < rowIds.getRowCount(); row++) {
+      minimum = Math.min(minimum, ids[row]);
+      maximum = Math.max(maximum, ids[row]);
+    }
+    return maximum - minimum < MAX_ID_RANGE_LENGTH
+        ? ValueSet.ofRange(minimum, maximum)
+        : ValueSet.ofValues(Arrays.copyOf(ids, rowIds.getRowCount())).coarsen(MAX_ID_RANGE_COUNT);
+  }
+
+  public static Batch appendColumns(Batch rows, Vector... columns) {
+    Vector[] vectors = new Vector[rows.getColumnCount() + columns.length];
+    Arrays.setAll(
+        vectors,
+        i -> i < rows.getColumnCount() ? rows.getVector(i) : columns[i - rows.getColumnCount()]);
+    return new Batch(rows.getRowCount(), vectors);
+  }
+
+  static Batch selectPrimaryKey(TableDescriptor table, Batch rows) {
+    return rows.selectColumns(table.primaryKey().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static void checkDistinctKeys(TableDescriptor table, Batch rows) {
+    Batch keys = selectPrimaryKey(table, rows);
+    if (keys.getColumnCount() == 0 || isAscending(keys)) {
+      return;
+    }
+    int row = new KeyIndex(keys).getDuplicateRow();
+    if (row != KeyIndex.NOT_FOUND) {
+      throw new SqlException(
+          SqlState.UNIQUE_VIOLATION, ConflictChecks.describeDuplicateKey(table, keys, row));
+    }
+  }
+
+  /** Returns whether any one key column ascends strictly, which makes all keys distinct. */
+  private static boolean isAscending(Batch keys) {
+    for (int i = 0; i < keys.getColumnCount(); i++) {
+      FlatVector key = keys.getVector(i).flatten();
+      int row = 1;
+      while (row < keys.getRowCount() && key.compareRows(row - 1, key, row) < 0) {
+        row++;
+      }
+      if (row == keys.getRowCount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether {@code payload}, without its last byte, is a segment. Otherwise it is a row
+   * list.
+   */
+  static boolean isSegment(byte[] payload) {
+    return (payload[payload.length - 1] & SEGMENT) != 0;
+  }
+
+  /**
+   * Declares that every row in the non-empty {@code payload} has the primary key of a row that its
+   * statement has deleted. That delete locks the key, so replicas do not search for it.
+   */
+  public static void markReinserted(byte[] payload) {
+    payload[payload.length - 1] |= REINSERTED;
+  }
+
+  static boolean isReinserted(byte[] payload) {
+    return (payload[payload.length - 1] & REINSERTED) != 0;
+  }
+
+  public static void writeRowList(Batch rows, ByteWriter output) {
+    output.writeVarLong(rows.getRowCount());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      for (int i = 0; i < rows.getColumnCount(); i++) {
+        BoxedValueCodec.write(rows.getVector(i).getValue(row), output);
+      }
+    }
+  }
+
+  public static Batch readRowList(byte[] bytes, List<SqlType> types) {
+    ByteReader input = new ByteReader(bytes);
+    int rowCount = input.readVarInt();
+    FlatVector[] vectors = types.stream().map(FlatVector::create).toArray(FlatVector[]::new);
+    for (int row = 0; row < rowCount; row++) {
+      for (FlatVector vector : vectors) {
+        vector.appendValue(BoxedValueCodec.read(input));
+      }
+    }
+    return new Batch(rowCount, vectors);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.convoy.storage.write;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.table.WriteStamp;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica knows about a transaction, from its first command until it is aborted or resolved.
+ */
+public final class TransactionState {
+  /**
+   * Small writes stay on the heap until they commit. Without a limit, a replay of the log could
+   * exhaust it again and again.
+   */
+  static final long MAX_HEAP_BYTES = 64 << 20;
+
+  private static final int WRITE_OVERHEAD_BYTES = 128;
+
+  public final Map<Integer, WriteStamp> stampsByWriteNumber = new ConcurrentSkipListMap<>();
+  public final List<ShardCommand.Rollback> rollbacks = new ArrayList<>();
+  public final Map<Integer, Map<Integer, ShardCommand.PayloadChunk>> chunksByWriteNumber =
+      new TreeMap<>();
+
+  /** For each table that has segments of this transaction, a lower bound of their ids. */
+  public final Map<Long, Long> firstSegmentIds = new TreeMap<>();
+
+  /** The number of its delete marks, by table id. */
+  public final Map<Long, Long> markCounts = new TreeMap<>();
+
+  /** The stored columns of each write that has some which its table lacks, by write number. */
+  public final Map<Integer, TableDescriptor> widerTables = new TreeMap<>();
+
+  /** The commit version, or {@link WriteStamp#PENDING}. */
+  public volatile long version = WriteStamp.PENDING;
+
+  /** An estimate of the heap that the accepted writes take. */
+  public volatile long heapBytes;
+
+  static long estimateHeapBytes(byte[] payload) {
+    return WRITE_OVERHEAD_BYTES
+        + (payload.length == 0 || PayloadEncoder.isSegment(payload) ? 0 : 2L * payload.length);
+  }
+
+  public boolean isPending() {
+    return version == WriteStamp.PENDING;
+  }
+
+  boolean isRolledBack(int statementNumber) {
+    return rollbacks.stream()
+        .anyMatch(
+            rollback ->
+                statementNumber >= rollback.firstStatementNumber()
+                    && statementNumber <= rollback.lastStatementNumber());
+  }
+
+  public void addChunk(ShardCommand.PayloadChunk chunk) {
+    if (isPending() && !stampsByWriteNumber.containsKey(chunk.writeNumber())) {
+      chunksByWriteNumber
+          .computeIfAbsent(chunk.writeNumber(), _ -> new TreeMap<>())
+          .put(chunk.chunkIndex(), chunk);
+    }
+  }
+
+  /** Returns the whole payload of {@code prepare}, or null if a chunk is missing. */
+  byte @Nullable [] assemblePayload(ShardCommand.Prepare prepare) {
+    if (prepare.chunkCount() == 0) {
+      return prepare.payload();
+    }
+    Collection<ShardCommand.PayloadChunk> chunks =
+        chunksByWriteNumber.getOrDefault(prepare.writeNumber(), Map.of()).values();
+    if (chunks.size() != prepare.chunkCount()) {
+      return null;
+    }
+    ByteBuffer payload =
+        ByteBuffer.wrap(
+            new byte
+                [chunks.stream().mapToInt(chunk -> chunk.bytes().length).sum()
+                    + prepare.payload().length]);
+    chunks.forEach(chunk -> payload.put(chunk.bytes()));
+    return payload.put(prepare.payload()).array();
+  }
+}
