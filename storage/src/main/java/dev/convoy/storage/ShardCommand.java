@@ -1,7 +1,6 @@
 package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
-import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.write.PayloadEncoder;
 import java.util.List;
 
@@ -57,7 +56,7 @@ public sealed interface ShardCommand {
 
   /**
    * Merges segments, and recent rows committed through {@code recentRowsVersion}, into one segment.
-   * Created by {@link ReplicaStore#planCompaction}.
+   * The leader plans it.
    *
    * @param compactionNumber how many compactions precede this one; any other value makes it a no-op
    * @param clusteringOrdinal the column to cluster by, or -1 to choose it from the data
