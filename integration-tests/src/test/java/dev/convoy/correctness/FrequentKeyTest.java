@@ -81,6 +81,7 @@ class FrequentKeyTest {
         "SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY position * 3 + 99000), avg(amount) FROM skewed_events GROUP BY k",
         "SELECT k, id % 2, percentile_cont(ARRAY[0, 0.37, 1]) WITHIN GROUP (ORDER BY position * amount DESC) FILTER (WHERE id > 9) FROM skewed_events GROUP BY 1, 2",
         "SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY (position - 9000) * interval '1 hour'), count(*) FROM skewed_events",
+        "SELECT k, percentile_cont(ARRAY[0.1, 0.5]) WITHIN GROUP (ORDER BY position DESC), count(*) FROM skewed_events GROUP BY k",
         "SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY amount), count(*) FROM skewed_events WHERE id % 2 = 2",
         "SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY e.position / l.amount) FROM skewed_events e JOIN skewed_labels l USING (k)"
       })

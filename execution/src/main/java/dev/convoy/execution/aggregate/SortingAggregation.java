@@ -49,6 +49,8 @@ final class SortingAggregation {
   private final GroupIdTable groups;
   private final List<AggregateCall> plainCalls;
   private final GroupStates plainStates;
+  private final List<AggregateCall> pendingCalls;
+  private final FlatVector[] vectors;
   private final int[] batchGroupIds = new int[Batch.MAX_ROW_COUNT];
 
   private SortingAggregation(Aggregate node, OperatorContext context) {
@@ -63,6 +65,11 @@ final class SortingAggregation {
             .filter(call -> !needsSorting(call) && !call.isDistinct())
             .toList();
     plainStates = new GroupStates(plainCalls, layout);
+    pendingCalls = new ArrayList<>(node.aggregates());
+    vectors =
+        pendingCalls.stream()
+            .map(call -> FlatVector.create(call.output().type()))
+            .toArray(FlatVector[]::new);
     if (keyIndexes.length == 0) {
       groups.insertGroups(new Batch(1), batchGroupIds);
       plainStates.ensureGroupCount(1);
@@ -93,6 +100,12 @@ final class SortingAggregation {
       addRows(batch);
       System.arraycopy(batchGroupIds, 0, groupIds, start, batch.getRowCount());
       start += batch.getRowCount();
+    }
+    for (AggregateCall call :
+        node.aggregates().stream().filter(PercentileSelector::isApplicable).toList()) {
+      new PercentileSelector(call, layout, rows, groupIds, groups.getGroupCount())
+          .appendResults(getResultVector(call), context);
+      pendingCalls.remove(call);
     }
     return computeResults(
         (order, columns) -> {
@@ -168,17 +181,13 @@ final class SortingAggregation {
   /** {@code sorter} returns some columns of the rows, by group and then in the given order. */
   private BatchSource computeResults(
       BiFunction<List<SortKey>, List<Column>, SortedGroupRows> sorter) {
-    List<AggregateCall> calls = node.aggregates();
-    FlatVector[] vectors =
-        calls.stream()
-            .map(call -> FlatVector.create(call.output().type()))
-            .toArray(FlatVector[]::new);
+
     Batch results = groups.getGroupKeys().appendColumns(new Batch(groups.getGroupCount(), vectors));
     Map<List<SortKey>, List<AggregateCall>> callsByOrder = new LinkedHashMap<>();
-    for (AggregateCall call : calls) {
+    for (AggregateCall call : pendingCalls) {
       if (plainCalls.contains(call)) {
         plainStates.appendResults(
-            plainCalls.indexOf(call), 0, groups.getGroupCount(), vectors[calls.indexOf(call)]);
+            plainCalls.indexOf(call), 0, groups.getGroupCount(), getResultVector(call));
       } else {
         callsByOrder
             .computeIfAbsent(SortedGroupRows.getOrder(call), _ -> new ArrayList<>())
@@ -192,10 +201,14 @@ final class SortingAggregation {
                   NodeExpressions.getReadColumns(
                       new Aggregate(node.input(), List.of(), sortedCalls, false)));
           try (SortedGroupRows rows = sorter.apply(order, columns)) {
-            sortedCalls.forEach(call -> rows.appendResults(call, vectors[calls.indexOf(call)]));
+            sortedCalls.forEach(call -> rows.appendResults(call, getResultVector(call)));
           }
           reservation.resize(results.getRetainedBytes());
         });
     return Concatenation.defer(() -> new BatchSlicer(results), reservation::close);
+  }
+
+  private FlatVector getResultVector(AggregateCall call) {
+    return vectors[node.aggregates().indexOf(call)];
   }
 }

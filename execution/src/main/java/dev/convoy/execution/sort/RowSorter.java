@@ -282,8 +282,7 @@ public final class RowSorter {
       }
       case DoubleVector doubles -> {
         for (int i = from; i < to; i++) {
-          long bits = Double.doubleToLongBits(doubles.getValues()[rows[i]] + 0.0);
-          keys[i] = bits ^ ((bits >> 63) >>> 1);
+          keys[i] = DoubleVector.toOrderedLong(doubles.getValues()[rows[i]] + 0.0);
         }
       }
       case TextVector text -> {

@@ -59,7 +59,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
    * About as many buckets hold values, and as many values of one worker lie in the buckets that
    * matter.
    */
-  private static final double ROWS_PER_SUMMARY = 1000;
+  private static final double ROWS_PER_SUMMARY = 500;
 
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
@@ -125,7 +125,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
       List<Constant> frequentKeys =
           areAllLarge
               ? List.of()
-              : estimate.getFrequentKeys(aggregate.keys().getFirst(), 0.25 / workerCount);
+              : estimate.getFrequentKeys(aggregate.keys().getFirst(), 0.75 / workerCount);
       if (!areAllLarge && frequentKeys.isEmpty()) {
         return List.of(counted);
       }
@@ -138,7 +138,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
         memo.insertEstimatedNode(spool.defineFor(spool.readOriginal()), UnaryOperator.identity());
       }
       PlanNode source = canRescan ? input : spool.readOriginal();
-      List<Aggregate> parts = new ArrayList<>();
+      List<PlanNode> parts = new ArrayList<>();
       if (areAllLarge) {
         parts.add(summarizeGroups(source));
       } else {
@@ -150,11 +150,9 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
                 : new Or(List.of(new IsNull(aggregate.keys().getFirst()), new Not(isFrequent)));
         parts.add(summarizeGroups(addFilter(source, isFrequent)));
         PlanCopier.Copy others = PlanCopier.copy(addFilter(source, isOther), memo.context.ids());
-        parts.add(
-            removeSkew(
-                countValues(others, others.getColumn(getValue()), true), Double.POSITIVE_INFINITY));
+        parts.add(keepValues(others));
       }
-      return List.of(counted, canRescan ? mergeCounts(parts) : spool.defineFor(mergeCounts(parts)));
+      return List.of(canRescan ? mergeCounts(parts) : spool.defineFor(mergeCounts(parts)));
     }
 
     private Column getValue() {
@@ -203,10 +201,31 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
           isPartial);
     }
 
-    private PlanNode mergeCounts(List<Aggregate> parts) {
+    /** As {@link #countValues}, for small groups, in which a value rarely repeats on one worker. */
+    private PlanNode keepValues(PlanCopier.Copy rows) {
+      Aggregate counts = countValues(rows, rows.getColumn(getValue()), true);
+      if (!counts.aggregates().stream()
+          .allMatch(call -> call.arguments().isEmpty() && call.filter() == null)) {
+        return counts;
+      }
+      return new Project(
+          rows.plan(),
+          counts.getOutputColumns().stream()
+              .map(
+                  column ->
+                      new Assignment(
+                          column,
+                          counts.keys().contains(column)
+                              ? column
+                              : new Constant(SqlType.BIGINT, 1L)))
+              .toList());
+    }
+
+    private PlanNode mergeCounts(List<PlanNode> parts) {
       List<Column> states =
-          parts.getFirst().aggregates().stream()
-              .map(call -> createColumn(call.output().name(), call.output().type()))
+          parts.getFirst().getOutputColumns().stream()
+              .skip(aggregate.keys().size() + 1L)
+              .map(state -> createColumn(state.name(), state.type()))
               .toList();
       List<Column> columns =
           Stream.of(aggregate.keys(), List.of(getValue()), states).flatMap(List::stream).toList();
@@ -215,7 +234,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
               ? new UnionAll(
                   List.copyOf(parts),
                   columns,
-                  parts.stream().map(Aggregate::getOutputColumns).toList())
+                  parts.stream().map(PlanNode::getOutputColumns).toList())
               : new Project(
                   parts.getFirst(),
                   IntStream.range(0, columns.size())
@@ -224,6 +243,10 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
                               new Assignment(
                                   columns.get(i), parts.getFirst().getOutputColumns().get(i)))
                       .toList());
+      if (parts.size() > 1) {
+        memo.insertEstimatedNode(
+            counts, estimate -> estimate.removeFrequentKeys(aggregate.keys(), estimate.rowCount()));
+      }
       List<AggregateCall> mergingCalls =
           aggregate.aggregates().stream()
               .map(
@@ -271,9 +294,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
           appendColumns(
               new Join(JoinKind.INNER, appendBucket(rows, bucket), buckets, hasSameKey, null),
               Map.of(value, new Case(List.of(isIrrelevant, bucket, rows.getColumn(getValue())))));
-      return removeSkew(
-          countValues(new PlanCopier.Copy(summarized, rows.columns()), value, true),
-          ROWS_PER_SUMMARY);
+      return removeSkew(countValues(new PlanCopier.Copy(summarized, rows.columns()), value, true));
     }
 
     private Aggregate findBuckets(PlanCopier.Copy rows) {
@@ -287,8 +308,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
                   states.input(),
                   states.keys(),
                   states.aggregates().subList(0, calls.size()),
-                  true),
-              ROWS_PER_SUMMARY);
+                  true));
       Map<Column, Constant> scalarFractions = new LinkedHashMap<>();
       List<AggregateCall> bucketCalls = new ArrayList<>();
       for (int i = 0; i < calls.size(); i++) {
@@ -320,11 +340,8 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
           false);
     }
 
-    /**
-     * Tells the memo that no group of {@code counts} is large, and each has at most {@code
-     * maxRowCount} rows on a worker.
-     */
-    private Aggregate removeSkew(Aggregate counts, double maxRowCount) {
+    /** Tells the memo that each worker returns few rows of {@code counts} for a group. */
+    private Aggregate removeSkew(Aggregate counts) {
       List<Column> keys = counts.keys().subList(0, aggregate.keys().size());
       memo.insertEstimatedNode(
           counts,
@@ -333,7 +350,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
                   keys,
                   Math.min(
                       estimate.rowCount(),
-                      maxRowCount
+                      ROWS_PER_SUMMARY
                           * Math.max(1, estimate.getDistinctCount(keys))
                           * memo.context.model().getWorkerCount())));
       return counts;

@@ -7,6 +7,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
@@ -198,7 +199,57 @@ public final class ExactSumAccumulator implements Accumulator {
     }
   }
 
+  /** Sums each run of one group in 128 bits, at the largest scale of the run. */
+  private void addWideNumerics(NumericVector vector, int[] groupIds, int rowCount) {
+    for (int start = 0, end = 0; start < rowCount; start = end) {
+      int groupId = groupIds[start];
+      int scale = 0;
+      int minScale = Byte.MAX_VALUE;
+      long highBits = 0;
+      for (; end < rowCount && groupIds[end] == groupId; end++) {
+        if (!vector.isNull(end)) {
+          vector.tryLoad(end, addend);
+          scale = Math.max(scale, addend.getScale());
+          minScale = Math.min(minScale, addend.getScale());
+          highBits |= addend.getHigh() ^ (addend.getHigh() >> 63);
+          states[2 * groupId + 1]++;
+        }
+      }
+      // 84 bits of a value, 27 of a factor and 11 of the row count.
+      boolean fits =
+          minScale != NumericVector.WIDE
+              && highBits >>> 20 == 0
+              && scale - minScale <= 8
+              && end - start <= Batch.MAX_ROW_COUNT;
+      long high = 0;
+      long low = 0;
+      for (int row = start; row < end; row++) {
+        if (vector.isNull(row)) {
+          continue;
+        }
+        if (!fits) {
+          addRemainder(groupId, vector, row);
+          continue;
+        }
+        vector.tryLoad(row, addend);
+        long factor = ScaledLongs.getPowerOfTen(scale - addend.getScale());
+        long product = addend.getLow() * factor;
+        high +=
+            addend.getHigh() * factor
+                + Math.unsignedMultiplyHigh(addend.getLow(), factor)
+                + Decimal128.getCarry(low, product);
+        low += product;
+      }
+      addend.setValue(high, low, scale);
+      addRemainder(groupId, addend);
+    }
+  }
+
   private void addNumerics(NumericVector vector, int[] groupIds, int rowCount) {
+    if (!vector.isCompact()) {
+      addWideNumerics(vector, groupIds, rowCount);
+      return;
+    }
     long[] values = vector.getUnscaled();
     byte[] rowScales = vector.getScales();
     boolean[] nulls = vector.getNulls();

@@ -7,6 +7,7 @@ import dev.convoy.types.time.Intervals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Percentiles and the mode of sorted values. */
@@ -53,6 +54,15 @@ public final class OrderedSets {
     for (int row = 0; weights != null && row < values.getRowCount(); row++) {
       count += weights.applyAsLong(row);
     }
+    return computePercentiles(name, fractions, rank -> findValueAtRank(values, rank), count);
+  }
+
+  /**
+   * As {@link #computeResult}, for a percentile of {@code count} values that {@code values} returns
+   * by their rank, from 0.
+   */
+  public static @Nullable Object computePercentiles(
+      String name, @Nullable Object fractions, LongFunction<Object> values, long count) {
     if (!(fractions instanceof List<?> list)) {
       return computePercentile(name, (Double) fractions, values, count);
     }
@@ -84,7 +94,7 @@ public final class OrderedSets {
   }
 
   private static @Nullable Object computePercentile(
-      String name, @Nullable Double fraction, SortedValues values, long count) {
+      String name, @Nullable Double fraction, LongFunction<Object> values, long count) {
     if (fraction != null && !(fraction >= 0 && fraction <= 1)) {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
@@ -94,15 +104,15 @@ public final class OrderedSets {
       return null;
     }
     if (name.equals("percentile_disc")) {
-      return findValueAtRank(values, Math.max(1, (long) Math.ceil(fraction * (double) count)) - 1);
+      return values.apply(Math.max(1, (long) Math.ceil(fraction * (double) count)) - 1);
     }
     double position = fraction * (double) (count - 1);
     double proportion = position - Math.floor(position);
-    Object lower = findValueAtRank(values, (long) position);
+    Object lower = values.apply((long) position);
     if (proportion == 0 || name.equals(PERCENTILE_FLOOR)) {
       return lower;
     }
-    Object upper = findValueAtRank(values, (long) position + 1);
+    Object upper = values.apply((long) position + 1);
     if (name.equals(PERCENTILE_CEILING)) {
       return upper;
     }

@@ -2,6 +2,7 @@ package dev.convoy.types.kernel;
 
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
@@ -27,7 +28,8 @@ public final class ComparisonPaths {
           testOrder(orderMask, -1) == testOrder(orderMask, 1)
               ? createTextEquality(testOrder(orderMask, 1))
               : createGeneral(orderMask);
-      case DOUBLE, NUMERIC, INTERVAL, OBJECT -> createGeneral(orderMask);
+      case DOUBLE -> createForDoubles(orderMask);
+      case NUMERIC, INTERVAL, OBJECT -> createGeneral(orderMask);
     };
   }
 
@@ -51,6 +53,27 @@ public final class ComparisonPaths {
             whenEqual
                 ^ (LongPaths.isLess(left[row], right[row]) & flipIfLess)
                 ^ (LongPaths.isLess(right[row], left[row]) & flipIfGreater);
+      }
+      return true;
+    };
+  }
+
+  private static FastPath createForDoubles(int orderMask) {
+    FlatOperand leftOperand = new FlatOperand();
+    FlatOperand rightOperand = new FlatOperand();
+    return (arguments, result) -> {
+      double[] left = leftOperand.getDoubles(arguments[0]);
+      double[] right = rightOperand.getDoubles(arguments[1]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        long leftKey = DoubleVector.toOrderedLong(left[row] + 0.0);
+        long rightKey = DoubleVector.toOrderedLong(right[row] + 0.0);
+        values[row] =
+            (orderMask
+                    >> (1
+                        + LongPaths.isLess(rightKey, leftKey)
+                        - LongPaths.isLess(leftKey, rightKey)))
+                & 1;
       }
       return true;
     };

@@ -58,4 +58,20 @@ public final class DoubleVector extends FlatVector {
   long getValueBytes() {
     return 8L * values.length;
   }
+
+  /**
+   * Returns a long with the order of {@link Double#compare}. Adding 0.0 first gives SQL's order, in
+   * which -0 equals 0.
+   */
+  public static long toOrderedLong(double value) {
+    return flipNegative(Double.doubleToLongBits(value));
+  }
+
+  public static double fromOrderedLong(long key) {
+    return Double.longBitsToDouble(flipNegative(key));
+  }
+
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
 }

@@ -56,17 +56,26 @@ public final class NumericVector extends FlatVector {
 
   /** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
   public boolean tryLoad(int row, Decimal128 target) {
-    if (scales[row] != WIDE) {
-      target.setValue(unscaled[row], scales[row]);
+    int scale = scales[row];
+    if (row >= highHalves.length) {
+      target.setValue(unscaled[row], scale);
       return true;
     }
-    target.setValue(highHalves[row], unscaled[row], wideScales[row]);
-    return wideScales[row] != WIDE;
+    // Quotients are compact or wide at random, so a branch would be mispredicted.
+    int wideMask = scale >> 31;
+    scale = (scale & ~wideMask) | (wideScales[row] & wideMask);
+    target.setValue(
+        ((unscaled[row] >> 63) & ~wideMask) | (highHalves[row] & wideMask), unscaled[row], scale);
+    return scale != WIDE;
   }
 
   public void setDecimal(int row, Decimal128 value) {
     unscaled[row] = value.getLow();
-    if (value.isCompact()) {
+    if (hasWideRows && row < highHalves.length) {
+      highHalves[row] = value.getHigh();
+      wideScales[row] = (byte) value.getScale();
+      scales[row] = (byte) (value.getScale() | value.getWideMask());
+    } else if (value.isCompact()) {
       scales[row] = (byte) value.getScale();
     } else {
       setWide(row, value.getHigh(), (byte) value.getScale());

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class Decimal128Test {
   private final Random random = new Random(1);
+  private int maxBitCount = 128;
 
   @Test
   void addsAsBigDecimalDoes() {
@@ -27,6 +28,8 @@ final class Decimal128Test {
 
   @Test
   void dividesAsDecimalsDoes() {
+    compareOperations(Decimal128::tryDivide, Decimals::divide);
+    maxBitCount = 56;
     compareOperations(Decimal128::tryDivide, Decimals::divide);
   }
 
@@ -65,12 +68,12 @@ final class Decimal128Test {
   private BigDecimal createValue() {
     BigInteger base =
         switch (random.nextInt(4)) {
-          case 0 -> BigInteger.TWO.pow(random.nextInt(128));
+          case 0 -> BigInteger.TWO.pow(random.nextInt(maxBitCount));
           case 1 ->
               BigInteger.TEN
-                  .pow(random.nextInt(38))
+                  .pow(random.nextInt(maxBitCount * 3 / 10))
                   .multiply(BigInteger.valueOf(random.nextInt(1, 6)));
-          default -> new BigInteger(random.nextInt(128), random);
+          default -> new BigInteger(random.nextInt(maxBitCount), random);
         };
     BigInteger unscaled = base.add(BigInteger.valueOf(random.nextInt(-1, 2)));
     return new BigDecimal(
