@@ -139,10 +139,22 @@ public final class ExactSumAccumulator implements Accumulator {
       scales[groupId] = (byte) scale;
       addScaled(groupId, sum, count);
     } else {
+      addAtOtherScale(groupId, sum, count, scale);
+    }
+  }
+
+  private void addAtOtherScale(int groupId, long sum, long count, int scale) {
+    int commonScale = Math.max(scale, scales[groupId]);
+    long state = ScaledLongs.rescale(states[2 * groupId], scales[groupId], commonScale);
+    long value = ScaledLongs.rescale(sum, scale, commonScale);
+    if (ScaledLongs.isCompact(state) && ScaledLongs.isCompact(value)) {
+      states[2 * groupId] = state + value;
+      scales[groupId] = (byte) commonScale;
+    } else {
       addend.setValue(sum, scale);
       addRemainder(groupId, addend);
-      states[2 * groupId + 1] += count;
     }
+    states[2 * groupId + 1] += count;
   }
 
   /** Returns the scale of all rows, or WIDE if they differ. */

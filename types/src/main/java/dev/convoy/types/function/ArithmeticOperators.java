@@ -21,6 +21,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 
@@ -112,9 +113,22 @@ final class ArithmeticOperators {
   private static void registerBitwise(FunctionTable table, SqlType type) {
     int shiftMask = type.equals(BIGINT) ? 63 : 31;
     int unusedBitCount = Long.numberOfLeadingZeros(NumberRanges.getMaximum(type)) - 1;
-    table.define("&", type, List.of(type, type), call -> call.getLong(0) & call.getLong(1));
-    table.define("|", type, List.of(type, type), call -> call.getLong(0) | call.getLong(1));
-    table.define("#", type, List.of(type, type), call -> call.getLong(0) ^ call.getLong(1));
+    Map.<String, LongBinaryOperator>of(
+            "&",
+            (left, right) -> left & right,
+            "|",
+            (left, right) -> left | right,
+            "#",
+            (left, right) -> left ^ right)
+        .forEach(
+            (symbol, operator) ->
+                table
+                    .define(
+                        symbol,
+                        type,
+                        List.of(type, type),
+                        call -> operator.applyAsLong(call.getLong(0), call.getLong(1)))
+                    .withFastPath(_ -> LongPaths.createCombination(operator)));
     table.define("~", type, List.of(type), call -> ~call.getLong(0));
     table.define(
         "<<",

@@ -21,6 +21,7 @@ import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.IntervalPaths;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.time.DayCache;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.TimeZones;
@@ -33,6 +34,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +63,15 @@ final class DateTimeFunctions {
                 }
                 TimeField unit = getUnit(call);
                 ZoneId zone = call.getZoneOf(1);
+                DayCache starts =
+                    new DayCache(local -> Timestamps.toInstant(unit.truncate(local), zone));
                 return LongPaths.createMapping(
                     1,
                     Timestamps.MIN_TIMESTAMP,
                     Timestamps.MAX_TIMESTAMP,
-                    value -> truncate(unit, value, zone));
+                    unit.isTimeOfDay()
+                        ? value -> truncate(unit, value, zone)
+                        : value -> starts.applyAsLong(Timestamps.toLocal(value, zone)));
               });
       table
           .define("date_bin", type, List.of(INTERVAL, type, type), DateTimeFunctions::computeBin)
@@ -232,12 +238,14 @@ final class DateTimeFunctions {
   private static FastPath createExtraction(Arguments call) {
     TimeField field = getField(call);
     ZoneId zone = call.getZoneOf(1);
+    LongUnaryOperator extraction =
+        field.isTimeOfDay() ? field::extractInteger : new DayCache(field::extractInteger);
     long unit = call.getType(1).equals(DATE) ? Timestamps.MICROSECONDS_PER_DAY : 1;
     return LongPaths.createMapping(
         1,
         Timestamps.MIN_TIMESTAMP / unit,
         Timestamps.MAX_TIMESTAMP / unit,
-        value -> field.extractInteger(Timestamps.toLocal(value * unit, zone)));
+        value -> extraction.applyAsLong(Timestamps.toLocal(value * unit, zone)));
   }
 
   private static void registerConstructors(FunctionTable table) {

@@ -6,16 +6,19 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.NUMERIC;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.kernel.DoublePaths;
 import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.DecimalPowers;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.numeric.NumberRanges;
+import dev.convoy.types.numeric.ScaledLongs;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -111,7 +114,7 @@ final class MathFunctions {
             call -> Decimals.round(call.getDecimal(0), getDigitCount(call), mode))
         .requireOnly(1)
         .withResultType(MathFunctions::deriveRoundedType)
-        .withFastPath(call -> createRoundingPath(getDigitCount(call), mode));
+        .withFastPath(call -> createRoundingPath(call, mode));
   }
 
   private static long getDigitCount(Arguments call) {
@@ -129,7 +132,14 @@ final class MathFunctions {
         : SqlType.createNumeric(type.precision() - type.scale() + 1 + (int) scale, (int) scale);
   }
 
-  private static @Nullable FastPath createRoundingPath(long scale, RoundingMode mode) {
+  private static @Nullable FastPath createRoundingPath(Arguments call, RoundingMode mode) {
+    long scale = getDigitCount(call);
+    SqlType type = call.getType(0);
+    if (ArithmeticOperators.hasLongResult(call)
+        && type.getPhysicalType() == PhysicalType.LONG
+        && scale <= type.scale()) {
+      return LongPaths.createRounding(ScaledLongs.getPowerOfTen(type.scale() - (int) scale), mode);
+    }
     return scale < 0 || scale > Byte.MAX_VALUE
         ? null
         : NumericPaths.createOperation((value, _) -> value.tryRound((int) scale, mode));

@@ -1,6 +1,8 @@
 package dev.convoy.types.kernel;
 
 import dev.convoy.types.vector.LongVector;
+import java.math.RoundingMode;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -153,6 +155,34 @@ public final class LongPaths {
       }
       return true;
     };
+  }
+
+  /** Divides values of at most 18 digits. {@code mode} is HALF_UP, DOWN, FLOOR or CEILING. */
+  public static FastPath createRounding(long divisor, RoundingMode mode) {
+    long half = mode == RoundingMode.HALF_UP ? divisor / 2 : 0;
+    long positiveOffset = mode == RoundingMode.CEILING ? divisor - 1 : half;
+    long negativeOffset = mode == RoundingMode.FLOOR ? 1 - divisor : -half;
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      long[] source = operand.getLongs(arguments[0]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        values[row] = (source[row] + (source[row] < 0 ? negativeOffset : positiveOffset)) / divisor;
+      }
+      return true;
+    };
+  }
+
+  /** Applies {@code operator}, which cannot fail, to two arguments. */
+  public static FastPath createCombination(LongBinaryOperator operator) {
+    return createBinary(
+        (left, right, result) -> {
+          long[] values = result.getValues();
+          for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+            values[row] = operator.applyAsLong(left[row], right[row]);
+          }
+          return true;
+        });
   }
 
   public static FastPath createNullIf() {

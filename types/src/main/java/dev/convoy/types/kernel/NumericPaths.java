@@ -151,7 +151,7 @@ public final class NumericPaths {
       NumericVector result = (NumericVector) output;
       for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
         int scale = targetScale < 0 ? source.getScales()[row] : targetScale;
-        long value = rescale(source.getUnscaled()[row], source.getScales()[row], scale);
+        long value = ScaledLongs.rescale(source.getUnscaled()[row], source.getScales()[row], scale);
         if (ScaledLongs.isCompact(value)) {
           result.getUnscaled()[row] = value;
           result.getScales()[row] = (byte) scale;
@@ -178,19 +178,5 @@ public final class NumericPaths {
       }
       return true;
     };
-  }
-
-  /**
-   * Returns the unscaled value at {@code targetScale}; one that is not compact if that is
-   * impossible.
-   */
-  static long rescale(long unscaled, int scale, int targetScale) {
-    int shift = targetScale - scale;
-    if (scale < 0 || shift < 0 || shift > SqlType.MAX_LONG_PRECISION) {
-      return ScaledLongs.MAGNITUDE_LIMIT;
-    }
-    return shift == 0
-        ? unscaled
-        : ScaledLongs.multiplyOrSaturate(unscaled, ScaledLongs.getPowerOfTen(shift));
   }
 }

@@ -61,4 +61,16 @@ public final class ScaledLongs {
     int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
     return estimate + (int) ((POWERS[estimate] - 1 - magnitude) >>> 63);
   }
+
+  /**
+   * Returns the unscaled value at {@code targetScale}; one that is not compact if that is
+   * impossible.
+   */
+  public static long rescale(long unscaled, int scale, int targetScale) {
+    int shift = targetScale - scale;
+    if (scale < 0 || shift < 0 || shift > SqlType.MAX_LONG_PRECISION) {
+      return MAGNITUDE_LIMIT;
+    }
+    return shift == 0 ? unscaled : multiplyOrSaturate(unscaled, getPowerOfTen(shift));
+  }
 }

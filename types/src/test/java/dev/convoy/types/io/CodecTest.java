@@ -15,6 +15,7 @@ import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -116,5 +117,21 @@ class CodecTest {
         .isEqualTo(VectorHasher.hashValue(SqlType.DOUBLE, 0.0));
     assertThat(VectorHasher.hashValue(SqlType.INTERVAL, new Interval(1, 0, 0)))
         .isEqualTo(VectorHasher.hashValue(SqlType.INTERVAL, new Interval(0, 30, 0)));
+  }
+
+  @Test
+  void readsBoxedIntervalsAndNumericsOfEarlierLogs() {
+    byte[] bytes =
+        HexFormat.of()
+            .parseHex(
+                "040001010006020306000102020001000000000000000002000000000000000000000414029d42b64e76714244cd02");
+    Batch batch =
+        BatchCodec.readInto(
+            new ByteReader(bytes, 0, bytes.length),
+            new FlatVector[] {
+              FlatVector.create(SqlType.INTERVAL), FlatVector.create(SqlType.NUMERIC)
+            });
+    assertThat(batch.getRow(0)).containsExactly(null, new BigDecimal("1234567890123456789012.5"));
+    assertThat(batch.getRow(1)).containsExactly(new Interval(1, -2, 3), null);
   }
 }
