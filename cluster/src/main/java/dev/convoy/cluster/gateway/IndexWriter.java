@@ -81,7 +81,7 @@ final class IndexWriter {
   }
 
   /**
-   * Deletes the index rows of table rows, once {@link #sendDeletes} is called.
+   * Deletes the index rows of table rows, by way of {@link #locateDeletes}.
    *
    * @param addresses the row ids, then the {@link IndexDescriptor#getRoutingOrdinals routing
    *     columns}
@@ -95,14 +95,10 @@ final class IndexWriter {
     return deletes.isFull();
   }
 
-  /** Queues the buffered deletes. {@code lockWait} runs while their rows are being located. */
-  void sendDeletes(Runnable lockWait) {
-    Supplier<Map<Integer, LongVector>> located;
-    synchronized (this) {
-      located = deletes.startLookups();
-    }
-    lockWait.run();
-    located.get().forEach(storage::deleteRows);
+  /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */
+  synchronized Runnable locateDeletes() {
+    Supplier<Map<Integer, LongVector>> located = deletes.startLookups();
+    return () -> located.get().forEach(storage::deleteRows);
   }
 
   /** Inserts the table rows on {@code shardIds} that satisfy {@code filter} at {@code version}. */
@@ -149,10 +145,10 @@ final class IndexWriter {
         (addresses, shardId) -> {
           deleteRows(addresses, _ -> shardId);
           if (isDeleteBufferFull()) {
-            sendDeletes(() -> {});
+            locateDeletes().run();
           }
         });
-    sendDeletes(() -> {});
+    locateDeletes().run();
   }
 
   /** Queues the buffered inserts and located deletes, and returns the totals. */

@@ -57,10 +57,10 @@ final class IndexedTableWriter {
         (column, index) -> {
           index.deleteRows(
               addresses.selectColumns(new int[] {0, column, column + 1}), row -> shardIds[row]);
-          if (index.isDeleteBufferFull()) {
-            index.sendDeletes(this::lockTableRows);
-          }
         });
+    if (indexes.values().stream().anyMatch(IndexWriter::isDeleteBufferFull)) {
+      sendIndexDeletes();
+    }
   }
 
   /** Queues everything that is buffered, and returns the totals of the table and of each index. */
@@ -78,7 +78,7 @@ final class IndexedTableWriter {
         });
     participants.await(table.whenEncoded());
     if (hasDeletes) {
-      indexes.values().forEach(index -> index.sendDeletes(this::lockTableRows));
+      sendIndexDeletes();
     }
     return Stream.concat(
             Stream.of(table.finish()), indexes.values().stream().map(IndexWriter::finish))
@@ -86,11 +86,13 @@ final class IndexedTableWriter {
   }
 
   /**
-   * Waits until the deletes in the table are prepared. Only the holder of a table row's lock
-   * deletes its index rows, so indexes add no conflicts and no deadlocks.
+   * Queues the deletes in the indexes once those in the table are prepared. Only the holder of a
+   * table row's lock deletes its index rows, so indexes add no conflicts and no deadlocks.
    */
-  private void lockTableRows() {
+  private void sendIndexDeletes() {
+    List<Runnable> deletes = indexes.values().stream().map(IndexWriter::locateDeletes).toList();
     table.sendBuffers();
     context.participants().await(context.participants().drain());
+    deletes.forEach(Runnable::run);
   }
 }
