@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.index;
 
+import java.util.function.Function;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.optimizer.rewrite.Implication;
@@ -107,7 +108,9 @@ public final class IndexMatcher {
   }
 
   private @Nullable Scan replaceScan(Scan scan, Set<Column> usedColumns, IndexDescriptor index) {
-    List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
+    Function<Column, Integer> findOrdinal = column -> index.tableOrdinals().indexOf(scan.ordinals().get(scan.columns().indexOf(column)));
+if (scan.columns().stream().filter(usedColumns::contains).map(findOrdinal).toList().contains(-1)) { return null; }
+List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
     if (index.predicateSql() != null) {
       Expression predicate = bindPredicate(scan, index, index.predicateSql());
       if (predicate == null || !Implication.isImplied(predicate, conjuncts)) {
@@ -126,13 +129,7 @@ public final class IndexMatcher {
             .filter(column -> usedColumns.contains(column) || filterColumns.contains(column))
             .toList();
     List<Integer> ordinals =
-        columns.stream()
-            .map(
-                column ->
-                    index
-                        .tableOrdinals()
-                        .indexOf(scan.ordinals().get(scan.columns().indexOf(column))))
-            .toList();
+        columns.stream().map(findOrdinal).toList();
     return ordinals.contains(-1)
         ? null
         : new Scan(index.storage(), columns, ordinals, columns.size(), filter, List.of());
