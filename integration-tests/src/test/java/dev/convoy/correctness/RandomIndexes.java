@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Adds indexes with spread keys to small tables. */
@@ -28,10 +29,14 @@ final class RandomIndexes {
     List<String> columns = listColumns(connection, table);
     String columnList = String.join(", ", columns);
     SqlClient client = new SqlClient(connection);
-    for (String key : keys) {
-      client.execute(
-          "CREATE INDEX ON " + table + key.replaceFirst("\\)", ") INCLUDE (" + columnList + ")"));
-    }
+    client.execute(
+        keys.stream()
+            .map(
+                key ->
+                    "CREATE INDEX ON "
+                        + table
+                        + key.replaceFirst("\\)", ") INCLUDE (" + columnList + ")"))
+            .collect(Collectors.joining("; ")));
     // Keys stay spread after a rollback, also if the statement then fails on its primary key.
     client.execute("BEGIN");
     QueryOutcome.execute(

@@ -82,7 +82,11 @@ class RangeJoinTest {
               return "SELECT s.id, s.kind, (SELECT %s) FROM range_events s WHERE %s"
                   .formatted(
                       subquery.replace("@", "FROM range_events p WHERE " + correlation),
-                      createOuterFilter(random));
+                      createOuterFilter(random)
+                          + pick(
+                              random,
+                              "",
+                              " AND s.k IN (SELECT id FROM range_events WHERE id < 9)"));
             });
     assertThat(plans.split("RangeSlices DISTRIBUTE", -1)).hasSizeGreaterThan(QUERY_COUNT / 4);
   }

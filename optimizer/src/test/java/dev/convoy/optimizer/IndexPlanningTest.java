@@ -111,6 +111,20 @@ class IndexPlanningTest {
   }
 
   @Test
+  void slicesARangeJoinWhoseOuterSideIsAJoin() throws IOException {
+    TestPlanner indexed = TestPlanner.createWithLaneIndex();
+    String sql =
+        FreightTemplates.readQueries()
+            .get("q02")
+            .replace(
+                "FROM shipments s",
+                "FROM shipments s JOIN lanes l ON l.lane_id = s.lane_id AND l.region <> 'north'");
+    assertThat(indexed.countStreams(indexed.planQuery(sql)))
+        .as(indexed.explainQuery(sql))
+        .isLessThanOrEqualTo(7 * 64);
+  }
+
+  @Test
   void createsValidPlansUnderRandomCosts() throws IOException {
     TestPlanner indexed = TestPlanner.createWithLaneIndex();
     indexed

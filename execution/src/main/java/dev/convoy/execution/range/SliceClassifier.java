@@ -17,7 +17,6 @@ final class SliceClassifier {
   /** The receiver of a row that has no slice, and stays where it is. */
   static final int NO_RECEIVER = -1;
 
-  
   final long[] slices = new long[Batch.MAX_ROW_COUNT];
   final int[] receivers = new int[Batch.MAX_ROW_COUNT];
 
@@ -27,7 +26,8 @@ final class SliceClassifier {
   private final int[] keyIndexes;
   private final int positionIndex;
   private final BitSet receiverSet = new BitSet();
-  private final long[] keyHashes = new long[Batch.MAX_ROW_COUNT]; private final VectorHasher hasher = new VectorHasher();
+  private final long[] keyHashes = new long[Batch.MAX_ROW_COUNT];
+  private final VectorHasher hasher = new VectorHasher();
 
   /** {@code shardWorkers} holds the worker of each shard. */
   SliceClassifier(RangeSlices node, int[] shardWorkers) {
@@ -41,9 +41,14 @@ final class SliceClassifier {
 
   void classifyRows(Batch batch) {
     // Longs are compared directly, and hashed once for each run.
-LongVector longKeys = batch.getVector(keyIndexes[0]) instanceof LongVector longs && !longs.mayHaveNulls() ? longs : null;
-long[] keys = longKeys == null ? keyHashes : longKeys.getValues();
-if (longKeys == null) { hasher.hashRows(batch, keyIndexes, keyHashes); }
+    LongVector longKeys =
+        batch.getVector(keyIndexes[0]) instanceof LongVector longs && !longs.mayHaveNulls()
+            ? longs
+            : null;
+    long[] keys = longKeys == null ? keyHashes : longKeys.getValues();
+    if (longKeys == null) {
+      hasher.hashRows(batch, keyIndexes, keyHashes);
+    }
     LongVector vector = (LongVector) batch.getVector(positionIndex).flatten();
     long[] positions = vector.getValues();
     int rowCount = batch.getRowCount();
@@ -51,7 +56,8 @@ if (longKeys == null) { hasher.hashRows(batch, keyIndexes, keyHashes); }
     int row = 0;
     while (row < rowCount) {
       int start = row;
-      long key = keys[row]; long hash = longKeys == null ? key : VectorHasher.hashRow(longKeys, row);
+      long key = keys[row];
+      long hash = longKeys == null ? key : VectorHasher.hashRow(longKeys, row);
       if (!spreadKeys.containsHash(hash)) {
         do {
           row++;

@@ -255,8 +255,13 @@ public final class SortedSearch {
           boundary = start;
         }
         // The first test is predictable: it holds if the targets are the sorted rows' own values.
-boolean isNext = boundary + 1 < end && (values[stopsAtEqual ? boundary + 1 : boundary] ^ inversion) == target && (values[boundary] ^ inversion) < limit && (values[boundary + 1] ^ inversion) >= limit;
-boundary = isNext ? boundary + 1 : advance(values, boundary, end, inversion, limit); boundaries[row] = boundary;
+        boolean isNext =
+            boundary + 1 < end
+                && (values[stopsAtEqual ? boundary + 1 : boundary] ^ inversion) == target
+                && (values[boundary] ^ inversion) < limit
+                && (values[boundary + 1] ^ inversion) >= limit;
+        boundary = isNext ? boundary + 1 : advance(values, boundary, end, inversion, limit);
+        boundaries[row] = boundary;
       }
     }
   }

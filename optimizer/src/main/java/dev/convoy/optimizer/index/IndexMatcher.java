@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.index;
 
-import java.util.function.Function;
 import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.optimizer.cost.EstimateCorrections;
 import dev.convoy.optimizer.rewrite.Implication;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -108,9 +108,17 @@ public final class IndexMatcher {
   }
 
   private @Nullable Scan replaceScan(Scan scan, Set<Column> usedColumns, IndexDescriptor index) {
-    Function<Column, Integer> findOrdinal = column -> index.tableOrdinals().indexOf(scan.ordinals().get(scan.columns().indexOf(column)));
-if (scan.columns().stream().filter(usedColumns::contains).map(findOrdinal).toList().contains(-1)) { return null; }
-List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
+    Function<Column, Integer> findOrdinal =
+        column ->
+            index.tableOrdinals().indexOf(scan.ordinals().get(scan.columns().indexOf(column)));
+    if (scan.columns().stream()
+        .filter(usedColumns::contains)
+        .map(findOrdinal)
+        .toList()
+        .contains(-1)) {
+      return null;
+    }
+    List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
     if (index.predicateSql() != null) {
       Expression predicate = bindPredicate(scan, index, index.predicateSql());
       if (predicate == null || !Implication.isImplied(predicate, conjuncts)) {
@@ -128,8 +136,7 @@ List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
         scan.columns().stream()
             .filter(column -> usedColumns.contains(column) || filterColumns.contains(column))
             .toList();
-    List<Integer> ordinals =
-        columns.stream().map(findOrdinal).toList();
+    List<Integer> ordinals = columns.stream().map(findOrdinal).toList();
     return ordinals.contains(-1)
         ? null
         : new Scan(index.storage(), columns, ordinals, columns.size(), filter, List.of());

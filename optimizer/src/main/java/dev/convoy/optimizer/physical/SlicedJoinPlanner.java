@@ -95,11 +95,14 @@ public final class SlicedJoinPlanner {
     if (bound == null || bound.value().equals(position)) {
       return true;
     }
+    boolean hasEqualDays =
+        context.expressions().getEvaluationContext().getZone().getRules().isFixedOffset();
     return bound.value() instanceof Call(FunctionSignature function, List<Expression> arguments)
         && Set.of("+", "-").contains(function.name())
         && arguments.getFirst().equals(position)
         && arguments.getLast() instanceof Constant shift
-        && RangeBuckets.findShift(position.type(), shift).stream()
+        && RangeBuckets.findShift(hasEqualDays ? SqlType.TIMESTAMP : position.type(), shift)
+            .stream()
             .anyMatch(microseconds -> microseconds % TimeSlices.PERIOD == 0);
   }
 

@@ -67,7 +67,7 @@ public final class RangeBuckets {
         join.secondRange() == null
             && join.position().type().getPhysicalType() == PhysicalType.LONG
             && join.aggregates().stream().allMatch(PartialAggregates::isMergeable)
-            && getLength(join) >= 0;
+            && getLength(join.left(), join.lower(), join.upper()) >= 0;
     return bound != null && isSplittable ? traceColumn(join.left(), bound.column()) : null;
   }
 
@@ -84,7 +84,7 @@ public final class RangeBuckets {
       PlanNode right,
       UnaryOperator<PlanNode> readCopy,
       UnaryOperator<Column> getCopy) {
-    long length = getLength(join);
+    long length = getLength(join.left(), join.lower(), join.upper());
     long width = length == 0 ? maxWidth : findDivisor(length, maxWidth);
     long modulus = length == 0 ? Long.MAX_VALUE : length / width;
     Projection outer = context.createProjection(join.left());
@@ -206,18 +206,19 @@ public final class RangeBuckets {
    * Returns the distance between the bounds: 0 if one is open, and -1 unless it is a positive
    * constant.
    */
-  private static long getLength(RangeGroupJoin join) {
-    if (join.lower() == null || join.upper() == null) {
+  static long getLength(
+      PlanNode left, @Nullable RangeBound lowerBound, @Nullable RangeBound upperBound) {
+    if (lowerBound == null || upperBound == null) {
       return 0;
     }
-    Origin lower = traceColumn(join.left(), join.lower().column());
-    Origin upper = traceColumn(join.left(), join.upper().column());
+    Origin lower = traceColumn(left, lowerBound.column());
+    Origin upper = traceColumn(left, upperBound.column());
     return lower.column().equals(upper.column()) && upper.offset() > lower.offset()
         ? upper.offset() - lower.offset()
         : -1;
   }
 
-  private static Origin traceColumn(PlanNode node, Column column) {
+  static Origin traceColumn(PlanNode node, Column column) {
     Expression definition =
         node instanceof Project project
             ? Plans.getDefinitions(project).getOrDefault(column, column)

@@ -38,14 +38,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeSelfJoins {
   /** What the two kinds of range join have in common. */
-  private record Shape(
+  record Shape(
       PlanNode left,
       PlanNode right,
       List<JoinKey> keys,
       List<SortKey> order,
       @Nullable RangeBound lower,
       @Nullable RangeBound upper,
-      List<AggregateCall> calls) {}
+      List<AggregateCall> calls) {
+    /** Returns this join over one input, in which {@code readRight} gives each right column. */
+    Shape mapRightColumns(UnaryOperator<Column> readRight) {
+      List<JoinKey> newKeys =
+          keys().stream()
+              .map(
+                  key ->
+                      new JoinKey(
+                          readRight.apply(key.right()),
+                          readRight.apply(key.right()),
+                          key.isNullSafe()))
+              .toList();
+      List<SortKey> newOrder =
+          order().stream()
+              .map(
+                  key ->
+                      new SortKey(
+                          readRight.apply(key.column()), key.isDescending(), key.isNullsFirst()))
+              .toList();
+      List<AggregateCall> newCalls =
+          calls().stream()
+              .map(
+                  call ->
+                      new AggregateCall(
+                          call.output(),
+                          call.name(),
+                          call.arguments().stream().map(readRight).toList(),
+                          false,
+                          call.filter() == null ? null : readRight.apply(call.filter()),
+                          List.of()))
+              .toList();
+
+      return new Shape(left, right, newKeys, newOrder, lower, upper, newCalls);
+    }
+  }
 
   private final Shape shape;
   private final IdAllocator ids;
@@ -97,7 +131,7 @@ public final class RangeSelfJoins {
     return null;
   }
 
-  private static @Nullable Shape findShape(PlanNode node, Set<Column> columns) {
+  static @Nullable Shape findShape(PlanNode node, Set<Column> columns) {
     return switch (node) {
       case RangeGroupJoin join
           when join.secondRange() == null
@@ -139,35 +173,7 @@ public final class RangeSelfJoins {
     Map<Column, Column> rightColumns = new LinkedHashMap<>();
     UnaryOperator<Column> readRight =
         column -> rightColumns.computeIfAbsent(column, this::copyColumn);
-    List<JoinKey> keys =
-        shape.keys().stream()
-            .map(
-                key ->
-                    new JoinKey(
-                        readRight.apply(key.right()),
-                        readRight.apply(key.right()),
-                        key.isNullSafe()))
-            .toList();
-    List<SortKey> order =
-        shape.order().stream()
-            .map(
-                key ->
-                    new SortKey(
-                        readRight.apply(key.column()), key.isDescending(), key.isNullsFirst()))
-            .toList();
-    List<AggregateCall> calls =
-        shape.calls().stream()
-            .map(
-                call ->
-                    new AggregateCall(
-                        call.output(),
-                        call.name(),
-                        call.arguments().stream().map(readRight).toList(),
-                        false,
-                        call.filter() == null ? null : readRight.apply(call.filter()),
-                        List.of()))
-            .toList();
-
+    Shape united = shape.mapRightColumns(readRight);
     // Left expressions are evaluated after the sort, from table columns that the right side often
     // supplies already.
     Map<Column, Expression> sharedValues = new LinkedHashMap<>();
@@ -210,9 +216,9 @@ public final class RangeSelfJoins {
       Map<Column, Expression> values =
           new HashMap<>(Map.of(role, Predicates.createBigint(RangeSelfJoin.RIGHT)));
       rightColumns.forEach((column, input) -> values.put(input, other.getDefinition(column)));
-      branches.add(createBranch(other, layout, values));
+      branches.add(createBranch(other.createRows(), layout, values, ids));
     }
-    branches.add(createBranch(outer, layout, sharedValues));
+    branches.add(createBranch(outer.createRows(), layout, sharedValues, ids));
     PlanNode input =
         new UnionAll(
             List.copyOf(branches),
@@ -220,21 +226,29 @@ public final class RangeSelfJoins {
             branches.stream().map(PlanNode::getOutputColumns).toList());
     return new Project(
         new RangeSelfJoin(
-            input, role, keys, order, lower, upper, calls, List.copyOf(leftColumns.values())),
+            input,
+            role,
+            united.keys(),
+            united.order(),
+            lower,
+            upper,
+            united.calls(),
+            List.copyOf(leftColumns.values())),
         Plans.concatenate(
-            results, Plans.passThrough(calls.stream().map(AggregateCall::output).toList())));
+            results,
+            Plans.passThrough(united.calls().stream().map(AggregateCall::output).toList())));
   }
 
   /** A column of {@code layout} that has no entry in {@code values} is NULL. */
-  private PlanNode createBranch(
-      RowSource rows, List<Column> layout, Map<Column, Expression> values) {
+  static PlanNode createBranch(
+      PlanNode rows, List<Column> layout, Map<Column, Expression> values, IdAllocator ids) {
     return new Project(
-        rows.createRows(),
+        rows,
         layout.stream()
             .map(
                 column ->
                     new Assignment(
-                        copyColumn(column),
+                        ids.createColumn(column.name(), column.type()),
                         values.getOrDefault(column, Predicates.createNull(column.type()))))
             .toList());
   }

@@ -236,4 +236,8 @@ public final class ExpressionFactory {
   public Expression foldConstants(Expression expression) {
     return ConstantEvaluator.foldConstants(expression, context);
   }
+
+  public EvaluationContext getEvaluationContext() {
+    return context;
+  }
 }
