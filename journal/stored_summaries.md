@@ -26,6 +26,10 @@ the new encodings save most of that.
 With evicted pages, q01 on the table read 2.0 MB instead of 6.5, and q03 4.2 instead of 9.4. On a busy machine their CPU time fell from
 42 to 32 ms and from 36 to 30, and their elapsed time not at all.
 
+The costs, from three alternating runs of `StorageBenchmark` against version 0.1.0, in ns per row: encoding rose from 359-480 to 471-491.
+The smaller encodings decode more slowly: `lane_id` 0.31 to 0.50, the id 0.7 to 1.2, and `shipped_at` 1.0 to 1.4. An update rose from
+150-160 to 168-204 µs.
+
 ## Decisions
 
 - **A worker chooses, not the optimizer.** Whether a summary exists depends on the segment. A scan computes runs itself for recent
@@ -34,7 +38,7 @@ With evicted pages, q01 on the table read 2.0 MB instead of 6.5, and q03 4.2 ins
   every block of the last days within minutes. This change was not timed by itself.
 - **Inversions, not differences.** Storing `delivered_at` relative to `promised_at` still decodes one column for every row. The list of
   late rows takes under one bit per row. Copies of their small integers were added afterwards, because the scan still checksummed every block of the
-  carrier column; block reads then left its profile, but it was timed only on a busy machine, where no difference showed.
+  carrier column; with them, `StorageBenchmark` scans for late rows in 0.37-0.46 ns per row, against 3.3-3.4 in version 0.1.0.
 - **Patched differences, and runs from 12 rows on.** The lane index of three days on 64 shards takes 10.5 bytes per row. In bits: cost 18.1,
   `shipped_at` 15.8, row id 14.5, shipment id 11.7, carrier 11.6, `delivered_at` 4.5 (mostly NULL there), summary 1.7, lane 0.4.
 
