@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A second attempt on other replicas, which races with a first one that stragglers hold up. */
+/** A second attempt on other replicas, which races with a first one that slow nodes hold up. */
 final class HedgedAttempt {
   private final TaskContext waiter;
   private final WithheldRows rows;
@@ -33,12 +33,12 @@ final class HedgedAttempt {
           } catch (SqlException _) {
             // The first attempt decides the query's outcome.
           } finally {
-            outcome.complete(isComplete);
             if (isComplete) {
               first.cancel(createCancellation());
             } else {
               cancel();
             }
+            outcome.complete(isComplete);
           }
         });
   }

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,10 +197,10 @@ public final class QueryExecution implements BatchSource {
       HedgedAttempt second = hedge;
       if (second == null
           || !RETRYABLE_STATES.contains(e.getState())
-          || !waiter.await(second.getOutcome())) {
+          || !waiter.await(second.getOutcome())
+          || current.getSupervisor().endSupervision() != null) {
         throw e;
       }
-      current.getSupervisor().endSupervision();
       abandonAttempt(current);
       attemptCount++;
       attempt = second.getAttempt();
@@ -216,28 +217,28 @@ public final class QueryExecution implements BatchSource {
   private boolean avoidStragglers(
       CoordinatedAttempt current, StragglerDetector.Stragglers stragglers) {
     StragglerPolicy policy = request.stragglerPolicy();
-    Set<Integer> nodeIds =
-        policy == StragglerPolicy.HEDGE && stragglers.stalledNodeIds().isEmpty()
-            ? stragglers.slowNodeIds()
-            : stragglers.stalledNodeIds();
-    if (policy == StragglerPolicy.WAIT
-        || nodeIds.isEmpty()
-        || !current.getPrepared().canAvoidNodes().test(nodeIds)) {
-      return false;
+    Predicate<Set<Integer>> canAvoid = current.getPrepared().canAvoidNodes();
+    Set<Integer> stalledIds = stragglers.stalledNodeIds();
+    if (policy != StragglerPolicy.WAIT && !stalledIds.isEmpty() && canAvoid.test(stalledIds)) {
+      current.abandonNodes(stalledIds);
+      return true;
     }
-    if (policy == StragglerPolicy.RETRY) {
-      current.abandonNodes(nodeIds);
-    } else {
+    Set<Integer> slowIds = stragglers.slowNodeIds();
+    if (policy == StragglerPolicy.HEDGE
+        && current.getPrepared().grant().mayHedge()
+        && !slowIds.isEmpty()
+        && canAvoid.test(slowIds)) {
       hedge =
           new HedgedAttempt(
               current,
               hedgeWaiter -> {
-                planner.recordFailure(nodeIds);
+                planner.recordFailure(slowIds);
                 return coordinator.startAttempt(planner.prepareAttempt(false, hedgeWaiter));
               },
               coordinator.openResources());
+      return true;
     }
-    return true;
+    return false;
   }
 
   private void discardHedge() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StragglerDetector {
   private static final int MIN_NODES_PER_SLOW_NODE = 8;
+  private static final int MAX_SLOW_NODE_COUNT = 2;
 
   private final int nodeCount;
   private final IntConsumer statusRequester;
@@ -65,7 +66,10 @@ final class StragglerDetector {
               stalled.size() <= Math.max(1, nodeCount / SchedulingConfig.MIN_NODES_PER_STALLED_NODE)
                   ? stalled
                   : Set.of(),
-              slowNodeIds.size() <= nodeCount / MIN_NODES_PER_SLOW_NODE ? slowNodeIds : Set.of());
+              slowNodeIds.size()
+                      <= Math.min(MAX_SLOW_NODE_COUNT, nodeCount / MIN_NODES_PER_SLOW_NODE)
+                  ? slowNodeIds
+                  : Set.of());
     }
     if (tickCount == nextRoundTick) {
       states.clear();
@@ -77,9 +81,10 @@ final class StragglerDetector {
               SchedulingConfig.MAX_STATUS_PERIOD_TICKS);
       pendingNodeIds.get().forEach(statusRequester::accept);
     } else if (tickCount == timeoutTick - 1) {
-      // A replica that has caught up since its answer is no straggler.
-      selectNodes(pendingNodeIds.get(), AttemptStatus.State.BEHIND)
-          .forEach(statusRequester::accept);
+      // A node that has caught up or finished its part since its answer is no straggler.
+      List<Integer> nodeIds = pendingNodeIds.get();
+      selectNodes(nodeIds, AttemptStatus.State.BEHIND).forEach(statusRequester::accept);
+      selectNodes(nodeIds, AttemptStatus.State.RUNNING).forEach(statusRequester::accept);
     }
     return stragglers;
   }

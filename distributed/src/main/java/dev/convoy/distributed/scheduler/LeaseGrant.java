@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A scheduler's decisions for one attempt.
  *
  * @param typicalLatencyNanos that of recent attempts of the same shape, or 0 if there was none
+ * @param mayHedge false while so many queries repeat attempts that more would add to an overload
  * @param nodeIds the replica of each shard, or none if the coordinator is to choose
  * @param relayNodeId the node for the stages that have a single worker, or {@link
  *     ReplicaLoads#NO_NODE}
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record LeaseGrant(
     QueryPriority priority,
     long typicalLatencyNanos,
+    boolean mayHedge,
     int[] nodeIds,
     int relayNodeId,
     SubplanDirectory.@Nullable Reply cachedSubplans,

@@ -56,6 +56,7 @@ public final class QueryLease {
       return new LeaseGrant(
           QueryPriority.createDefault(),
           SchedulingConfig.TICK_NANOS,
+          false,
           new int[0],
           ReplicaLoads.NO_NODE,
           null,

@@ -26,6 +26,8 @@ import java.util.function.Predicate;
 final class SchedulerService {
   // A release that was lost must not block long queries forever.
   private static final long MAX_LEASE_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final double MAX_HEDGED_FRACTION = 0.03;
+  private static final double MAX_HEDGE_CREDIT = 10;
 
   private final LongSupplier clock;
   private final SubplanDirectory directory;
@@ -33,6 +35,7 @@ final class SchedulerService {
   private final AdmissionQueue queue;
   private final ReplicaLoads loads;
   private final Map<Long, Lease> leases = new HashMap<>();
+  private double hedgeCredit = MAX_HEDGE_CREDIT;
 
   private static final class Lease {
     final int coordinatorId;
@@ -151,7 +154,12 @@ final class SchedulerService {
     long now = clock.getAsLong();
     // A retry keeps its position in the order of queries.
     lease.arrivalNanos = lease.shapes.isEmpty() ? now : lease.arrivalNanos;
-    lease.shapes.add(request.shape());
+    boolean isRepeated = !lease.shapes.add(request.shape());
+    hedgeCredit =
+        Math.clamp(
+            hedgeCredit + (isRepeated ? -1 : MAX_HEDGED_FRACTION),
+            -MAX_HEDGE_CREDIT,
+            MAX_HEDGE_CREDIT);
 
     int[] nodeIds =
         loads.selectReplicas(
@@ -167,6 +175,7 @@ final class SchedulerService {
     return new LeaseGrant(
         history.computePriority(shape, lease.arrivalNanos),
         history.getTypicalLatencyNanos(shape),
+        hedgeCredit > 0,
         nodeIds,
         relayNodeId,
         cached,

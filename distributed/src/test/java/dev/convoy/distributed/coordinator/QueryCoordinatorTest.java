@@ -22,6 +22,8 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
@@ -37,7 +40,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -142,13 +144,38 @@ class QueryCoordinatorTest {
     assertThat(statistics.roundTripCount()).isEqualTo(2 * statistics.roundTripBound());
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"RETRY", "HEDGE"})
-  void leavesPausedNodeBeforeTransportNoticesIt(StragglerPolicy policy) {
+  @Test
+  void hedgesAttemptThatOneSlowNodeHoldsUp() {
+    cluster.runQuery(0, request);
+    CompletableFuture<NodeResources> slowNode = new CompletableFuture<>();
+    List<TaskContext> permitHolders = new CopyOnWriteArrayList<>();
+    cluster.setShardOpenListener(
+        nodeId -> {
+          NodeResources resources = cluster.getResources(nodeId);
+          if (nodeId <= 3 && slowNode.complete(resources)) {
+            // The node's permit, and the two that it lends.
+            for (int i = 0; i < 3; i++) {
+              TaskContext task = resources.openQuery(0).createTask();
+              task.acquirePermit();
+              permitHolders.add(task);
+            }
+          }
+        });
+    CompletableFuture<QueryExecution> query =
+        cluster.startQuery(0, createRequest(cluster, GATHER, false, StragglerPolicy.HEDGE));
+    waitUntil(() -> permitHolders.size() == 3 && slowNode.join().getRunnableTaskCount() == 4);
+    advanceClockUntilDone(query);
+    permitHolders.forEach(TaskContext::releasePermit);
+    assertThat(query.join().getStatistics().join().attemptCount()).isEqualTo(2);
+    waitUntil(() -> sumOverNodes(QueryCoordinator::getRunningAttemptCount) == 0);
+    assertThat(cluster.getResources(0).getReservedMemoryBytes()).isZero();
+  }
+
+  @Test
+  void leavesPausedNodeBeforeTransportNoticesIt() {
     cluster.runQuery(0, request);
     CompletableFuture<Integer> blockedId = blockFirstReplica();
-    CompletableFuture<QueryExecution> query =
-        cluster.startQuery(0, createRequest(cluster, GATHER, false, policy));
+    CompletableFuture<QueryExecution> query = cluster.startQuery(0, request);
     network.pauseNode(blockedId.join());
     advanceClockUntilDone(query);
 
