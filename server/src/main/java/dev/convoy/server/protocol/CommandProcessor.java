@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -50,6 +51,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final CommandWatcher watcher;
   private final MessageWriter writer;
   private final Session session;
+private final SessionScheduler scheduler;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
   private boolean isReadyForQuery;
@@ -67,7 +69,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     this.reader = reader;
 
     this.writer = writer;
-    session = new Session(node, activity, settings, this);
+    scheduler = node.sessionScheduler();
+session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, session);
   }
 
@@ -390,7 +393,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       Successor successor,
       boolean sendsDescription)
       throws IOException {
-    ResultSender sender = new ResultSender(writer, watcher);
+    ResultSender sender = new ResultSender(writer, watcher, scheduler);
     if (rows.copyFormatters() != null) {
       writer.writeCommandComplete(
           rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatters())));

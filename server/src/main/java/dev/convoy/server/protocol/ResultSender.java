@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
@@ -26,7 +27,7 @@ import java.util.function.Supplier;
 /**
  * Streams result sets to the client. After the first batch, several batches are encoded at once.
  */
-record ResultSender(MessageWriter writer, CommandWatcher watcher) {
+record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionScheduler scheduler) {
   private static final int PARALLELISM = Math.min(4, Runtime.getRuntime().availableProcessors());
   // Larger batches are encoded by the sender, so that a result needs little memory.
   private static final long MAX_PARALLEL_BATCH_BYTES = 2 << 20;
@@ -97,12 +98,12 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher) {
           || rowCount < Batch.MAX_ROW_COUNT
           || batch.getRetainedBytes() > MAX_PARALLEL_BATCH_BYTES) {
         sendAllTasks(tasks);
-        sendBatch(batch, encoder);
+        sendBatch(batch, encoder, rowCount >= Batch.MAX_ROW_COUNT);
       } else {
         EncodingTask task =
             tasks.size() == PARALLELISM ? sendOldestTask(tasks) : createTask(batch, encoders);
         task.rows().appendAll(batch);
-        tasks.add(CompletableFuture.supplyAsync(task::encodeRows, Thread::startVirtualThread));
+        tasks.add(CompletableFuture.supplyAsync(() -> scheduler.callInBackground(task::encodeRows), Thread::startVirtualThread));
       }
       rowCount += batch.getRowCount();
     }
@@ -110,17 +111,26 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher) {
     return rowCount;
   }
 
-  private void sendBatch(Batch batch, RowEncoder encoder) throws IOException {
+  private void sendBatch(Batch batch, RowEncoder encoder, boolean isBulk) throws IOException {
     FlatVector[] vectors = flattenVectors(batch);
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      encoder.writeRow(vectors, row);
-      if (writer.isFull()) {
+    for (int row = 0; row < batch.getRowCount(); ) {
+ int start = row;
+ Supplier<Integer> encoding = () -> fillBuffer(encoder, vectors, start, batch.getRowCount());
+ row = isBulk ? scheduler.callInBackground(encoding) : encoding.get();
+ if (writer.isFull()) {
         watcher.watchWrite(writer::flushIfFull);
       }
     }
   }
 
-  private static EncodingTask createTask(
+  /** Encodes rows of {@code [start, end)} until the writer is full. Returns the next row. */
+private int fillBuffer(RowEncoder encoder, FlatVector[] vectors, int start, int end) {
+ int row = start;
+ do { encoder.writeRow(vectors, row++); } while (row < end && !writer.isFull());
+ return row;
+}
+
+private static EncodingTask createTask(
       Batch batch, Function<MessageWriter, RowEncoder> encoders) {
     MessageWriter messages = new MessageWriter(OutputStream.nullOutputStream());
     return new EncodingTask(new BatchBuilder(batch.getTypes()), messages, encoders.apply(messages));

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
@@ -27,7 +28,7 @@ public record NodeServices(
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
     QueryResources sessionMemory,
-    PausedResults pausedResults)
+    SessionScheduler sessionScheduler, PausedResults pausedResults)
     implements AutoCloseable {
   private static final double SESSION_HEAP_FRACTION = 0.1;
   private static final double PLAN_HEAP_FRACTION = 0.02;
@@ -55,7 +56,7 @@ public record NodeServices(
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
         new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION)),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
-        new PausedResults(Runtime.getRuntime().maxMemory()));
+        new SessionScheduler(resources.getCoreCount()), new PausedResults(Runtime.getRuntime().maxMemory()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.Supplier;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -52,15 +53,19 @@ public record StatementContext(
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement);
     BoundStatement bound =
-        new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
-            .bind(statement, parameters, checker);
+        callInSlices(() -> new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings)).bind(statement, parameters, checker));
     checker.checkChanges(bound);
     trace.setParameters(parameters);
     trace.setPlanningNanos(System.nanoTime() - startNanos);
     return bound;
   }
 
-  void sendNotice(String message) {
+  /** Calls {@code action}, which computes without blocking, and shares the cores with other sessions. */
+<T> T callInSlices(Supplier<T> action) {
+ return node.sessionScheduler().callInSlices(session.getCanceller()::checkCancellation, action);
+}
+
+void sendNotice(String message) {
     client.sendNotice(SqlState.SUCCESSFUL_COMPLETION, message);
   }
 }

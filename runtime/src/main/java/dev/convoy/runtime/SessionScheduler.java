@@ -1,0 +1,78 @@
+package dev.convoy.runtime;
+
+import dev.convoy.types.Cancellation;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares one permit per core among the sessions that compute for long outside of a query. Virtual
+ * threads are not preempted, so such sessions would otherwise occupy every carrier thread. They never
+ * wait for the permits of queries. Thread-safe.
+ */
+public final class SessionScheduler {
+  private static final long SLICE_NANOS = 10_000_000;
+  private static final int FOREGROUND_SLICE_COUNT = 50;
+
+  private final CpuScheduler scheduler;
+
+  public SessionScheduler(int coreCount) {
+    scheduler = new CpuScheduler(coreCount, Thread::startVirtualThread);
+  }
+
+  /**
+   * Calls {@code action}, which must not block. After its first time slice, it yields at {@link
+   * Cancellation#checkCancellation} to the computations that have had fewer slices.
+   */
+  public <T> T callInSlices(Runnable cancellationCheck, Supplier<T> action) {
+    try (Computation computation = new Computation()) {
+      return Cancellation.callWithCheck(
+          () -> {
+            cancellationCheck.run();
+            computation.yieldAfterSlice();
+          },
+          action);
+    }
+  }
+
+  /** Calls {@code action}, a short part of bulk work that must not block, in order of arrival. */
+  public <T> T callInBackground(Supplier<T> action) {
+    try (Computation computation = new Computation()) {
+      computation.acquirePermit(new CpuScheduler.Rank(true, System.nanoTime()));
+      return action.get();
+    }
+  }
+
+  private final class Computation implements AutoCloseable {
+    private CpuScheduler.@Nullable Rank heldRank;
+    private long sliceStartNanos = System.nanoTime();
+    private int sliceCount;
+
+    void yieldAfterSlice() {
+      long now = System.nanoTime();
+      if (now - sliceStartNanos > SLICE_NANOS) {
+        close();
+        boolean isBackground = ++sliceCount > FOREGROUND_SLICE_COUNT;
+        acquirePermit(new CpuScheduler.Rank(isBackground, isBackground ? now : now + sliceCount * SLICE_NANOS));
+      }
+    }
+
+    void acquirePermit(CpuScheduler.Rank rank) {
+      CompletableFuture<Boolean> grant = new CompletableFuture<>();
+      if (!scheduler.requestPermit(rank, () -> grant.complete(true))) {
+        grant.join();
+      }
+      heldRank = rank;
+      sliceStartNanos = System.nanoTime();
+    }
+
+    @Override
+    public void close() {
+      if (heldRank != null) {
+        scheduler.recordSlice(heldRank, System.nanoTime() - sliceStartNanos);
+        heldRank = null;
+        scheduler.releasePermit();
+      }
+    }
+  }
+}
