@@ -17,6 +17,7 @@ final class WideValueTest {
   @ValueSource(
       strings = {
         "SELECT sum(ascii(repeat('a', 1100000 + g))) = 97 * 2048 FROM generate_series(1, 2048) g",
+        "SELECT sum(ascii(s || g)) = 97 FROM (SELECT g, repeat('a', 1100000) s FROM generate_series(1, 2048) g UNION ALL SELECT 0, 'a' ORDER BY g LIMIT 1) wide",
         "SELECT sum(g) = 1024 * 1025 FROM generate_series(1, 2048) g WHERE ascii(repeat(chr(97 + g % 2), 1100000)) = 97",
         "SELECT sum(ascii(s || g)) = 97 * 2048 FROM (SELECT repeat('a', 1100000 * max(n)) FROM generate_series(1, 1) n) wide(s), generate_series(1, 2048) g"
       })

@@ -1,6 +1,7 @@
 package dev.convoy.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.testing.QueryOutcome;
 import dev.convoy.testing.ReferenceServer;
@@ -69,6 +70,17 @@ final class ColumnChangeTest {
       assertSameAnswer("SELECT count(*) FROM altered WHERE due IS NULL");
       assertSameAnswer("INSERT INTO altered (id) VALUES (7) RETURNING id");
     }
+  }
+
+  @Test
+  void rewritesTableForWideDefault() throws SQLException {
+    SqlClient writer = new SqlClient(second);
+    writer.execute("BEGIN; INSERT INTO altered VALUES ('open', -2, 2, 2)");
+    executeOnBoth("ALTER TABLE altered ADD terms text DEFAULT repeat('x', 5000)");
+    assertThatThrownBy(() -> writer.execute("COMMIT"))
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("40001"));
+    assertSameAnswer("SELECT sum(length(terms)) FROM altered");
   }
 
   @Test

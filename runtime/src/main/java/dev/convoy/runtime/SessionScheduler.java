@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares one permit per core among the sessions that compute for long outside of a query. Virtual
- * threads are not preempted, so such sessions would otherwise occupy every carrier thread. They never
- * wait for the permits of queries. Thread-safe.
+ * threads are not preempted, so such sessions would otherwise occupy every carrier thread. They
+ * never wait for the permits of queries. Thread-safe.
  */
 public final class SessionScheduler {
   private static final long SLICE_NANOS = 10_000_000;
@@ -53,7 +53,9 @@ public final class SessionScheduler {
       if (now - sliceStartNanos > SLICE_NANOS) {
         close();
         boolean isBackground = ++sliceCount > FOREGROUND_SLICE_COUNT;
-        acquirePermit(new CpuScheduler.Rank(isBackground, isBackground ? now : now + sliceCount * SLICE_NANOS));
+        acquirePermit(
+            new CpuScheduler.Rank(
+                isBackground, isBackground ? now : now + sliceCount * SLICE_NANOS));
       }
     }
 

@@ -68,6 +68,16 @@ public final class TaskContext {
         this::checkpoint, () -> ValueMemory.callWithBudget(query::createReservation, action));
   }
 
+  /** Calls {@code action} with a permit, which this task does not hold before or afterwards. */
+  public <T extends @Nullable Object> T callWithPermit(Supplier<T> action) {
+    acquirePermit();
+    try {
+      return action.get();
+    } finally {
+      releasePermit();
+    }
+  }
+
   public void acquirePermit() {
     requestPermit().join();
     beginSlice();

@@ -17,11 +17,17 @@ final class SessionSchedulerTest {
     CountDownLatch unstarted = new CountDownLatch(sessionCount);
     try (ExecutorService sessions = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < sessionCount; i++) {
-        sessions.execute(() -> scheduler.callInSlices(() -> {}, () -> {
-          unstarted.countDown();
-          while (!Thread.currentThread().isInterrupted()) { Cancellation.checkCancellation(); }
-          return true;
-        }));
+        sessions.execute(
+            () ->
+                scheduler.callInSlices(
+                    () -> {},
+                    () -> {
+                      unstarted.countDown();
+                      while (!Thread.currentThread().isInterrupted()) {
+                        Cancellation.checkCancellation();
+                      }
+                      return true;
+                    }));
       }
       boolean haveAllStarted = unstarted.await(30, TimeUnit.SECONDS);
       sessions.shutdownNow();

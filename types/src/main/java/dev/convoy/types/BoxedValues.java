@@ -71,4 +71,14 @@ public final class BoxedValues {
       default -> OBJECT_BYTES;
     };
   }
+
+  /** Returns about how many bytes {@code value} takes in a flat vector. */
+  public static long estimateFlatBytes(@Nullable Object value) {
+    return Long.BYTES
+        + switch (value) {
+          case String text -> text.length();
+          case PaddedText _, List<?> _ -> estimateBytes(value);
+          case null, default -> 0;
+        };
+  }
 }

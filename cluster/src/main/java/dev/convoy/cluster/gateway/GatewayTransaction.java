@@ -205,7 +205,8 @@ final class GatewayTransaction implements Transaction {
             new IndexWriter(
                 createWriteContext(),
                 schema.findTable(index.descriptor().tableId()).orElseThrow(),
-                index);
+                index,
+                1);
         statement.accept(writer);
         recordChange(writer.finish());
         flush();

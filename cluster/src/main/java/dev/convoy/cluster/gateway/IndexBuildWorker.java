@@ -166,12 +166,12 @@ public final class IndexBuildWorker {
   }
 
   private static void runWithPermit(TaskContext task, Runnable action) {
-    task.acquirePermit();
-    try {
-      action.run();
-    } finally {
-      task.releasePermit();
-    }
+    var _ =
+        task.callWithPermit(
+            () -> {
+              action.run();
+              return true;
+            });
   }
 
   /** Each unit starts with another shard, so that concurrent units do not queue on one leader. */

@@ -28,7 +28,8 @@ import java.util.function.Supplier;
  * shards, or on none, is looked up: a read is cheaper than a prepare on each of them.
  */
 final class IndexDeletes {
-  private static final int MAX_ROW_COUNT = 1 << 19;
+  // A row id in a vector with spare capacity, in a lookup request, and in its reply.
+  private static final int BYTES_PER_ROW = 32;
   private static final int MAX_HINTED_KEY_COUNT = 16;
 
   private final WriteContext context;
@@ -68,8 +69,8 @@ final class IndexDeletes {
     rowCount += addresses.getRowCount();
   }
 
-  boolean isFull() {
-    return rowCount >= MAX_ROW_COUNT;
+  long estimateBytes() {
+    return (long) BYTES_PER_ROW * rowCount;
   }
 
   /** Empties this buffer. The result waits for the lookups, and returns the row ids by shard id. */

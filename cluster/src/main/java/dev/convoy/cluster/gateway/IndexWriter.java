@@ -15,6 +15,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.storage.RowChanges;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,9 @@ final class IndexWriter {
   /** The first rows are held back, so that they are routed after their frequent keys are known. */
   private static final int HELD_ROW_COUNT = 1 << 16;
 
+  /** The most memory for held rows, and for buffered deletes. */
+  private static final long MAX_BUFFER_BYTES = 16 << 20;
+
   /** After the held rows, one row in this many is sampled. */
   private static final int SAMPLING_STRIDE = 251;
 
@@ -44,11 +48,16 @@ final class IndexWriter {
   private final List<ShardRows> heldRows = new ArrayList<>();
   private final @Nullable KeySample sample;
   private volatile IndexRouter router;
+  private final int indexCount;
   private long rowCount;
+  private long heldBytes;
+  private boolean isHolding = true;
 
   private record ShardRows(Batch rows, int tableShardId) {}
 
-  IndexWriter(WriteContext context, TableDescriptor table, IndexState state) {
+  /** {@code indexCount} writers share the memory of the statement. */
+  IndexWriter(WriteContext context, TableDescriptor table, IndexState state, int indexCount) {
+    this.indexCount = indexCount;
     this.context = context;
     IndexDescriptor index = state.descriptor();
     projection = new IndexProjection(table, index);
@@ -92,7 +101,11 @@ final class IndexWriter {
   }
 
   synchronized boolean isDeleteBufferFull() {
-    return deletes.isFull();
+    return deletes.estimateBytes() >= getMaxBufferBytes();
+  }
+
+  private long getMaxBufferBytes() {
+    return Math.min(MAX_BUFFER_BYTES, context.memory().getBufferBytes() / 2 / indexCount);
   }
 
   /** Starts to locate the buffered deletes. The result waits for that, and then queues them. */
@@ -191,9 +204,13 @@ final class IndexWriter {
   private synchronized List<ShardRows> sampleRows(ShardRows rows) {
     long previousRowCount = rowCount;
     rowCount += rows.rows().getRowCount();
-    if (previousRowCount < HELD_ROW_COUNT) {
+    if (isHolding) {
       heldRows.add(rows);
-      return rowCount < HELD_ROW_COUNT ? List.of() : releaseHeldRows();
+      heldBytes += BatchSizes.measureRows(rows.rows(), 0, rows.rows().getRowCount());
+      isHolding =
+          rowCount < HELD_ROW_COUNT
+              && heldBytes + KeySample.ENTRY_BYTES * rowCount < getMaxBufferBytes();
+      return isHolding ? List.of() : releaseHeldRows();
     }
     if (sample != null) {
       sample.addKeys(router, rows.rows().getVector(0).flatten(), SAMPLING_STRIDE, SAMPLING_STRIDE);

@@ -30,7 +30,8 @@ final class IndexedTableWriter {
     for (int position = 0; position < allIndexes.size(); position++) {
       if (isMaintained.test(allIndexes.get(position))) {
         indexes.put(
-            2 + 2 * position, new IndexWriter(context, descriptor, allIndexes.get(position)));
+            2 + 2 * position,
+            new IndexWriter(context, descriptor, allIndexes.get(position), allIndexes.size()));
       }
     }
     table =

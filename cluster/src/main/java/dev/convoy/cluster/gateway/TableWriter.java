@@ -50,6 +50,8 @@ final class TableWriter {
   private final int shardCount;
   private final Executor encodingExecutor;
   private final List<SqlType> rowTypes;
+  // The encoder stores a NULL for each dropped column.
+  private final long droppedRowBytes;
   private final ObjIntConsumer<Batch> rowListener;
   private final AtomicReference<CompletableFuture<Void>> encodings =
       new AtomicReference<>(CompletableFuture.allOf());
@@ -74,6 +76,10 @@ final class TableWriter {
     this.table = table;
     encodingExecutor = context.encoder();
     this.rowListener = rowListener;
+    droppedRowBytes =
+        table.history() == null
+            ? 0
+            : (long) Long.BYTES * (table.history().types().size() - table.columns().size());
     rowTypes = new ArrayList<>(table.getColumnTypes());
     if (table.isIndexStorage()) {
       rowTypes.add(SqlType.BIGINT);
@@ -208,7 +214,8 @@ final class TableWriter {
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
       if (byteCount >= getMaxBytes()
-          || Math.max(byteCount, rows.getUnpackedBytes()) >= MAX_BUFFER_BYTES
+          || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
+              >= MAX_BUFFER_BYTES
           || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
         send();
       }

@@ -7,6 +7,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ public final class KeySample {
 
   /** Fewer rows say too little about the keys that will follow. */
   public static final int MIN_ROW_COUNT = 1024;
+
+  /** The heap of one sampled key. */
+  public static final int ENTRY_BYTES = 96;
 
   private static final int ORDINARY_KEY_COUNT = 256;
   private static final int MAX_KEY_COUNT = 1024;
@@ -89,7 +93,9 @@ public final class KeySample {
     int firstRow = Math.floorMod(-offeredCount, stride);
     offeredCount += keys.getRowCount();
     for (int row = firstRow; row < keys.getRowCount(); row += stride) {
-      if (!router.isSpread(keys, row)) {
+      // A character takes at most four bytes.
+      if (!router.isSpread(keys, row)
+          && BatchSizes.measureRows(keys, row, row + 1) <= 4 * MAX_KEY_LENGTH) {
         int sampledRow = row;
         Entry entry =
             entriesByHash.computeIfAbsent(

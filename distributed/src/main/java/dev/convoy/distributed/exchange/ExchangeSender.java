@@ -248,6 +248,14 @@ final class ExchangeSender {
           builders.put(receiver, appendPartition(batch, partitioner, partition, receiver, builder));
         }
       }
+      if (isMeasurementDue(batch)) {
+        builders.replaceAll(
+            (receiver, builder) ->
+                builder.toBatch().getRetainedBytes() > MAX_PENDING_BYTES
+                    ? sendRows(receiver, builder)
+                    : builder);
+        builders.values().removeIf(builder -> builder.getRowCount() == 0);
+      }
     }
     builders.forEach(this::sendRows);
   }

@@ -180,10 +180,10 @@ public final class NodeAttempt {
     if (failure.compareAndSet(
         null,
         new NodeReport.Failure(exception.getState(), exception.getMessage(), suspectNodeId))) {
-      if (exception.getState() == SqlState.INTERNAL_ERROR) {
+      resources.cancel(exception);
+      if (exception.getState() == SqlState.INTERNAL_ERROR || cause instanceof OutOfMemoryError) {
         LOGGER.error("A query failed", cause);
       }
-      resources.cancel(exception);
     }
   }
 

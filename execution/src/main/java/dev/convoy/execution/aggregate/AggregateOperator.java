@@ -10,6 +10,7 @@ import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -66,6 +67,9 @@ public final class AggregateOperator implements BatchSource {
     if (table != null) {
       Batch batch = table.readGroups();
       if (batch != null) {
+        if (batch.getRetainedBytes() > BatchSizes.MAX_BYTES) {
+          reservation.resize(table.getRetainedBytes() + batch.getRetainedBytes());
+        }
         return batch;
       }
       table = null;

@@ -8,6 +8,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowSelector;
 import java.util.List;
@@ -21,8 +22,6 @@ final class AggregationTable {
   // The range of the keys counts as stable after a batch in which at most one row in this many
   // starts a group.
   private static final int MIN_STABLE_ROWS_PER_GROUP = 4;
-
-  private static final int MIN_OUTPUT_ROW_COUNT = Batch.MAX_ROW_COUNT * 3 / 4;
 
   private final Aggregate node;
   private final boolean allowsDirectAddressing;
@@ -157,12 +156,14 @@ final class AggregationTable {
     for (FlatVector result : results) {
       result.clear();
     }
+    // A text or an array is about as large as its state.
+    int maxCount =
+        BatchSizes.getMaxRowCount(1 + getRetainedBytes() / Math.max(1, groups.getIdCount()));
     int count = 0;
     while (count == 0 && nextOutputGroupId < groups.getIdCount()) {
       int endId = groups.getSectionEnd(nextOutputGroupId);
-      while (count < MIN_OUTPUT_ROW_COUNT && nextOutputGroupId < endId) {
-        count +=
-            appendGroups(Math.min(Batch.MAX_ROW_COUNT - count, endId - nextOutputGroupId), count);
+      while (count < maxCount - maxCount / 4 && nextOutputGroupId < endId) {
+        count += appendGroups(Math.min(maxCount - count, endId - nextOutputGroupId), count);
       }
     }
     return count == 0

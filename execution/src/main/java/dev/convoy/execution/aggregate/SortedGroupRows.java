@@ -53,7 +53,8 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
   }
 
   void appendResults(AggregateCall call, FlatVector output) {
-    try (MemoryReservation reservation = context.createReservation()) {
+    try (MemoryReservation reservation = context.createReservation();
+        MemoryReservation outputReservation = context.createReservation()) {
       GroupAggregator aggregator =
           isOrderedSet(call)
               ? new OrderedSetAggregator(call)
@@ -63,6 +64,7 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
           context.checkpoint();
         }
         aggregator.appendResult(starts[group], starts[group + 1], output);
+        outputReservation.resize(output.getRetainedBytes());
       }
     }
   }
@@ -194,7 +196,7 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
           count = 0;
           if (row + 1 < end) {
             context.checkpoint();
-            reservation.resize(accumulator.getRetainedBytes() + output.getRetainedBytes());
+            reservation.resize(accumulator.getRetainedBytes());
           }
         }
       }

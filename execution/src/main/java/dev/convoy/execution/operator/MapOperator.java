@@ -6,10 +6,14 @@ import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.CompiledFilter;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.types.BoxedValues;
+import dev.convoy.types.function.BatchTooLargeException;
 import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
@@ -68,9 +72,23 @@ public final class MapOperator extends UnaryOperatorBase {
                 assignment ->
                     ExpressionCompiler.compileSplittable(assignment.expression(), layout, context))
             .toList();
+    // A later operator may copy a constant to every row.
+    int maxRowCount =
+        BatchSizes.getMaxRowCount(
+            1
+                + assignments.stream()
+                    .mapToLong(
+                        assignment ->
+                            assignment.expression() instanceof Constant constant
+                                ? BoxedValues.estimateFlatBytes(constant.value())
+                                : 0)
+                    .sum());
     return new MapOperator(
         input,
         batch -> {
+          if (batch.getRowCount() > maxRowCount) {
+            throw new BatchTooLargeException(maxRowCount);
+          }
           Vector[] vectors = new Vector[expressions.size()];
           Arrays.setAll(vectors, i -> expressions.get(i).evaluate(batch));
           return new Batch(batch.getRowCount(), vectors);

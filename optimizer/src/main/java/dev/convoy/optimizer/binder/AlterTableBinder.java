@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER TABLE by applying its changes to a draft of the table's definition. */
 final class AlterTableBinder {
+  /** Replicas widen their recent rows in memory by the added columns, dropped ones included. */
+  private static final int MAX_ADDED_ROW_BYTES = 4096;
+
   private final BindingContext context;
   private final DefinitionBinder definitions;
   private final TableDescriptor table;
@@ -194,6 +197,7 @@ final class AlterTableBinder {
             instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
       history = history.addColumn(column.type(), initial.value());
+      rewritesRows |= history.estimateAddedBytes(history.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
     } else {
       // The default differs between rows, or fails unless the table is empty.
       history = history.addColumn(column.type(), null);

@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,13 @@ public record ColumnHistory(
     return storedOrdinal < getOriginalCount()
         ? null
         : initialValues.get(storedOrdinal - getOriginalCount());
+  }
+
+  /** Returns the size that a row with {@code presentCount} stored columns gains from the others. */
+  public long estimateAddedBytes(int presentCount) {
+    return IntStream.range(presentCount, types.size())
+        .mapToLong(storedOrdinal -> BoxedValues.estimateFlatBytes(getInitialValue(storedOrdinal)))
+        .sum();
   }
 
   public ColumnHistory addColumn(SqlType type, @Nullable Object initialValue) {

@@ -1,6 +1,7 @@
 package dev.convoy.server.copy;
 
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.BinaryFormat;
@@ -11,6 +12,7 @@ import dev.convoy.types.vector.Batch;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -20,17 +22,38 @@ import org.jspecify.annotations.Nullable;
 /** Reads the input of COPY FROM in the binary format. */
 final class BinaryCopyReader {
   private static final int CRITICAL_FLAGS = 0xFFFF_0000;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   private final BoundStatement.CopyFrom copy;
   private final DataInputStream input;
+  private final TaskContext task;
+  private final CopyMemory memory;
   private final RowAssembler rows;
   private final ValueParser[] parsers;
   private final ByteWriter fieldBytes = new ByteWriter();
   private long rowCount;
 
-  BinaryCopyReader(BoundStatement.CopyFrom copy, EvaluationContext context, InputStream source) {
+  BinaryCopyReader(
+      BoundStatement.CopyFrom copy,
+      EvaluationContext context,
+      InputStream source,
+      TaskContext task,
+      CopyMemory memory) {
+    this.task = task;
+    this.memory = memory;
     this.copy = copy;
-    input = new DataInputStream(new BufferedInputStream(source));
+    InputStream blockSource =
+        new FilterInputStream(source) {
+          @Override
+          public int read(byte[] target, int offset, int length) throws IOException {
+            task.releasePermit();
+            // Clients may send one message per row.
+            int byteCount = source.readNBytes(target, offset, length);
+            task.acquirePermit();
+            return byteCount == 0 ? -1 : byteCount;
+          }
+        };
+    input = new DataInputStream(new BufferedInputStream(blockSource, BUFFER_BYTES));
     rows = new RowAssembler(copy, context);
     parsers =
         copy.ordinals().stream()
@@ -41,18 +64,21 @@ final class BinaryCopyReader {
 
   /** Lends batches of the table's columns to {@code sink}, and returns the row count. */
   long readRows(Consumer<Batch> sink) throws IOException {
+    memory.reserveInput(Chunk.INITIAL_CAPACITY);
     try {
       readHeader();
       for (boolean hasMoreRows = true; hasMoreRows; ) {
         hasMoreRows = readBatch(sink);
       }
+      if (input.read() >= 0) {
+        throw createFormatError("received copy data after EOF marker");
+      }
+      return rowCount;
     } catch (EOFException _) {
       throw createFormatError("unexpected EOF in COPY data");
+    } finally {
+      task.releasePermit();
     }
-    if (input.read() >= 0) {
-      throw createFormatError("received copy data after EOF marker");
-    }
-    return rowCount;
   }
 
   private void readHeader() throws IOException {
@@ -78,7 +104,8 @@ final class BinaryCopyReader {
       isFull = ++batchRowCount == Batch.MAX_ROW_COUNT || byteCount >= Chunk.INITIAL_CAPACITY;
     }
     if (batchRowCount > 0) {
-      sink.accept(rows.createBatch(batchRowCount));
+      Batch batch = rows.createBatch(batchRowCount);
+      task.runWithoutPermit(() -> sink.accept(batch));
     }
     return isFull;
   }
@@ -118,6 +145,7 @@ final class BinaryCopyReader {
   }
 
   private void readValue(int field, int length) throws IOException {
+    memory.reserveInput(fieldBytes.getSize() + length);
     int offset = fieldBytes.extend(length);
     input.readFully(fieldBytes.getBuffer(), offset, length);
     try {

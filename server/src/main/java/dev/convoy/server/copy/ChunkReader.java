@@ -13,12 +13,14 @@ final class ChunkReader {
 
   private final InputStream input;
   private final CopyOptions options;
+  private final CopyMemory memory;
   private final ByteSearch quotes;
   private byte[] remainder = new byte[0];
   private boolean isFirst = true;
   private boolean isAtEnd;
 
-  ChunkReader(InputStream input, CopyOptions options) {
+  ChunkReader(InputStream input, CopyOptions options, CopyMemory memory) {
+    this.memory = memory;
     this.input = input;
     this.options = options;
     quotes = new ByteSearch(options.quote(), options.quote(), options.escape(), options.escape());
@@ -29,6 +31,7 @@ final class ChunkReader {
     if (isAtEnd) {
       return false;
     }
+    memory.reserveInput(chunk.getCapacity());
     int size = remainder.length;
     chunk.ensureCapacity(size + Chunk.INITIAL_CAPACITY / 2);
     System.arraycopy(remainder, 0, chunk.bytes, 0, size);
@@ -49,7 +52,9 @@ final class ChunkReader {
                 + " bytes"
                 + (options.isCsv() ? "; check for an unterminated quote" : ""));
       }
-      chunk.ensureCapacity(Math.min(MAX_ROW_BYTES, 2 * size));
+      int capacity = Math.min(MAX_ROW_BYTES, 2 * size);
+      memory.reserveInput(capacity);
+      chunk.ensureCapacity(capacity);
     }
     remainder = Arrays.copyOfRange(chunk.bytes, chunk.end, size);
     chunk.isFirst = isFirst;

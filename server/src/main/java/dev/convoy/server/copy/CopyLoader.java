@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one COPY FROM. Its memory is bounded by one chunk and one batch per parallel task. */
 public final class CopyLoader {
@@ -54,13 +55,17 @@ public final class CopyLoader {
    * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
    */
   public long loadRows(InputStream input) throws IOException {
-    if (isBinary()) {
-      return new BinaryCopyReader(copy, context, input).readRows(sink);
+    try (QueryResources query = resources.openQuery(0)) {
+      CopyMemory memory = new CopyMemory(query.createReservation());
+      return isBinary()
+          ? new BinaryCopyReader(copy, context, input, query.createTask(), memory).readRows(sink)
+          : loadText(new ChunkReader(input, options, memory), query);
     }
-    ChunkReader reader = new ChunkReader(input, options);
+  }
+
+  private long loadText(ChunkReader reader, QueryResources query) throws IOException {
     int maxTaskCount = Math.min(MAX_PARALLELISM, resources.getCoreCount()) + 1;
-    try (QueryResources query = resources.openQuery(0);
-        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       while (true) {
         boolean canReuse =
             !tasks.isEmpty()
@@ -118,13 +123,7 @@ public final class CopyLoader {
     parser.startChunk();
     int chunkRowCount = 0;
     while (true) {
-      Batch batch;
-      task.acquirePermit();
-      try {
-        batch = parser.readBatch();
-      } finally {
-        task.releasePermit();
-      }
+      Batch batch = task.<@Nullable Batch>callWithPermit(parser::readBatch);
       if (batch == null) {
         return chunkRowCount;
       }

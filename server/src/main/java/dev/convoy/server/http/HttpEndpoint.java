@@ -128,6 +128,9 @@ public final class HttpEndpoint implements AutoCloseable {
       if (hasBody) {
         exchange.getResponseBody().write(body);
       }
+    } catch (OutOfMemoryError failure) {
+      // Ends only this connection. An uncaught error would halt the node.
+      throw new IOException(failure);
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
@@ -51,7 +51,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final CommandWatcher watcher;
   private final MessageWriter writer;
   private final Session session;
-private final SessionScheduler scheduler;
+  private final SessionScheduler scheduler;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
   private boolean isReadyForQuery;
@@ -70,7 +70,7 @@ private final SessionScheduler scheduler;
 
     this.writer = writer;
     scheduler = node.sessionScheduler();
-session = new Session(node, activity, settings, this);
+    session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, session);
   }
 

@@ -103,7 +103,9 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
         EncodingTask task =
             tasks.size() == PARALLELISM ? sendOldestTask(tasks) : createTask(batch, encoders);
         task.rows().appendAll(batch);
-        tasks.add(CompletableFuture.supplyAsync(() -> scheduler.callInBackground(task::encodeRows), Thread::startVirtualThread));
+        tasks.add(
+            CompletableFuture.supplyAsync(
+                () -> scheduler.callInBackground(task::encodeRows), Thread::startVirtualThread));
       }
       rowCount += batch.getRowCount();
     }
@@ -114,23 +116,25 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   private void sendBatch(Batch batch, RowEncoder encoder, boolean isBulk) throws IOException {
     FlatVector[] vectors = flattenVectors(batch);
     for (int row = 0; row < batch.getRowCount(); ) {
- int start = row;
- Supplier<Integer> encoding = () -> fillBuffer(encoder, vectors, start, batch.getRowCount());
- row = isBulk ? scheduler.callInBackground(encoding) : encoding.get();
- if (writer.isFull()) {
+      int start = row;
+      Supplier<Integer> encoding = () -> fillBuffer(encoder, vectors, start, batch.getRowCount());
+      row = isBulk ? scheduler.callInBackground(encoding) : encoding.get();
+      if (writer.isFull()) {
         watcher.watchWrite(writer::flushIfFull);
       }
     }
   }
 
   /** Encodes rows of {@code [start, end)} until the writer is full. Returns the next row. */
-private int fillBuffer(RowEncoder encoder, FlatVector[] vectors, int start, int end) {
- int row = start;
- do { encoder.writeRow(vectors, row++); } while (row < end && !writer.isFull());
- return row;
-}
+  private int fillBuffer(RowEncoder encoder, FlatVector[] vectors, int start, int end) {
+    int row = start;
+    do {
+      encoder.writeRow(vectors, row++);
+    } while (row < end && !writer.isFull());
+    return row;
+  }
 
-private static EncodingTask createTask(
+  private static EncodingTask createTask(
       Batch batch, Function<MessageWriter, RowEncoder> encoders) {
     MessageWriter messages = new MessageWriter(OutputStream.nullOutputStream());
     return new EncodingTask(new BatchBuilder(batch.getTypes()), messages, encoders.apply(messages));

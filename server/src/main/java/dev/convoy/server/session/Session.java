@@ -122,7 +122,13 @@ public final class Session implements AutoCloseable {
 
   public List<ParsedStatement> parseStatements(String sql) {
     try (var _ = memory.reserveForParsing(sql)) {
-      return callInCommand(sql, () -> node.sessionScheduler().callInSlices(activity.getCanceller()::checkCancellation, () -> SqlParser.parseStatements(sql)));
+      return callInCommand(
+          sql,
+          () ->
+              node.sessionScheduler()
+                  .callInSlices(
+                      activity.getCanceller()::checkCancellation,
+                      () -> SqlParser.parseStatements(sql)));
     } catch (RuntimeException | VirtualMachineError failure) {
       SqlException exception = SqlException.from(failure);
       String loggedSql = PasswordRedaction.redactUnparsedText(sql);

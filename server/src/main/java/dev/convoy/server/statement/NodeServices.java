@@ -1,12 +1,12 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
 import dev.convoy.distributed.coordinator.QueryCoordinator;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.PausedResults;
 import dev.convoy.server.activity.QueryLog;
@@ -28,7 +28,8 @@ public record NodeServices(
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
     QueryResources sessionMemory,
-    SessionScheduler sessionScheduler, PausedResults pausedResults)
+    SessionScheduler sessionScheduler,
+    PausedResults pausedResults)
     implements AutoCloseable {
   private static final double SESSION_HEAP_FRACTION = 0.1;
   private static final double PLAN_HEAP_FRACTION = 0.02;
@@ -56,7 +57,8 @@ public record NodeServices(
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
         new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION)),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
-        new SessionScheduler(resources.getCoreCount()), new PausedResults(Runtime.getRuntime().maxMemory()));
+        new SessionScheduler(resources.getCoreCount()),
+        new PausedResults(Runtime.getRuntime().maxMemory()));
   }
 
   @Override

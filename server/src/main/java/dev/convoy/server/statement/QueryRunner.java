@@ -156,10 +156,14 @@ public record QueryRunner(StatementContext context) {
                     catalog,
                     environment.settings(),
                     context.evaluation()));
-    Supplier<PlanCache.Entry> planner = () -> context.callInSlices(() -> {
-          OptimizedPlan found = optimizer.get().findParallelPlan(environment.coreCount());
-          return new PlanCache.Entry(
-              found, optimizer.get().addLimits(found, environment.replanRowCount())); });
+    Supplier<PlanCache.Entry> planner =
+        () ->
+            context.callInSlices(
+                () -> {
+                  OptimizedPlan found = optimizer.get().findParallelPlan(environment.coreCount());
+                  return new PlanCache.Entry(
+                      found, optimizer.get().addLimits(found, environment.replanRowCount()));
+                });
     PlanCache.Entry first =
         catalog instanceof ScaledCatalog || catalog instanceof FalsifiedCatalog
             ? planner.get()

@@ -2,12 +2,15 @@ package dev.convoy.server.statement;
 
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.runtime.QueryResources;
 import dev.convoy.server.activity.Canceller;
 import dev.convoy.server.copy.CopyLoader;
 import dev.convoy.server.copy.NotNullConstraint;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -24,6 +27,17 @@ public record RowWriter(StatementContext context) {
   private static final long MAX_RETURNING_BYTES = 64 << 20;
 
   public StatementResult runWrite(BoundStatement.Write write) {
+    QueryResources resources = context.node().resources().openQuery(0);
+    try {
+      return runWrite(write, resources.createReservation());
+    } catch (RuntimeException | Error failure) {
+      resources.close();
+      throw failure;
+    }
+  }
+
+  /** {@code reservation} covers the rows of RETURNING until their source is closed. */
+  private StatementResult runWrite(BoundStatement.Write write, MemoryReservation reservation) {
     TableDescriptor table = write.table();
     int keyCount = write.getAddressColumnCount();
     int[] keyColumns = IntStream.range(0, keyCount).toArray();
@@ -55,6 +69,7 @@ public record RowWriter(StatementContext context) {
                       SqlState.PROGRAM_LIMIT_EXCEEDED,
                       "the rows of RETURNING exceed " + MAX_RETURNING_BYTES + " bytes");
                 }
+                reservation.resize(returning.getRetainedBytes() + returning.getGrowthBytes());
               }
             });
     String tag =
@@ -63,7 +78,7 @@ public record RowWriter(StatementContext context) {
         ? new StatementResult.Command(tag)
         : new StatementResult.Rows(
             new ResultColumns(write.returningNames(), write.getReturningTypes()),
-            new BatchSlicer(returning.toBatch()),
+            Concatenation.defer(() -> new BatchSlicer(returning.toBatch()), reservation::close),
             _ -> tag);
   }
 

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Supplier;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -18,6 +17,7 @@ import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The environment of one attempt of a statement. */
 public record StatementContext(
@@ -53,19 +53,25 @@ public record StatementContext(
     long startNanos = System.nanoTime();
     PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement);
     BoundStatement bound =
-        callInSlices(() -> new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings)).bind(statement, parameters, checker));
+        callInSlices(
+            () ->
+                new Binder(getCatalog(), evaluation, new SystemFunctions(session, settings))
+                    .bind(statement, parameters, checker));
     checker.checkChanges(bound);
     trace.setParameters(parameters);
     trace.setPlanningNanos(System.nanoTime() - startNanos);
     return bound;
   }
 
-  /** Calls {@code action}, which computes without blocking, and shares the cores with other sessions. */
-<T> T callInSlices(Supplier<T> action) {
- return node.sessionScheduler().callInSlices(session.getCanceller()::checkCancellation, action);
-}
+  /**
+   * Calls {@code action}, which computes without blocking, and shares the cores with other
+   * sessions.
+   */
+  <T> T callInSlices(Supplier<T> action) {
+    return node.sessionScheduler().callInSlices(session.getCanceller()::checkCancellation, action);
+  }
 
-void sendNotice(String message) {
+  void sendNotice(String message) {
     client.sendNotice(SqlState.SUCCESSFUL_COMPLETION, message);
   }
 }

@@ -19,6 +19,7 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ class CopyLoaderTest {
           List.of());
 
   @TempDir Path spillDirectory;
+  private long memoryBytes = 1 << 30;
 
   @Test
   void readsCsvQuotesAndNulls() throws IOException {
@@ -202,6 +204,28 @@ class CopyLoaderTest {
         CSV);
   }
 
+  @Test
+  void reservesMemoryForWideRows() throws IOException {
+    memoryBytes = 8 << 20;
+    String note = "x".repeat(3 << 20);
+    assertThat(loadRows("1,a\n", CSV)).containsExactly(row(1, "a"));
+    assertFails(SqlState.OUT_OF_MEMORY, "query memory", "1," + note, CSV);
+    byte[] binary =
+        ByteBuffer.allocate(note.length() + 33)
+            .put(BinaryCopyFormatter.SIGNATURE)
+            .putLong(0)
+            .putShort((short) 2)
+            .putInt(Integer.BYTES)
+            .putInt(1)
+            .putInt(note.length())
+            .put(note.getBytes(UTF_8))
+            .array();
+    assertThatThrownBy(() -> loadRows(binary, option("format", "binary")))
+        .hasMessageContaining("query memory");
+    memoryBytes = 32 << 20;
+    assertThat(loadRows(binary, option("format", "binary"))).containsExactly(row(1, note));
+  }
+
   private void assertFails(SqlState state, String messagePart, String input, Option... options) {
     assertThatThrownBy(() -> loadRows(input, options))
         .hasMessageContaining(messagePart)
@@ -219,7 +243,7 @@ class CopyLoaderTest {
         new CopyLoader(
             new BoundStatement.CopyFrom(TABLE, List.of(0, 1), Map.of(), List.of(options)),
             EvaluationContext.DEFAULT,
-            new NodeResources(4, 1 << 20, spillDirectory, 0),
+            new NodeResources(4, memoryBytes, spillDirectory, 0),
             batch ->
                 IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add));
     assertThat(loader.loadRows(new ByteArrayInputStream(input))).isEqualTo(rows.size());

@@ -63,7 +63,7 @@ public final class Compaction implements AutoCloseable {
     descriptor =
         job.columnCount() == null
             ? StoredColumns.describeOriginal(table.getDescriptor())
-            : StoredColumns.describe(table.getDescriptor(), job.columnCount());
+            : StoredColumns.describe(table.getDescriptor(), countOutputColumns(job.columnCount()));
     types =
         Stream.concat(StoredTable.getTypesWithRowId(descriptor).stream(), Stream.of(SqlType.BIGINT))
             .toList();
@@ -87,6 +87,21 @@ public final class Compaction implements AutoCloseable {
         0,
         recentRows.length);
     pin = files.pin();
+  }
+
+  /**
+   * Added columns that no input stores stay absent, so that the output is no larger than the
+   * inputs.
+   */
+  private int countOutputColumns(int maxCount) {
+    return job.command().recentRowsVersion() > 0
+        ? maxCount
+        : Math.min(
+            maxCount,
+            inputs.stream()
+                .mapToInt(input -> input.segment().getColumnCount())
+                .max()
+                .orElse(maxCount));
   }
 
   /** Returns the inputs with their current delete marks, in the command's order. */

@@ -173,7 +173,7 @@ public final class CompactionPlanner {
     double fill =
         Math.max(
             (double) segment.getRowCount() / MAX_MERGED_ROW_COUNT,
-            (double) segment.getDecodedByteCount() / MAX_MERGED_BYTES);
+            (double) segment.estimateDecodedBytes(table.getDescriptor()) / MAX_MERGED_BYTES);
     int ordinal = segment.getOrderOrdinal();
     if (ordinal == RowLayout.NONE) {
       return new Candidate(stored, fill, 0, 0);

@@ -259,6 +259,15 @@ final class SegmentScanner {
             scratch);
   }
 
+  /** Returns about the size of an output row of the open segment in flat vectors. */
+  long estimateRowBytes() {
+    long byteCount = 0;
+    for (ColumnReader reader : outputReaders) {
+      byteCount += reader.estimateValueBytes();
+    }
+    return byteCount;
+  }
+
   /** Returns the output columns of {@code selection}, valid until the next call of any method. */
   Batch readOutput(RowSelection selection) {
     return ColumnReader.readBatch(outputReaders, selection);

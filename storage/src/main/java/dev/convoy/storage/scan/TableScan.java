@@ -13,6 +13,7 @@ import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayList;
@@ -28,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Returns the visible, matching rows of a table's segments, then those of its recent rows. */
 public final class TableScan implements SplittableScan {
-  // The matches of several blocks are combined until a batch has this many rows.
-  private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
 
   private static final BitSet NO_BLOCKS = new BitSet();
 
@@ -53,6 +52,8 @@ public final class TableScan implements SplittableScan {
   private int matchingBlockCount;
   private int nextBlock;
   private int blockCount;
+  // The matches of several blocks are combined until a batch has this many rows.
+  private int minBatchRowCount = 1;
   private int nextRecentRow;
   private boolean isClosed;
 
@@ -240,7 +241,7 @@ public final class TableScan implements SplittableScan {
    */
   private void selectBatch() {
     batchSelection.clear();
-    while (batchSelection.getRowCount() < MIN_BATCH_ROW_COUNT) {
+    while (batchSelection.getRowCount() < minBatchRowCount) {
       if (blockSelection.getRowCount() > 0) {
         if (batchSelection.getRowCount() + blockSelection.getRowCount() > Batch.MAX_ROW_COUNT) {
           return;
@@ -278,6 +279,7 @@ public final class TableScan implements SplittableScan {
       return false;
     }
     scanner.openSegment(stored);
+    minBatchRowCount = Math.ceilDiv(BatchSizes.getTargetRowCount(scanner.estimateRowBytes()), 2);
     currentSegment = stored.segment();
     skippedBlocks = skippedBlocksById.getOrDefault(stored.id(), NO_BLOCKS);
     matchingBlockCount = 0;

@@ -3,6 +3,7 @@ package dev.convoy.storage.segment;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.BoxedValueCodec;
@@ -121,6 +122,18 @@ public final class ColumnReader {
   /** See {@link ColumnFormat#storesCodes}. */
   public boolean storesCodes() {
     return format.storesCodes();
+  }
+
+  /** Returns about the mean size of a value of the open segment in a flat vector. */
+  public long estimateValueBytes() {
+    if (isAbsent) {
+      return BoxedValues.estimateFlatBytes(initialValue);
+    }
+    if (format == ColumnFormat.DICTIONARY) {
+      return Long.BYTES + getHeader().symbols().length() / Math.max(1, getHeader().maximum() + 1);
+    }
+    return Long.BYTES
+        + (format.hasCodes() ? 0L : getHeader().getExtent().length() / getSegment().getRowCount());
   }
 
   public ColumnHeader getHeader() {

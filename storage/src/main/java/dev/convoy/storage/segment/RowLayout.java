@@ -5,6 +5,7 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.VectorHasher;
@@ -56,6 +57,7 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
       RowSorter.sortRows(batch.getVector(ordinal).flatten(), rows, 0, rows.length);
     }
     IntStream.Builder blockEnds = IntStream.builder();
+    int blockRowCount = computeBlockRowCount(batch);
     List<int[]> days =
         hasDays
             ? findDays(
@@ -79,11 +81,11 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
       if (clusteringOrdinal != NONE) {
         RowSorter.sortRows(batch.getVector(clusteringOrdinal).flatten(), rows, day[0], day[1]);
       }
-      addBlocks(position, day[0], blockEnds);
-      addBlocks(day[0], day[1], blockEnds);
+      addBlocks(position, day[0], blockRowCount, blockEnds);
+      addBlocks(day[0], day[1], blockRowCount, blockEnds);
       position = day[1];
     }
-    addBlocks(position, rows.length, blockEnds);
+    addBlocks(position, rows.length, blockRowCount, blockEnds);
     return new RowLayout(
         rows,
         blockEnds.build().toArray(),
@@ -96,26 +98,34 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
     FlatVector sortValues = batch.getVector(sortOrdinal).flatten();
     RowSorter.sortRows(sortValues, rows, 0, rows.length);
     IntStream.Builder blockEnds = IntStream.builder();
+    int blockRowCount = computeBlockRowCount(batch);
     int position = 0;
     if (sortOrdinal != 0) {
       FlatVector keys = batch.getVector(0).flatten();
       for (int[] day : findDays((LongVector) sortValues, rows, 1)) {
         RowSorter.sortRows(keys, rows, day[0], day[1]);
         if (day[1] - day[0] >= MIN_DAY_ROW_COUNT) {
-          addBlocks(position, day[0], blockEnds);
-          addBlocks(day[0], day[1], blockEnds);
+          addBlocks(position, day[0], blockRowCount, blockEnds);
+          addBlocks(day[0], day[1], blockRowCount, blockEnds);
           position = day[1];
         }
       }
     }
-    addBlocks(position, rows.length, blockEnds);
+    addBlocks(position, rows.length, blockRowCount, blockEnds);
     return new RowLayout(
         rows, blockEnds.build().toArray(), sortOrdinal, sortOrdinal == 0 ? NONE : 0);
   }
 
-  private static void addBlocks(int start, int end, IntStream.Builder blockEnds) {
-    for (int position = start; position < end; position += Batch.MAX_ROW_COUNT) {
-      blockEnds.add(Math.min(end, position + Batch.MAX_ROW_COUNT));
+  /** A scan decodes whole blocks, so wide rows get smaller ones. */
+  private static int computeBlockRowCount(Batch batch) {
+    return BatchSizes.getTargetRowCount(
+        BatchSizes.measureRows(batch, 0, batch.getRowCount()) / Math.max(1, batch.getRowCount()));
+  }
+
+  private static void addBlocks(
+      int start, int end, int blockRowCount, IntStream.Builder blockEnds) {
+    for (int position = start; position < end; position += blockRowCount) {
+      blockEnds.add(Math.min(end, position + blockRowCount));
     }
   }
 

@@ -45,6 +45,7 @@ public final class Segment implements AutoCloseable {
   private final Consumer<SqlException> corruptionListener;
   private final long decodedByteCount;
   private final int rowCount;
+  private final int columnCount;
   private final int blockCount;
   private final int orderOrdinal;
   private final long orderMinimum;
@@ -75,6 +76,7 @@ public final class Segment implements AutoCloseable {
     decodedByteCount = decoded.decodedByteCount();
     blockCount = decoded.blockStarts().length - 1;
     rowCount = decoded.blockStarts()[blockCount];
+    columnCount = decoded.columns().length - HIDDEN_COLUMN_COUNT;
     orderOrdinal = decoded.orderOrdinal();
     orderMinimum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).minimum();
     orderMaximum = orderOrdinal == RowLayout.NONE ? 0 : decoded.getColumn(orderOrdinal).maximum();
@@ -227,7 +229,18 @@ public final class Segment implements AutoCloseable {
 
   /** Excludes the hidden columns. */
   public int getColumnCount() {
-    return getHeader().columns().length - HIDDEN_COLUMN_COUNT;
+    return columnCount;
+  }
+
+  /**
+   * Returns about the size of the rows in flat vectors, with the columns that {@code table} has
+   * added since.
+   */
+  public long estimateDecodedBytes(TableDescriptor table) {
+    long addedBytes =
+        table.history() == null ? 0 : table.history().estimateAddedBytes(getColumnCount());
+    // The stored estimate ignores the elements of arrays.
+    return Math.max(getDecodedByteCount(), getByteCount()) + addedBytes * getRowCount();
   }
 
   public void recordScan() {

@@ -18,6 +18,7 @@ import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
@@ -28,7 +29,9 @@ import java.util.stream.IntStream;
 
 /** Computes a {@link TableSummary} from stored sketches and a sample. */
 public final class TableSummarizer {
-  private static final int SAMPLE_SIZE = 2048;
+  private static final int MAX_SAMPLE_SIZE = 2048;
+  // One node merges the samples of all shards.
+  private static final int MAX_SAMPLE_BYTES = 1 << 20;
   // Sampled rows are taken from at most this many blocks, which bounds the reads of a cold table.
   private static final int MAX_SAMPLED_BLOCK_COUNT = 256;
 
@@ -60,16 +63,27 @@ public final class TableSummarizer {
   }
 
   private TableSummarizer(
-      TableDescriptor table, List<byte[]> sketches, long storedRowCount, long blockCount) {
+      TableDescriptor table,
+      List<byte[]> sketches,
+      long storedRowCount,
+      long storedBytes,
+      long blockCount) {
     types = table.getColumnTypes();
     sample = new BatchBuilder(types);
     for (int storedOrdinal : table.getHistory().storedOrdinals()) {
       columns.add(
           new ColumnState(ColumnReader.create(table, storedOrdinal), sketches.get(storedOrdinal)));
     }
-    samplingRate = Math.min(1, (double) SAMPLE_SIZE / storedRowCount);
+    samplingRate =
+        Math.min(
+            1,
+            Math.min(
+                (double) MAX_SAMPLE_SIZE / storedRowCount,
+                (double) MAX_SAMPLE_BYTES / storedBytes));
     minBlockSampleSize =
-        blockCount > MAX_SAMPLED_BLOCK_COUNT ? SAMPLE_SIZE / MAX_SAMPLED_BLOCK_COUNT : 1;
+        blockCount > MAX_SAMPLED_BLOCK_COUNT
+            ? Math.max(1, (int) Math.round(samplingRate * storedRowCount) / MAX_SAMPLED_BLOCK_COUNT)
+            : 1;
   }
 
   /**
@@ -103,6 +117,10 @@ public final class TableSummarizer {
                   .sketches(),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
+              BatchSizes.measureRows(contents.recentRows(), 0, contents.recentRows().getRowCount())
+                  + segments.stream()
+                      .mapToLong(segment -> segment.estimateDecodedBytes(descriptor))
+                      .sum(),
               segments.stream().mapToLong(Segment::getBlockCount).sum());
       if (!segments.isEmpty()) {
         summarizer.addRanges(index.getRanges());

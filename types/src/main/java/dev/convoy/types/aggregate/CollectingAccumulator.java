@@ -1,7 +1,9 @@
 package dev.convoy.types.aggregate;
 
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
@@ -109,14 +111,19 @@ final class CollectingAccumulator implements Accumulator {
 
   @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
-    for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
-      Cancellation.checkCancellation();
-      int[] groupRows = getRows(groupId);
-      if (order.length > 0) {
-        sortRows(groupRows.clone(), groupRows, 0, groupRows.length);
+    try (MemoryReservation reservation = ValueMemory.createReservation()) {
+      for (int groupId = firstGroupId; groupId < firstGroupId + count; groupId++) {
+        Cancellation.checkCancellation();
+        int[] groupRows = getRows(groupId);
+        if (order.length > 0) {
+          sortRows(groupRows.clone(), groupRows, 0, groupRows.length);
+        }
+        finisher.appendResult(
+            rows.toBatch(), isDistinct ? removeDuplicates(groupRows) : groupRows, output);
+        if (output.getRetainedBytes() >= ValueMemory.MIN_RESERVED_BYTES) {
+          reservation.resize(output.getRetainedBytes());
+        }
       }
-      finisher.appendResult(
-          rows.toBatch(), isDistinct ? removeDuplicates(groupRows) : groupRows, output);
     }
   }
 

@@ -108,10 +108,12 @@ final class GroupFinishers {
   }
 
   private static void appendArray(Batch arguments, int[] rows, FlatVector output) {
-    ValueMemory.checkAllocation(rows.length * BoxedValues.estimateBytes(0L));
+    Vector values = arguments.getVector(0);
+    long meanValueBytes = values.flatten().getRetainedBytes() / Math.max(1, values.getRowCount());
+    ValueMemory.checkAllocation(rows.length * (BoxedValues.estimateBytes(0L) + meanValueBytes));
     List<@Nullable Object> elements = new ArrayList<>(rows.length);
     for (int row : rows) {
-      elements.add(arguments.getVector(0).getValue(row));
+      elements.add(values.getValue(row));
     }
     output.appendValue(rows.length == 0 ? null : elements);
   }

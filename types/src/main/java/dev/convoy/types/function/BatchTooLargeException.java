@@ -6,7 +6,7 @@ public final class BatchTooLargeException extends RuntimeException {
 
   private final int fittingRowCount;
 
-  BatchTooLargeException(int fittingRowCount) {
+  public BatchTooLargeException(int fittingRowCount) {
     super(null, null, false, false);
     this.fittingRowCount = fittingRowCount;
   }

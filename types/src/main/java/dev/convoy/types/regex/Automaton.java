@@ -1,6 +1,7 @@
 package dev.convoy.types.regex;
 
 import dev.convoy.types.Cancellation;
+import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,16 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 final class Automaton {
-  private static final int MAX_CACHE_BYTES = 1 << 21;
+  private static final int SMALL_CACHE_BYTES = 1 << 16;
+  private static final int LARGE_CACHE_BYTES = 1 << 21;
+
+  /**
+   * Large caches take at most 1/16 of the heap. A permit is held until its automaton is collected.
+   */
+  private static final Semaphore LARGE_CACHE_PERMITS =
+      new Semaphore((int) (Runtime.getRuntime().maxMemory() / 16 / LARGE_CACHE_BYTES));
+
+  private static final Cleaner CLEANER = Cleaner.create();
   private static final int CHECKPOINT_MASK = (1 << 16) - 1;
 
   /**
@@ -52,6 +63,7 @@ final class Automaton {
   private final int[] asciiClasses = new int[0x80];
   private final Map<BitSet, State> states = new HashMap<>();
   private long cacheBytes;
+  private long maxCacheBytes = SMALL_CACHE_BYTES;
   private @Nullable State initialState;
 
   /**
@@ -159,12 +171,21 @@ final class Automaton {
       }
       members.set(2 * target);
     }
-    if (cacheBytes > MAX_CACHE_BYTES) {
+    if (cacheBytes > maxCacheBytes && !tryEnlargeCache()) {
       states.clear();
       initialState = null;
       cacheBytes = 0;
     }
     return states.computeIfAbsent(members, this::createState);
+  }
+
+  private boolean tryEnlargeCache() {
+    if (maxCacheBytes == LARGE_CACHE_BYTES || !LARGE_CACHE_PERMITS.tryAcquire()) {
+      return false;
+    }
+    CLEANER.register(this, LARGE_CACHE_PERMITS::release);
+    maxCacheBytes = LARGE_CACHE_BYTES;
+    return true;
   }
 
   private State createState(BitSet members) {

@@ -14,6 +14,8 @@ public final class Batch {
   /** The most rows in a batch that a scan or an operator returns. */
   public static final int MAX_ROW_COUNT = 2048;
 
+  private static final int MIN_WIDE_VALUE_BYTES = 128;
+
   private final Vector[] vectors;
   private final int rowCount;
   private final boolean isImmutable;
@@ -105,12 +107,28 @@ public final class Batch {
     return builder.toBatch();
   }
 
-  /** Returns the heap size of the flat vectors. */
+  /**
+   * Returns the heap size of the vectors. Wide encoded values count as flat, which a copy may be.
+   */
   public long getRetainedBytes() {
     long byteCount = 0;
     for (Vector vector : vectors) {
-      byteCount += vector instanceof FlatVector flat ? flat.getRetainedBytes() : 4L * rowCount;
+      byteCount +=
+          vector instanceof FlatVector flat
+              ? flat.getRetainedBytes()
+              : estimateEncodedValueBytes(vector) * rowCount;
     }
     return byteCount;
+  }
+
+  private static long estimateEncodedValueBytes(Vector vector) {
+    long byteCount = 0;
+    if (vector instanceof ConstantVector constant) {
+      byteCount = BatchSizes.measureRows(constant.getSingleRow(), 0, 1);
+    } else if (vector instanceof DictionaryVector encoded
+        && encoded.getDictionary() instanceof TextVector entries) {
+      byteCount = entries.getOffsets()[entries.getRowCount()] / Math.max(1, entries.getRowCount());
+    }
+    return byteCount < MIN_WIDE_VALUE_BYTES ? Integer.BYTES : byteCount;
   }
 }

@@ -85,12 +85,15 @@ public final class BatchBuilder {
     return toBatch().getRetainedBytes();
   }
 
-  /** Returns the further memory that is needed while the largest vector is copied to grow. */
+  /**
+   * Returns the further memory that an append needs: all vectors may double, and the largest is
+   * copied.
+   */
   public long getGrowthBytes() {
     long byteCount = 0;
     for (FlatVector vector : vectors) {
       byteCount = Math.max(byteCount, vector.getRetainedBytes());
     }
-    return byteCount + byteCount / 2;
+    return getRetainedBytes() + byteCount / 2;
   }
 }

@@ -64,6 +64,11 @@ public final class BatchSizes {
     return Math.clamp(MAX_BYTES / rowBytes, 1, Batch.MAX_ROW_COUNT);
   }
 
+  /** Returns how many rows of {@code rowBytes} reach {@link #TARGET_BYTES}; at least 1. */
+  public static int getTargetRowCount(long rowBytes) {
+    return Math.clamp(TARGET_BYTES / Math.max(1, rowBytes), 1, Batch.MAX_ROW_COUNT);
+  }
+
   public static boolean hasVariableWidth(SqlType type) {
     return type.getPhysicalType() == PhysicalType.TEXT
         || type.kind() == TypeKind.ARRAY
