@@ -3,7 +3,7 @@
 ## Problem
 
 Of 64 analyst queries, seven timed out on a 25th of the daily volume. All were lookups that a hash join ran as a test of all pairs of a key.
-Of the 18 forms in `bench/lookup_variations.sql`, 12 exceeded 6 s at 50,000 shipments a day, and four took 2.5 to 17 core-seconds; their rewrites took 19
+Of the 17 forms in `bench/lookup_variations.sql`, 11 exceeded 6 s at 50,000 shipments a day, and four took 2.5 to 17 core-seconds; their rewrites took 19
 to 103 ms. The final figures are in `docs/subqueries.md`. The figures below are CPU ms at 500,000 shipments a day on one node, the best of up to 6
 executions on a busy machine, where passes differed by up to 2 times.
 
