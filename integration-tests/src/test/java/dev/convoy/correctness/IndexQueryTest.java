@@ -16,6 +16,8 @@ class IndexQueryTest {
       List.of(
           "SELECT k, count(*), sum(amount) FROM growing GROUP BY k HAVING count(*) > 40",
           "SELECT count(*), sum(amount) FROM growing WHERE k = 7",
+          "SELECT sum(median * coalesce(k, -1)) FROM (SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) median FROM growing GROUP BY k) t",
+          "SELECT sum(mean) FROM (SELECT amount, avg(amount) OVER (PARTITION BY k) mean FROM growing) t WHERE amount > mean",
           "SELECT count(*) FROM growing s WHERE amount + 90 NOT IN (SELECT amount FROM growing WHERE k = s.k)",
           "SELECT count(*) FROM growing s WHERE amount + 5 > ALL (SELECT amount FROM growing WHERE k = s.k)",
           "SELECT count(*) FROM growing s WHERE amount > (SELECT avg(amount) FROM growing WHERE k IS NOT DISTINCT FROM s.k)",

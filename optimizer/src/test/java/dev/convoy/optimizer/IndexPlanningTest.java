@@ -125,6 +125,15 @@ class IndexPlanningTest {
   }
 
   @Test
+  void averagesWholePartitionsInPlace() {
+    TestPlanner indexed = TestPlanner.createWithLaneIndex();
+    String sql =
+        "SELECT count(*) FROM (SELECT cost, avg(cost) OVER (PARTITION BY lane_id) mean FROM shipments WHERE %s) t WHERE cost > mean"
+            .formatted(ONE_DAY);
+    assertThat(indexed.countStreams(indexed.planQuery(sql))).isEqualTo(3 * 64);
+  }
+
+  @Test
   void createsValidPlansUnderRandomCosts() throws IOException {
     TestPlanner indexed = TestPlanner.createWithLaneIndex();
     indexed

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.physical.AggregateSplit;
+import dev.convoy.optimizer.rewrite.AggregateDecomposition;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
@@ -46,7 +47,10 @@ final class ReplaceWindowByJoin implements ExplorationRule {
                         call.filter(),
                         List.of()))
             .toList();
-    if (!calls.stream().allMatch(AggregateSplit::isSplittable)) {
+    if (!calls.stream()
+        .allMatch(
+            call ->
+                AggregateSplit.isSplittable(call) || AggregateDecomposition.isDecomposable(call))) {
       return List.of();
     }
     SpooledInput spool = new SpooledInput(window.input(), memo);
@@ -58,7 +62,10 @@ final class ReplaceWindowByJoin implements ExplorationRule {
                 equalities.add(
                     new Comparison(ComparisonOperator.NOT_DISTINCT, key, spool.getCopy(key))));
     PlanNode totals =
-        spool.readCopy(new Aggregate(window.input(), window.partitionKeys(), calls, false));
+        AggregateDecomposition.decomposeAggregate(
+            (Aggregate)
+                spool.readCopy(new Aggregate(window.input(), window.partitionKeys(), calls, false)),
+            memo.context.ids());
     return List.of(
         spool.defineFor(
             new Join(

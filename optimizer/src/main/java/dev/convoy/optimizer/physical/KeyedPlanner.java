@@ -69,7 +69,9 @@ public final class KeyedPlanner {
                   candidate,
                   candidate.distribution.spread() == null
                       ? estimate
-                      : estimatePartialAggregate(aggregate, candidate, model),
+                      : Collections.min(
+                          List.of(estimate, estimatePartialAggregate(aggregate, candidate, model)),
+                          Comparator.comparingDouble(RelationEstimate::rowCount)),
                   model));
         }
       }

@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Assignment;
@@ -13,6 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
+import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -24,7 +26,7 @@ import java.util.Set;
  * Expresses avg, and variance and stddev of exact numbers, by sums and counts, which merge across
  * shards and ranges. The formulas are those of PostgreSQL, so the results agree in every digit.
  */
-final class AggregateDecomposition {
+public final class AggregateDecomposition {
   private static final Set<String> VARIANCE_NAMES =
       Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
 
@@ -32,6 +34,12 @@ final class AggregateDecomposition {
 
   AggregateDecomposition(RewriteContext context) {
     this.context = context;
+  }
+
+  /** Returns {@code aggregate}, or a projection over an aggregate of sums and counts. */
+  public static PlanNode decomposeAggregate(Aggregate aggregate, IdAllocator ids) {
+    return new AggregateDecomposition(new RewriteContext(ids, EvaluationContext.DEFAULT))
+        .decompose(aggregate);
   }
 
   PlanNode decompose(Aggregate aggregate) {
@@ -52,7 +60,7 @@ final class AggregateDecomposition {
         Plans.createAggregate(input.build(), aggregate.keys(), List.copyOf(calls)), results);
   }
 
-  private static boolean isDecomposable(AggregateCall call) {
+  public static boolean isDecomposable(AggregateCall call) {
     return call.name().equals("avg")
         || (VARIANCE_NAMES.contains(call.name())
             && call.output().type().kind() == TypeKind.NUMERIC
