@@ -28,10 +28,12 @@ final class ShapeHistory {
   private static final double MAX_LIGHT_RATIO = 0.35;
   // The boost falls to nothing at this fraction.
   private static final double MAX_BOOSTED_RATIO = 0.6;
-  private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(8);
-  // A query is overtaken for this many times its CPU time above that many times the mean.
+  // Other queries lose at most this time multiplied by the load of the light ones.
+  private static final long MAX_BOOST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  // A query is overtaken for this many times its CPU time above the lower of the next two limits.
   private static final int HEAVY_DELAY_FACTOR = 12;
   private static final int MIN_HEAVY_RATIO = 8;
+  private static final double MIN_HEAVY_NANOS = 250e6;
   private static final double MIN_COSTLY_NANOS = 100e6;
   // The planner's cost can be this many times too high.
   private static final int MAX_COST_ERROR = 20;
@@ -100,7 +102,11 @@ final class ShapeHistory {
         double ratio = (double) expectedNanos / Math.max(1, meanCoreNanos);
         double fraction = (MAX_BOOSTED_RATIO - ratio) / (MAX_BOOSTED_RATIO - MAX_LIGHT_RATIO);
         double boostNanos = Math.pow(Math.clamp(fraction, 0, 1), 4) * (double) MAX_BOOST_NANOS;
-        double excessNanos = Math.max(0, ratio - MIN_HEAVY_RATIO) * meanCoreNanos;
+        double excessNanos =
+            Math.max(
+                0,
+                (double) expectedNanos
+                    - Math.min(MIN_HEAVY_RATIO * meanCoreNanos, MIN_HEAVY_NANOS));
         // The margins are wide, because a query that falls behind on one slow node stalls all
         // others.
         yield new QueryPriority(

@@ -21,7 +21,7 @@ class ShapeHistoryTest {
     for (int i = 0; i < 50; i++) {
       List.of(5, 5, 35, 35, 130, 2000).forEach(millis -> recordUsage(millis, millis, true));
     }
-    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(8000 * MILLISECOND);
+    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(500 * MILLISECOND);
     assertThat(getPriority(35, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).startsInBackground()).isFalse();
@@ -53,6 +53,7 @@ class ShapeHistoryTest {
   void backlogOfShapeJustBelowLongThresholdRunsInBackground() {
     recordUsage(1, 450, true);
     assertThat(getPriority(1, 2).startsInBackground()).isFalse();
+    assertThat(getPriority(1, 2).boostNanos()).isEqualTo(-2400 * MILLISECOND);
     assertThat(getPriority(1, 200).startsInBackground()).isTrue();
   }
 
