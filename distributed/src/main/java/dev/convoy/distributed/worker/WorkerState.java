@@ -22,6 +22,7 @@ import dev.convoy.execution.range.DeviationsOperator;
 import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.execution.range.SelfJoinOperator;
 import dev.convoy.execution.range.SliceOperators;
+import dev.convoy.execution.range.SliceOwners;
 import dev.convoy.execution.sort.LimitOperator;
 import dev.convoy.execution.sort.SortOperator;
 import dev.convoy.execution.sort.TopKeyBound;
@@ -214,7 +215,9 @@ final class WorkerState {
               SliceOperators.create(
                   slices,
                   createOperator(slices.input(), context),
-                  node.program().layout().getBucketReceivers(new Placement.AllWorkers()),
+                  new SliceOwners(
+                      node.program().layout().getBucketReceivers(new Placement.AllWorkers()),
+                      node.program().layout().shardCount()),
                   workerIndex,
                   context);
           case Window window ->

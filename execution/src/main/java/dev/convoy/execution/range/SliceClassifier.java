@@ -20,7 +20,7 @@ final class SliceClassifier {
   final long[] slices = new long[Batch.MAX_ROW_COUNT];
   final int[] receivers = new int[Batch.MAX_ROW_COUNT];
 
-  private final int[] shardWorkers;
+  private final SliceOwners owners;
   private final TimeSlices timeSlices;
   private final SpreadKeyHashes spreadKeys;
   private final int[] keyIndexes;
@@ -29,11 +29,10 @@ final class SliceClassifier {
   private final long[] keyHashes = new long[Batch.MAX_ROW_COUNT];
   private final VectorHasher hasher = new VectorHasher();
 
-  /** {@code shardWorkers} holds the worker of each shard. */
-  SliceClassifier(RangeSlices node, int[] shardWorkers) {
+  SliceClassifier(RangeSlices node, SliceOwners owners) {
     List<Column> layout = node.input().getOutputColumns();
-    this.shardWorkers = shardWorkers;
-    timeSlices = new TimeSlices(shardWorkers.length);
+    this.owners = owners;
+    timeSlices = owners.slices;
     spreadKeys = new SpreadKeyHashes(node.definition().spreadKeys());
     keyIndexes = ColumnLayout.getIndexes(layout, node.definition().keys().subList(0, 1));
     positionIndex = ColumnLayout.getIndex(layout, node.definition().position());
@@ -66,7 +65,7 @@ final class SliceClassifier {
         continue;
       }
       long slice = timeSlices.getSlice(positions[row]);
-      int receiver = shardWorkers[timeSlices.getShard(hash, slice)];
+      int receiver = owners.getWorker(hash, slice);
       long first = positions[row];
       // An overflow only ends the run early.
       long limit = first + timeSlices.getRemainingLength(first);

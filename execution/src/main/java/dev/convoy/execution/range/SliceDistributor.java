@@ -1,5 +1,7 @@
 package dev.convoy.execution.range;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -7,7 +9,6 @@ import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
-import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
@@ -20,14 +21,12 @@ import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowSelector;
-import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,54 +41,28 @@ final class SliceDistributor {
   private final BatchSource input;
   private final OperatorContext context;
   private final List<Column> layout;
-  private final TimeSlices timeSlices;
+  private final SliceOwners owners;
   private final SliceClassifier classifier;
   private final RowSelector selector;
 
   /** For each worker, a value of the receiver column that is sent to it. */
-  private final long[] receiverValues;
-
-  /**
-   * For each worker that has a shard: how many slices after one of each shard its own next slice
-   * comes.
-   */
-  private final Map<Integer, int[]> distancesByWorker = new TreeMap<>();
+  private final Map<Integer, Long> receiverValues;
 
   private boolean isEnded;
   private BatchBuilder chunk;
 
   SliceDistributor(
-      RangeSlices node, BatchSource input, int[] shardWorkers, OperatorContext context) {
+      RangeSlices node, BatchSource input, SliceOwners owners, OperatorContext context) {
     this.node = node;
     this.input = input;
     this.context = context;
     definition = node.definition();
     layout = node.input().getOutputColumns();
-    int shardCount = shardWorkers.length;
-    timeSlices = new TimeSlices(shardCount);
-    classifier = new SliceClassifier(node, shardWorkers);
+    this.owners = owners;
+    classifier = new SliceClassifier(node, owners);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
     chunk = new BatchBuilder(ColumnLayout.getTypes(layout));
-    receiverValues = new long[Arrays.stream(shardWorkers).max().orElseThrow() + 1];
-    long workerCount = Arrays.stream(shardWorkers).distinct().count();
-    for (long value = 0; distancesByWorker.size() < workerCount; value++) {
-      int worker = shardWorkers[ShardFunction.getShardOfValue(SqlType.BIGINT, value, shardCount)];
-      if (!distancesByWorker.containsKey(worker)) {
-        receiverValues[worker] = value;
-        distancesByWorker.put(worker, computeDistances(shardWorkers, worker));
-      }
-    }
-  }
-
-  private static int[] computeDistances(int[] shardWorkers, int worker) {
-    int[] distances = new int[shardWorkers.length];
-    int distance = 0;
-    for (int index = 2 * shardWorkers.length - 1; index >= 0; index--) {
-      int shard = index % shardWorkers.length;
-      distance = shardWorkers[shard] == worker ? 0 : distance + 1;
-      distances[shard] = distance;
-    }
-    return distances;
+    receiverValues = owners.findReceiverValues();
   }
 
   BatchSource openOutput() {
@@ -135,22 +108,16 @@ final class SliceDistributor {
     classifier.classifyRows(rows);
     LongVector receivers = new LongVector(SqlType.BIGINT);
     for (int row = 0; row < rows.getRowCount(); row++) {
-      receivers.appendLong(receiverValues[classifier.receivers[row]]);
+      receivers.appendLong(requireNonNull(receiverValues.get(classifier.receivers[row])));
     }
     return rows.appendColumns(new Batch(rows.getRowCount(), receivers));
   }
 
   private BatchSource mergeTotals(Batch totals) {
     SortedTotals sorted = new SortedTotals(totals);
-    Iterator<Map.Entry<Integer, int[]>> workers = distancesByWorker.entrySet().iterator();
+    Iterator<Integer> workers = receiverValues.keySet().iterator();
     return new Concatenation(
-        () -> {
-          if (!workers.hasNext()) {
-            return null;
-          }
-          Map.Entry<Integer, int[]> worker = workers.next();
-          return new BatchSlicer(sorted.mergeForWorker(worker.getKey(), worker.getValue()));
-        },
+        () -> workers.hasNext() ? new BatchSlicer(sorted.mergeForWorker(workers.next())) : null,
         () -> {});
   }
 
@@ -175,7 +142,7 @@ final class SliceDistributor {
     private final Batch rows;
     private final int[] groupStarts;
     private final long[] slices;
-    private final int[] shards;
+    private final int[] buckets;
     private final List<RangeAggregator> aggregators;
     private final int[] starts;
     private final int[] ends;
@@ -199,9 +166,9 @@ final class SliceDistributor {
       VectorHasher.hashVector(getVector(definition.keys().getFirst()), hashes);
       long[] positions = ((LongVector) getVector(definition.position())).getValues();
       slices = new long[rowCount];
-      Arrays.setAll(slices, row -> timeSlices.getSlice(positions[row]));
-      shards = new int[rowCount];
-      Arrays.setAll(shards, row -> timeSlices.getShard(hashes[row], slices[row]));
+      Arrays.setAll(slices, row -> owners.slices.getSlice(positions[row]));
+      buckets = new int[rowCount];
+      Arrays.setAll(buckets, row -> owners.getBucket(hashes[row], slices[row]));
       aggregators =
           definition.merges().stream()
               .map(call -> RangeAggregator.create(call, layout, rows, context))
@@ -214,14 +181,15 @@ final class SliceDistributor {
       return rows.getVector(ColumnLayout.getIndex(layout, column));
     }
 
-    Batch mergeForWorker(int worker, int[] distances) {
-      int count = findRanges(distances);
+    Batch mergeForWorker(int worker) {
+      int count = findRanges(owners.computeDistances(worker));
       int[] firstRows =
           isDescending() ? Arrays.stream(ends, 0, count).map(end -> end - 1).toArray() : starts;
 
       Map<Column, Vector> vectors = SliceOperators.selectVectors(node, rows, firstRows, count);
       vectors.put(
-          definition.receiver(), ConstantVector.of(SqlType.BIGINT, receiverValues[worker], count));
+          definition.receiver(),
+          ConstantVector.of(SqlType.BIGINT, receiverValues.get(worker), count));
 
       for (int index = 0; index < aggregators.size(); index++) {
         Column state = definition.merges().get(index).output();
@@ -243,7 +211,7 @@ final class SliceDistributor {
         int end = groupStarts[group + 1];
         while (row < end) {
           int start = row++;
-          int distance = distances[shards[start]];
+          int distance = distances[buckets[start]];
           if (distance > 0) {
             while (row < end && slices[row] < slices[start] + distance) {
               row++;

@@ -25,23 +25,23 @@ public final class SliceOperators {
 
   private SliceOperators() {}
 
-  /** {@code shardWorkers} holds the worker of each shard, and {@code worker} runs the operator. */
+  /** {@code worker} runs the operator. */
   public static BatchSource create(
       RangeSlices node,
       BatchSource input,
-      int[] shardWorkers,
+      SliceOwners owners,
       int worker,
       OperatorContext context) {
     return switch (node.step()) {
-      case KEEP -> keepResidentRows(node, input, shardWorkers, worker);
-      case SUMMARIZE -> new SliceSummarizer(node, input, shardWorkers, worker).openOutput();
-      case DISTRIBUTE -> new SliceDistributor(node, input, shardWorkers, context).openOutput();
+      case KEEP -> keepResidentRows(node, input, owners, worker);
+      case SUMMARIZE -> new SliceSummarizer(node, input, owners, worker).openOutput();
+      case DISTRIBUTE -> new SliceDistributor(node, input, owners, context).openOutput();
     };
   }
 
   private static BatchSource keepResidentRows(
-      RangeSlices node, BatchSource rows, int[] shardWorkers, int worker) {
-    SliceClassifier classifier = new SliceClassifier(node, shardWorkers);
+      RangeSlices node, BatchSource rows, SliceOwners owners, int worker) {
+    SliceClassifier classifier = new SliceClassifier(node, owners);
     RowSelector selector = new RowSelector(ColumnLayout.getTypes(node.getOutputColumns()));
     int[] selected = new int[Batch.MAX_ROW_COUNT];
     return new UnaryOperatorBase(rows) {

@@ -52,7 +52,7 @@ final class SliceSummarizer {
   private record Totals(
       GroupIdTable keys, GroupIdTable groups, BatchBuilder rows, List<CallAccumulator> states) {}
 
-  SliceSummarizer(RangeSlices node, BatchSource input, int[] shardWorkers, int worker) {
+  SliceSummarizer(RangeSlices node, BatchSource input, SliceOwners owners, int worker) {
     this.node = node;
 
     this.input = input;
@@ -60,7 +60,7 @@ final class SliceSummarizer {
     definition = node.definition();
     layout = node.getOutputColumns();
     order = new RowOrder(layout, definition.order());
-    classifier = new SliceClassifier(node, shardWorkers);
+    classifier = new SliceClassifier(node, owners);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
     totals = createTotals();
   }
