@@ -19,13 +19,20 @@ class FaultHistoryTest {
     List<FaultKind> kinds = FaultKind.listAvailable();
     History history =
         HistoryMain.recordHistory(
-            directory, 3, PortRange.reserve().getFirstPort(), false, SEED, kinds, kinds.size());
+            directory,
+            FaultyCluster.Layout.create(3, 0),
+            PortRange.reserve().getFirstPort(),
+            false,
+            SEED,
+            kinds,
+            kinds.size());
     List<Violation> violations = HistoryChecker.findViolations(history);
     assertThat(violations)
         .withFailMessage(() -> directory + ": " + HistorySummary.formatSummary(history, violations))
         .isEmpty();
     assertThat(history.reads).hasSizeGreaterThan(100);
     assertThat(history.indexComparisonCount).hasValueGreaterThan(10);
+    assertThat(history.indexPlanCount).hasValueGreaterThan(3);
     assertThat(
             history.writes.stream()
                 .filter(write -> write.outcome() == History.Outcome.COMMITTED)

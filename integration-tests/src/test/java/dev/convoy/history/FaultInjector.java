@@ -24,6 +24,7 @@ final class FaultInjector {
   private static final int FLAP_COUNT = 5;
   private static final int CORRUPT_FILE_COUNT = 3;
   private static final Duration OVERLAP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(30);
   private static final List<FaultKind> RESTART_KINDS =
       List.of(FaultKind.KILL, FaultKind.STOP, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
@@ -275,6 +276,9 @@ final class FaultInjector {
       FaultKind kind, int target, int other, Duration duration, Random faultRandom)
       throws IOException, InterruptedException {
     FaultKind restartKind = RESTART_KINDS.get(faultRandom.nextInt(RESTART_KINDS.size()));
+    boolean mustServe =
+        restartKind == FaultKind.STOP
+            || (restartKind == FaultKind.KILL && sparesHalfOfMetadataGroup(target, other));
     if (kind == FaultKind.RESTART_WHILE_DOWN) {
       cluster.killNodes(List.of(other));
     } else {
@@ -284,7 +288,9 @@ final class FaultInjector {
     }
     Thread.sleep(faultRandom.nextBoolean() ? duration : Duration.ZERO);
     restartWithDiskFault(restartKind, target, Duration.ZERO, faultRandom);
-    // A metadata group of three may have to wait for the other node.
+    if (mustServe) {
+      requireService(restartKind + " of node " + target + " without node " + other);
+    }
     boolean isUp = cluster.waitUntilUp(List.of(target), OVERLAP_TIMEOUT).isEmpty();
     Thread.sleep(MAX_GAP_MILLISECONDS);
     if (kind == FaultKind.RESTART_WHILE_DOWN) {
@@ -293,6 +299,33 @@ final class FaultInjector {
       cluster.getProxy().healLinks();
     }
     return " (" + restartKind + (isUp ? ", up without it)" : ", not up without it)");
+  }
+
+  /** Returns whether at least half of the metadata members are neither of the two nodes. */
+  private boolean sparesHalfOfMetadataGroup(int target, int other) {
+    return queryOrZero(
+            target,
+            "SELECT (2 * count(*) FILTER (WHERE node_id IN (%d, %d)) <= count(*))::integer FROM convoy.nodes WHERE is_metadata_member"
+                .formatted(target, other))
+        == 1;
+  }
+
+  /** Waits for a read and a multi-shard commit that were both sent after this call. */
+  private void requireService(String cause) throws InterruptedException {
+    long startTime = System.nanoTime();
+    while (history.reads.stream().noneMatch(read -> read.span().startTime() > startTime)
+        || history.writes.stream()
+            .noneMatch(
+                write -> write.isMultiShardCommit() && write.span().startTime() > startTime)) {
+      if (System.nanoTime() - startTime > SERVICE_TIMEOUT.toNanos()) {
+        history.violations.add(
+            new Violation(
+                Promise.RESTART_WITHOUT_PEER,
+                "no service after " + cause + " at " + history.formatTime(startTime)));
+        return;
+      }
+      Thread.sleep(MIN_FAULT_MILLISECONDS);
+    }
   }
 
   private String loseDiskAfterMove(int target, int lagging, Duration duration, Random faultRandom)

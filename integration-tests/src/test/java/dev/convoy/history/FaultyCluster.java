@@ -65,17 +65,15 @@ final class FaultyCluster implements AutoCloseable {
       new Thread(() -> processes.values().forEach(Process::destroyForcibly));
 
   /** {@code founderRoles} has the roles of the nodes from 1 on. */
-  record Layout(List<String> founderRoles, int shardCount, Duration replacementDelay) {}
-
-  FaultyCluster(
-      Path directory, int nodeCount, int firstPort, boolean usesTls, String... nodeOptions)
-      throws IOException, InterruptedException, GeneralSecurityException {
-    this(
-        directory,
-        new Layout(Collections.nCopies(nodeCount, "all"), SHARD_COUNT, REPLACEMENT_DELAY),
-        firstPort,
-        usesTls,
-        nodeOptions);
+  record Layout(List<String> founderRoles, int shardCount, Duration replacementDelay) {
+    /** With a {@code metadataNodeCount} of 0, every node has all roles. */
+    static Layout create(int nodeCount, int metadataNodeCount) {
+      List<String> roles = new ArrayList<>(Collections.nCopies(metadataNodeCount, "metadata"));
+      roles.addAll(
+          Collections.nCopies(
+              nodeCount - metadataNodeCount, metadataNodeCount == 0 ? "all" : "data"));
+      return new Layout(roles, SHARD_COUNT, REPLACEMENT_DELAY);
+    }
   }
 
   FaultyCluster(

@@ -24,7 +24,11 @@ final class History {
   /** One request to a node, from before it was sent until after its last reply. */
   record Span(int nodeId, long startTime, long endTime) {}
 
-  record Write(int writeId, Span span, Outcome outcome, long commitVersion) {}
+  record Write(int writeId, Span span, Outcome outcome, long commitVersion) {
+    boolean isMultiShardCommit() {
+      return outcome == Outcome.COMMITTED && WriteKind.fromWriteId(writeId) == WriteKind.INSERT;
+    }
+  }
 
   /**
    * A successful read.
@@ -55,6 +59,9 @@ final class History {
   final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
   final AtomicInteger indexComparisonCount = new AtomicInteger();
+
+  /** The compared answers whose plan read an index. */
+  final AtomicInteger indexPlanCount = new AtomicInteger();
 
   private final Instant originInstant = Instant.now();
   private final long originTime = System.nanoTime();

@@ -58,6 +58,12 @@ public final class HistoryMain implements Callable<Integer> {
   private int nodeCount = 3;
 
   @Option(
+      names = "--metadata-nodes",
+      description =
+          "How many of the nodes hold only the metadata. With 0, every node has all roles.")
+  private int metadataNodeCount;
+
+  @Option(
       names = "--tls",
       description =
           "Gives local clusters credentials. It omits clock jumps, which would invalidate new certificates.")
@@ -96,7 +102,7 @@ public final class HistoryMain implements Callable<Integer> {
       History history =
           recordHistory(
               clusterDirectory,
-              nodeCount,
+              FaultyCluster.Layout.create(nodeCount, metadataNodeCount),
               firstPort != null ? firstPort : PortRange.reserve().getFirstPort(),
               usesTls,
               seed,
@@ -165,7 +171,7 @@ public final class HistoryMain implements Callable<Integer> {
   /** Starts a local cluster and runs the workload on it while faults are injected. */
   static History recordHistory(
       Path clusterDirectory,
-      int nodeCount,
+      FaultyCluster.Layout layout,
       int firstPort,
       boolean usesTls,
       long seed,
@@ -173,8 +179,7 @@ public final class HistoryMain implements Callable<Integer> {
       int faultCount)
       throws Exception {
     History history = new History();
-    try (FaultyCluster cluster =
-        new FaultyCluster(clusterDirectory, nodeCount, firstPort, usesTls)) {
+    try (FaultyCluster cluster = new FaultyCluster(clusterDirectory, layout, firstPort, usesTls)) {
       assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
           .as("the nodes that did not start; see the logs in %s", clusterDirectory)
           .isEmpty();

@@ -24,7 +24,11 @@ final class HistorySummary {
         history.faults.size()
             + " faults, "
             + history.reads.size()
-            + " reads, writes "
+            + " reads, "
+            + history.indexComparisonCount
+            + " index comparisons, "
+            + history.indexPlanCount
+            + " answers from indexes, writes "
             + countBy(history.writes, History.Write::outcome)
             + ", errors "
             + countBy(history.failures, History.Failure::sqlState)
@@ -76,10 +80,7 @@ final class HistorySummary {
 
   private static long[] listCommitTimes(History history) {
     return history.writes.stream()
-        .filter(
-            write ->
-                write.outcome() == History.Outcome.COMMITTED
-                    && WriteKind.fromWriteId(write.writeId()) == WriteKind.INSERT)
+        .filter(History.Write::isMultiShardCommit)
         .mapToLong(write -> write.span().endTime())
         .sorted()
         .toArray();

@@ -22,6 +22,8 @@ enum Promise {
   EXPLICIT_ERRORS("A fault never surfaces as an internal error."),
   AVAILABILITY(
       "While every group has a majority, the clients of the other nodes get no error except 40001."),
+  RESTART_WITHOUT_PEER(
+      "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed and both are among three metadata members."),
   RECOVERY(
       "After a fault ends every node recovers by itself, also from an old, empty or corrupt disk, and no row stays locked."),
   RELEASE(

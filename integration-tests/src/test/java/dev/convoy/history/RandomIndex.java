@@ -5,8 +5,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** An index on a table of the workload. The first of {@code columnNames} is its key. */
+/**
+ * An index on a table of the workload. The first of {@code columnNames} is its key. It may include
+ * a column of its own name, which is added and dropped with it.
+ */
 record RandomIndex(String name, String table, List<String> columnNames, String predicate) {
+  private static final String TIME_COLUMN = "event_time";
+
   /** Each table, followed by its columns, of which the first is an integer. */
   private static final List<List<String>> TABLES =
       List.of(
@@ -19,19 +24,32 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
   static RandomIndex drawIndex(String name, RandomGenerator random) {
     List<String> table = TABLES.get(random.nextInt(TABLES.size()));
     List<String> columnNames = new ArrayList<>(table.subList(1, table.size()));
+    if (random.nextInt(3) == 0) {
+      columnNames.add(name);
+    }
     Collections.shuffle(columnNames, random);
+    if (random.nextBoolean()) {
+      columnNames.add(1, TIME_COLUMN);
+    }
     String predicate =
         random.nextInt(3) == 0 ? " WHERE abs(" + table.get(1) + ") % 2 = " + random.nextInt(2) : "";
     return new RandomIndex(name, table.getFirst(), columnNames, predicate);
   }
 
-  String formatCreate() {
-    return "CREATE INDEX %s ON %s (%s)%s"
-        .formatted(name, table, String.join(", ", columnNames), predicate);
+  List<String> formatCreate() {
+    String create =
+        "CREATE INDEX %s ON %s (%s)%s"
+            .formatted(name, table, String.join(", ", columnNames), predicate);
+    return columnNames.contains(name)
+        ? List.of("ALTER TABLE %s ADD COLUMN %s integer DEFAULT 7".formatted(table, name), create)
+        : List.of(create);
   }
 
-  String formatDrop() {
-    return "DROP INDEX IF EXISTS " + name;
+  List<String> formatDrop() {
+    return List.of(
+        columnNames.contains(name)
+            ? "ALTER TABLE %s DROP COLUMN IF EXISTS %s".formatted(table, name)
+            : "DROP INDEX IF EXISTS " + name);
   }
 
   /**
@@ -42,5 +60,20 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
         SELECT count(*) FROM (SELECT FROM (SELECT %1$s, 1 AS sign FROM %2$s%3$s UNION ALL SELECT *, -1 FROM convoy_index.%4$s) signed
           GROUP BY %1$s HAVING sum(sign) <> 0) differences"""
         .formatted(String.join(", ", columnNames), table, predicate, name);
+  }
+
+  /**
+   * Returns a query that correlates by the key. A plan on the index answers it wrongly if a row is
+   * on another shard than the plan assumes.
+   */
+  String formatCorrelatedQuery() {
+    String timeRange =
+        columnNames.contains(TIME_COLUMN)
+            ? " AND b.%1$s >= a.%1$s - interval '1 day' AND b.%1$s < a.%1$s".formatted(TIME_COLUMN)
+            : "";
+    return """
+        SELECT count(*), sum((SELECT count(*) FROM (SELECT * FROM %1$s%2$s) b WHERE b.%3$s = a.%3$s%4$s))
+        FROM (SELECT * FROM %1$s%2$s) a"""
+        .formatted(table, predicate, columnNames.getFirst(), timeRange);
   }
 }

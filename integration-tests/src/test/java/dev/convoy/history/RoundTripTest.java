@@ -48,7 +48,14 @@ final class RoundTripTest {
     // With several replicas, the choice among them changes the participating nodes between runs.
     cluster =
         new FaultyCluster(
-            directory, NODE_COUNT, port, false, "--replicas", "1", "--warm-up-rounds", "0");
+            directory,
+            FaultyCluster.Layout.create(NODE_COUNT, 0),
+            port,
+            false,
+            "--replicas",
+            "1",
+            "--warm-up-rounds",
+            "0");
     assertThat(cluster.waitUntilUp(Duration.ofMinutes(3))).isEmpty();
     TestCluster.runConvoy(
             "bench",

@@ -13,12 +13,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** Writers and readers on every node, which run from construction until {@link #finishRun}. */
 final class Workload implements AutoCloseable {
   private static final int WRITER_COUNT = 10;
   private static final int READER_COUNT = 5;
   private static final int INDEX_CLIENT_COUNT = 2;
+  private static final int PERMANENT_INDEX_COUNT = 2;
   private static final int COMPARISONS_PER_INDEX = 3;
   private static final Duration COMPARISON_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PAUSE_MILLISECONDS = 160;
@@ -39,12 +41,19 @@ final class Workload implements AutoCloseable {
   private final AtomicInteger nextIndexNumber = new AtomicInteger();
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
+
+  /** The indexes that exist through all faults. */
+  private final List<RandomIndex> permanentIndexes;
+
   private volatile boolean isRunning = true;
 
   Workload(ConnectionOptions cluster, History history, long seed) throws SQLException {
     this.cluster = cluster;
     this.history = history;
     random = new SplittableRandom(seed);
+    SplittableRandom indexRandom = new SplittableRandom(~seed);
+    permanentIndexes =
+        Stream.generate(() -> drawIndex(indexRandom)).limit(PERMANENT_INDEX_COUNT).toList();
     try (Connection connection = cluster.openConnection(0, Duration.ofMinutes(2))) {
       String oldTables =
           Sql.queryText(
@@ -55,7 +64,9 @@ final class Workload implements AutoCloseable {
             connection,
             "DROP TABLE " + oldTables.substring(0, oldTables.length() - 1).replace(';', ','));
       }
-      for (String sql : WorkloadSql.createSetup()) {
+      List<String> statements = new ArrayList<>(WorkloadSql.createSetup());
+      permanentIndexes.forEach(index -> statements.addAll(index.formatCreate()));
+      for (String sql : statements) {
         Sql.executeStatement(connection, sql);
       }
     }
@@ -72,28 +83,31 @@ final class Workload implements AutoCloseable {
     }
   }
 
-  /** Repeatedly builds a random index, compares it with its table several times, and drops it. */
+  private RandomIndex drawIndex(SplittableRandom indexRandom) {
+    return RandomIndex.drawIndex("history_index_" + nextIndexNumber.getAndIncrement(), indexRandom);
+  }
+
+  /**
+   * Repeatedly builds a random index, compares it with its table several times, drops it, and
+   * compares a permanent index.
+   */
   private boolean runIndexClient(int nodeId, SplittableRandom clientRandom)
       throws InterruptedException {
     try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, clientRandom)) {
+      IndexClient indexes = new IndexClient(client, history);
       while (isRunning) {
-        RandomIndex index =
-            RandomIndex.drawIndex(
-                "history_index_" + nextIndexNumber.getAndIncrement(), clientRandom);
-        if (client.ensureConnected()
-            && client.executeAll("CREATE INDEX", List.of(index.formatCreate()))) {
+        RandomIndex index = drawIndex(clientRandom);
+        if (indexes.buildIndex(index)) {
           for (int count = 0; count < COMPARISONS_PER_INDEX && isRunning; count++) {
-            if (client.ensureConnected()) {
-              client.compareIndex(index);
-            }
+            indexes.compareRows(index);
             Thread.sleep(COMPARISON_INTERVAL);
           }
+          indexes.compareAnswers(index);
         }
-        while (isRunning
-            && !(client.ensureConnected()
-                && client.executeAll("DROP INDEX", List.of(index.formatDrop())))) {
+        while (isRunning && !indexes.dropIndex(index)) {
           Thread.sleep(RECONNECT_DELAY);
         }
+        indexes.compareRows(permanentIndexes.get(clientRandom.nextInt(PERMANENT_INDEX_COUNT)));
       }
     }
     return true;
@@ -130,8 +144,8 @@ final class Workload implements AutoCloseable {
   }
 
   /**
-   * Stops the clients, checks that no row is locked, and reads every write through every node.
-   * Failed statements are repeated until {@code recoveryTimeout} has passed.
+   * Stops the clients, checks that no row is locked, and reads every write and permanent index
+   * through every node. Failed statements are repeated until {@code recoveryTimeout} has passed.
    */
   void finishRun(Duration recoveryTimeout) throws InterruptedException, ExecutionException {
     isRunning = false;
@@ -158,7 +172,10 @@ final class Workload implements AutoCloseable {
 
   private boolean executeFinalStatements(int nodeId) {
     try (WorkloadClient client = new WorkloadClient(cluster, nodeId, history, random)) {
+      IndexClient indexes = new IndexClient(client, history);
       return client.ensureConnected()
+          && permanentIndexes.stream()
+              .allMatch(index -> indexes.compareRows(index) && indexes.compareAnswers(index))
           && (nodeId != 1 || client.executeAll("lock probe", WorkloadSql.createLockProbes()))
           && client.executeRead(0, getLastReadId());
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ final class WorkloadClient implements AutoCloseable {
     close();
   }
 
-  private void reportViolation(Promise promise, long startTime, String evidence) {
+  void reportViolation(Promise promise, long startTime, String evidence) {
     history.violations.add(
         new Violation(promise, evidence + " " + history.formatSpan(createSpan(startTime))));
   }
@@ -136,7 +137,7 @@ final class WorkloadClient implements AutoCloseable {
           .unwrap(PGConnection.class)
           .getCopyAPI()
           .copyIn(
-              "COPY history_entries FROM STDIN",
+              "COPY history_entries (row_key, write_id, account_id, amount) FROM STDIN",
               new StringReader(WorkloadSql.createCopyData(writeId)));
     } catch (IOException failure) {
       throw new SQLException(failure.toString(), "08006", failure);
@@ -285,35 +286,27 @@ final class WorkloadClient implements AutoCloseable {
         appendOrders);
   }
 
-  /** Checks that a ready index has exactly the rows of its table. */
-  void compareIndex(RandomIndex index) {
-    long startTime = System.nanoTime();
-    try {
-      executeStatement("SET convoy.enable_indexes = off");
-      long differenceCount = Sql.queryLong(requireNonNull(connection), index.formatComparison());
-      history.indexComparisonCount.incrementAndGet();
-      if (differenceCount != 0) {
-        reportViolation(
-            Promise.ATOMICITY,
-            startTime,
-            differenceCount + " rows differ from the table after " + index.formatCreate());
-      }
-    } catch (SQLException failure) {
-      recordFailure(startTime, "comparison of " + index.name(), failure);
-    }
-  }
-
   /** Returns whether all {@code statements} succeeded. */
   boolean executeAll(String operation, List<String> statements) {
+    return queryAll(operation, statements).isPresent();
+  }
+
+  /** Returns the results of the queries among {@code statements}, or nothing after an error. */
+  Optional<List<String>> queryAll(String operation, List<String> statements) {
     long startTime = System.nanoTime();
     try {
+      List<String> results = new ArrayList<>();
       for (String sql : statements) {
-        executeStatement(sql);
+        if (sql.startsWith("SELECT") || sql.startsWith("EXPLAIN")) {
+          results.add(Sql.queryText(requireNonNull(connection), sql));
+        } else {
+          executeStatement(sql);
+        }
       }
-      return true;
+      return Optional.of(results);
     } catch (SQLException failure) {
       recordFailure(startTime, operation, failure);
-      return false;
+      return Optional.empty();
     }
   }
 

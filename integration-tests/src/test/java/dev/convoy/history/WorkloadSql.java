@@ -21,17 +21,31 @@ final class WorkloadSql {
   private static final int WRITES_PER_REGISTER_GROUP = 200;
   private static final int REGISTER_GROUP_SIZE = 3;
 
+  /** Gives indexes a time column, by which they place the rows of frequent keys. */
+  private static final String TIME_COLUMN =
+      ", event_time timestamp DEFAULT timestamp '2026-01-01' + random() * interval '3 days'";
+
   private WorkloadSql() {}
 
   static List<String> createSetup() {
     return List.of(
-        "CREATE TABLE history_accounts (account_id integer PRIMARY KEY, balance bigint NOT NULL)",
+        "CREATE TABLE history_accounts (account_id integer PRIMARY KEY, balance bigint NOT NULL"
+            + TIME_COLUMN
+            + ")",
         // No primary key, which would hide a write that is applied twice.
-        "CREATE TABLE history_entries (row_key bigint, write_id integer, account_id integer, amount integer) WITH (shard_key = 'row_key', sort_key = 'write_id')",
+        "CREATE TABLE history_entries (row_key bigint, write_id integer, account_id integer, amount integer"
+            + TIME_COLUMN
+            + ") WITH (shard_key = 'row_key', sort_key = 'write_id')",
         "CREATE TABLE history_markers (write_id integer PRIMARY KEY) WITH (distribution = 'replicated')",
-        "CREATE TABLE history_counters (row_key bigint PRIMARY KEY, write_id integer, update_count integer) WITH (sort_key = 'write_id')",
-        "CREATE TABLE history_tokens (row_key bigint PRIMARY KEY, write_id integer) WITH (sort_key = 'write_id')",
-        "CREATE TABLE history_registers (register_id integer PRIMARY KEY, write_ids text)",
+        "CREATE TABLE history_counters (row_key bigint PRIMARY KEY, write_id integer, update_count integer"
+            + TIME_COLUMN
+            + ") WITH (sort_key = 'write_id')",
+        "CREATE TABLE history_tokens (row_key bigint PRIMARY KEY, write_id integer"
+            + TIME_COLUMN
+            + ") WITH (sort_key = 'write_id')",
+        "CREATE TABLE history_registers (register_id integer PRIMARY KEY, write_ids text"
+            + TIME_COLUMN
+            + ")",
         "INSERT INTO history_accounts SELECT id, 0 FROM generate_series(0, "
             + (ACCOUNT_COUNT - 1)
             + ") id",
