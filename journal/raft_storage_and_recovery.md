@@ -19,7 +19,7 @@ closes the replica and runs the gate again. Adopting a peer's log is equivalent 
 appends earlier, because the term is raised first and the old leader never gets an acknowledgement.
 
 We kept the rule that every member must answer, also in groups of five. A majority can miss the one
-candidate that holds a forgotten vote.
+candidate that holds a forgotten vote. [A later design](recovery_protocol.md) replaced that rule, which both lost data and blocked.
 
 ## The log
 

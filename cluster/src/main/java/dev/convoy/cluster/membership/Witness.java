@@ -82,6 +82,11 @@ public final class Witness {
     return knowledge;
   }
 
+  /** Returns whether this node knows of an abandonment that the metadata group has not logged. */
+  public boolean hasUnloggedAbandonment() {
+    return !getTopology().retiredNodeIds().containsAll(knowledge.retiredIds());
+  }
+
   public synchronized Evidence captureEvidence() {
     return new Evidence(getKnowledge(), mark, Map.copyOf(incarnations));
   }

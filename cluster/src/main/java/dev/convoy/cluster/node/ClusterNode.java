@@ -186,7 +186,7 @@ public final class ClusterNode implements Cluster {
     threads.repeat(
         "discovery",
         Discovery.INTERVAL,
-        new Discovery(transport, topology, peers, heartbeats, metadataService)::tick);
+        new Discovery(transport, witness, peers, heartbeats, metadataService)::tick);
     threads.repeat("evidence", EVIDENCE_INTERVAL, () -> directory.saveEvidence(witness));
     threads.repeat(
         "heartbeat",

@@ -1,6 +1,6 @@
 package dev.convoy.cluster.node;
 
-import dev.convoy.cluster.gateway.TopologyCache;
+import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.metadata.Heartbeat;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.placement.Topology;
@@ -25,7 +25,7 @@ final class Discovery {
   private static final int ROUNDS_PER_RANDOM_PEER = 4;
 
   private final Transport transport;
-  private final TopologyCache topology;
+  private final Witness witness;
   private final PeerDirectory peers;
   private final HeartbeatSender heartbeats;
   private final MetadataService metadataService;
@@ -35,12 +35,12 @@ final class Discovery {
 
   Discovery(
       Transport transport,
-      TopologyCache topology,
+      Witness witness,
       PeerDirectory peers,
       HeartbeatSender heartbeats,
       MetadataService metadataService) {
     this.transport = transport;
-    this.topology = topology;
+    this.witness = witness;
     this.peers = peers;
     this.heartbeats = heartbeats;
     this.metadataService = metadataService;
@@ -48,7 +48,7 @@ final class Discovery {
 
   /** Call from one thread. Does not block. */
   void tick() {
-    Topology current = topology.getTopology();
+    Topology current = witness.getTopology();
     if (System.nanoTime() - roundNanos < Heartbeat.getInterval(current).toNanos()) {
       return;
     }
@@ -59,7 +59,7 @@ final class Discovery {
       memberIds.forEach(transport::probe);
     }
     greetRandomNode(metadataService.listSilentNodeIds());
-    if (heartbeats.isOverdue()) {
+    if (heartbeats.isOverdue() || witness.hasUnloggedAbandonment()) {
       memberIds.forEach(this::greetNode);
       if (++roundCount % ROUNDS_PER_RANDOM_PEER == 0) {
         greetRandomNode(peers.listNodeIds());

@@ -162,7 +162,7 @@ final class NodeProcess implements TopologyHolder {
   }
 
   private void sendHeartbeat() {
-    if (!isInContact) {
+    if (!isInContact || witness.hasUnloggedAbandonment()) {
       topology.metadataGroup().listHostIds().forEach(membership::greetNode);
       var _ = membership.greetNode(world.pick(membership.listNodeIds()));
     }

@@ -122,6 +122,14 @@ class RecoverySimulationTest {
   }
 
   @Test
+  void spreadsAnAbandonmentThatOnlyAnIsolatedNodeKnows() {
+    List<List<Event>> orderings =
+        Collections.nCopies(100, Event.parseEvents("PARTITION 3, ABANDON 2, HEAL 3"));
+    assertThat(runOrderings(Layout.FIVE_NODES, orderings, false, Schedule::runAtRandomTimes))
+        .isEmpty();
+  }
+
+  @Test
   void findsSilentLossesOfTheReleasedProtocolInRandomSchedules() {
     assertThat(runRandomSchedules(true))
         .anyMatch(finding -> finding.isSilentLoss() && finding.hasLoss(Event.Kind.ABANDON))
