@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import dev.convoy.types.kernel.QuotientPath;
 import static dev.convoy.types.SqlType.BIGINT;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
@@ -172,7 +171,7 @@ final class ArithmeticOperators {
     table
         .define("/", NUMERIC, pair, call -> Decimals.divide(call.getDecimal(0), call.getDecimal(1)))
         .markFailingUnless(hasSafeDivisor)
-        .withFastPath(_ -> new QuotientPath());
+        .withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryDivide));
     table
         .define(
             "% mod",

@@ -20,6 +20,15 @@ public final class Decimal128 {
   private static final int MAX_STEP = SqlType.MAX_LONG_PRECISION;
   private static final long LOW_HALF = 0xFFFF_FFFFL;
 
+  /** The powers of ten modulo 2^64. */
+  private static final long[] WRAPPED_POWERS =
+      LongStream.iterate(1, power -> power * 10).limit(Byte.MAX_VALUE + 1).toArray();
+
+  private static final double[] INVERSE_POWERS =
+      IntStream.rangeClosed(0, MAX_STEP + 3)
+          .mapToDouble(exponent -> 1 / ScaledLongs.getDoublePowerOfTen(exponent))
+          .toArray();
+
   private long high;
   private long low;
   private int scale;
@@ -138,8 +147,16 @@ public final class Decimal128 {
     int resultScale =
         Decimals.selectDivisionScale(
             getLeadingGroup(), getLeadingGroup(divisor, other.scale), Math.max(scale, other.scale));
-    if (resultScale > Byte.MAX_VALUE || !tryShiftMagnitude(resultScale + other.scale - scale)) { return false; }
-incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
+    int shift = resultScale + other.scale - scale;
+    if (Math.max(resultScale, shift) > Byte.MAX_VALUE) {
+      return false;
+    }
+    if (!tryDivideSmallMagnitude(divisor, shift)) {
+      if (!tryShiftMagnitude(shift)) {
+        return false;
+      }
+      incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
+    }
     scale = resultScale;
     negateIf(isNegative);
     return true;
@@ -235,7 +252,26 @@ incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
     return (overflow | ((upper | high) >>> (MAX_BIT_COUNT - Long.SIZE))) == 0;
   }
 
-  
+  /**
+   * Computes {@code magnitude * 10^shift / divisor}, rounded half up, without an integer division.
+   * Returns false and changes nothing for large values. A floating-point quotient is within 2^19 of
+   * the result, so its remainder fits a long and can be computed modulo 2^64.
+   */
+  private boolean tryDivideSmallMagnitude(long divisor, int shift) {
+    double reciprocal = 1.0 / divisor;
+    double estimate = low * ScaledLongs.getDoublePowerOfTen(shift) * reciprocal;
+    if ((high | (low >>> 53) | (divisor >>> 42)) != 0 || estimate >= 0x1p69) {
+      return false;
+    }
+    long upper = (long) (estimate * 0x1p-18);
+    long remainder = low * WRAPPED_POWERS[shift] - (upper << 18) * divisor;
+    // The rounded quotient of the remainder, or one less.
+    long rest = (long) Math.floor(remainder * reciprocal + 0.499);
+    rest += (divisor - 1 - 2 * (remainder - rest * divisor)) >>> 63;
+    low = (upper << 18) + rest;
+    high = (upper + (rest >> 18)) >> 46;
+    return true;
+  }
 
   /** Divides by a number from 1 to 10^18, and returns the remainder. */
   private long divideMagnitude(long divisor) {
@@ -280,7 +316,12 @@ incrementMagnitude((divisor - 1 - 2 * divideMagnitude(divisor)) >>> 63);
     }
     int weight = (ScaledLongs.countDigits(magnitude) - scale - 1) >> 2;
     int shift = weight * Decimals.GROUP_DIGITS + scale;
-    
+    if (magnitude < 1L << 39) {
+      // The factor 1000 makes the shift positive, and the half keeps rounding errors from crossing
+      // an integer.
+      return Decimals.encodeLeadingGroup(
+          weight, (int) ((magnitude * 1000.0 + 0.5) * INVERSE_POWERS[shift + 3]));
+    }
     return Decimals.encodeLeadingGroup(
         weight,
         (int)
