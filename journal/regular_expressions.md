@@ -21,3 +21,6 @@ scan per text. A concatenation is divided by intersecting a forward scan of its 
 
 `RandomRegexTest` compares matches, groups, replacements, splits and errors with PostgreSQL 15. Its first run found one difference in 10,000
 patterns of 8 texts each: PostgreSQL ignores the preference of a `{1,1}` that is the last term of a branch, in `(?:(.){1,1})\w*?`. Convoy now does too.
+
+Another 15,000 patterns found one more (seed 112644). With a back reference, PostgreSQL's global replacement omits an empty match at the end of the text,
+although it finds the same match at the other word boundaries. Convoy keeps that match.

@@ -378,10 +378,14 @@ public final class ExactSumAccumulator implements Accumulator {
   @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
+    boolean copiesStates = result != Result.AVERAGE && remainders.getRowCount() == 0;
     for (int i = 0; i < count; i++) {
       int groupId = firstGroupId + i;
       if (output instanceof LongVector longs) {
         longs.getValues()[start + i] = getBigintSum(groupId);
+      } else if (copiesStates) {
+        ((NumericVector) output).getUnscaled()[start + i] = states[2 * groupId];
+        ((NumericVector) output).getScales()[start + i] = (byte) getScale(groupId);
       } else {
         storeNumeric(groupId, (NumericVector) output, start + i);
       }
