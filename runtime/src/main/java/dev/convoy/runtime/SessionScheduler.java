@@ -1,5 +1,7 @@
 package dev.convoy.runtime;
 
+import java.util.concurrent.TimeUnit;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.Cancellation;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionScheduler {
   private static final long SLICE_NANOS = 10_000_000;
   private static final int FOREGROUND_SLICE_COUNT = 50;
+private static final long POLL_PERIOD_MILLIS = 100;
 
   private final CpuScheduler scheduler;
 
@@ -25,8 +28,7 @@ public final class SessionScheduler {
    * Cancellation#checkCancellation} to the computations that have had fewer slices.
    */
   public <T> T callInSlices(Runnable cancellationCheck, Supplier<T> action) {
-    try (Computation computation = new Computation()) {
-      return Cancellation.callWithCheck(
+    try (Computation computation = new Computation(cancellationCheck)) { return Cancellation.callWithCheck(
           () -> {
             cancellationCheck.run();
             computation.yieldAfterSlice();
@@ -37,16 +39,18 @@ public final class SessionScheduler {
 
   /** Calls {@code action}, a short part of bulk work that must not block, in order of arrival. */
   public <T> T callInBackground(Supplier<T> action) {
-    try (Computation computation = new Computation()) {
-      computation.acquirePermit(new CpuScheduler.Rank(true, System.nanoTime()));
+    try (Computation computation = new Computation(() -> {})) { computation.acquirePermit(new CpuScheduler.Rank(true, System.nanoTime()));
       return action.get();
     }
   }
 
   private final class Computation implements AutoCloseable {
-    private CpuScheduler.@Nullable Rank heldRank;
+    private final Runnable cancellationCheck;
+private CpuScheduler.@Nullable Rank heldRank;
     private long sliceStartNanos = System.nanoTime();
     private int sliceCount;
+
+Computation(Runnable cancellationCheck) { this.cancellationCheck = cancellationCheck; }
 
     void yieldAfterSlice() {
       long now = System.nanoTime();
@@ -55,16 +59,25 @@ public final class SessionScheduler {
         boolean isBackground = ++sliceCount > FOREGROUND_SLICE_COUNT;
         acquirePermit(
             new CpuScheduler.Rank(
-                isBackground, isBackground ? now : now + sliceCount * SLICE_NANOS));
+                isBackground, isBackground ? now : sliceCount));
       }
     }
 
     void acquirePermit(CpuScheduler.Rank rank) {
       CompletableFuture<Boolean> grant = new CompletableFuture<>();
-      if (!scheduler.requestPermit(rank, () -> grant.complete(true))) {
-        grant.join();
-      }
-      heldRank = rank;
+      Runnable grantListener = () -> grant.complete(true);
+heldRank = rank;
+if (!scheduler.requestPermit(rank, grantListener)) {
+ try {
+  while (!grant.copy().completeOnTimeout(false, POLL_PERIOD_MILLIS, TimeUnit.MILLISECONDS).join()) { cancellationCheck.run(); }
+ } catch (SqlException cancellation) {
+  // The request cannot be withdrawn, so close releases its permit.
+  scheduler.promoteRequest(grantListener);
+  grant.join();
+  sliceStartNanos = System.nanoTime();
+  throw cancellation;
+ }
+}
       sliceStartNanos = System.nanoTime();
     }
 

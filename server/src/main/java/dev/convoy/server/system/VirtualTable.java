@@ -1,5 +1,6 @@
 package dev.convoy.server.system;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
@@ -68,6 +69,7 @@ final class VirtualTable<T> {
     List<Function<T, @Nullable Object>> getters =
         getterFactories.stream().map(factory -> factory.apply(context)).toList();
     for (T object : source.apply(context)) {
+Cancellation.checkCancellation();
       rows.appendValues(getters.stream().map(getter -> box(getter.apply(object))).toList());
     }
     return rows.toBatch();
