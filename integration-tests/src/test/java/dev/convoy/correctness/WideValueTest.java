@@ -8,6 +8,7 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,18 @@ final class WideValueTest {
     try (Connection connection = TestCluster.getShared().connect(1)) {
       assertThatThrownBy(() -> new SqlClient(connection).execute(sql))
           .hasMessageContainingAll("out of memory", "needs 6000");
+    }
+  }
+
+  @Test
+  void refusesToStoreAnOversizedRow() throws SQLException {
+    try (Connection connection = TestCluster.getShared().connect(1)) {
+      assertThatThrownBy(
+              () ->
+                  new SqlClient(connection)
+                      .execute(
+                          "CREATE TEMP TABLE oversized AS SELECT s a, s b, s c, s d, s e, s f, s g FROM (SELECT repeat('x', 10000000 + n) s FROM generate_series(1, 1) n) wide"))
+          .hasMessageContainingAll("row is too big", "maximum size 67108864");
     }
   }
 }

@@ -46,6 +46,10 @@ public final class ValueMemory {
     return callWithBudget(() -> new FixedLimit(maxByteCount), action);
   }
 
+  public static boolean hasBudget() {
+    return BUDGET.isBound();
+  }
+
   /** Returns an empty reservation. */
   public static MemoryReservation createReservation() {
     return BUDGET.isBound() ? BUDGET.get().get() : new FixedLimit(DEFAULT_LIMIT_BYTES);

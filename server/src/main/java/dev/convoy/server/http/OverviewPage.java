@@ -208,7 +208,7 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
 
   private static String summarizeSql(String sql) {
     // The text of a running statement may have megabytes.
-String prefix = StatementTrace.truncateText(sql, 8 * MAX_SUMMARY_LENGTH);
-return StatementTrace.truncateText(prefix.replaceAll("\\s+", " "), MAX_SUMMARY_LENGTH);
+    String prefix = StatementTrace.truncateText(sql, 8 * MAX_SUMMARY_LENGTH);
+    return StatementTrace.truncateText(prefix.replaceAll("\\s+", " "), MAX_SUMMARY_LENGTH);
   }
 }

@@ -15,6 +15,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
@@ -25,6 +26,8 @@ import java.util.stream.IntStream;
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 public record RowWriter(StatementContext context) {
   private static final long MAX_RETURNING_BYTES = 64 << 20;
+  // Every replica holds several copies of a row while it logs or compacts it, and cannot refuse to.
+  private static final long MAX_ROW_BYTES = 64 << 20;
 
   public StatementResult runWrite(BoundStatement.Write write) {
     QueryResources resources = context.node().resources().openQuery(0);
@@ -129,7 +132,7 @@ public record RowWriter(StatementContext context) {
 
   private void insertRows(TableDescriptor table, Batch rows) {
     prepareToWrite();
-    NotNullConstraint.checkRows(table, rows);
+    checkRows(table, rows);
     context.transaction().insertRows(table, rows);
   }
 
@@ -144,8 +147,24 @@ public record RowWriter(StatementContext context) {
   }
 
   private void reinsertRows(TableDescriptor table, Batch rows) {
-    NotNullConstraint.checkRows(table, rows);
+    checkRows(table, rows);
     context.transaction().reinsertRows(table, rows);
+  }
+
+  private static void checkRows(TableDescriptor table, Batch rows) {
+    NotNullConstraint.checkRows(table, rows);
+    if (rows.getRetainedBytes() <= MAX_ROW_BYTES) {
+      return;
+    }
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long byteCount = BatchSizes.measureRows(rows, row, row + 1);
+      if (byteCount > MAX_ROW_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "row is too big for table \"%s\": size %d, maximum size %d"
+                .formatted(table.name(), byteCount, MAX_ROW_BYTES));
+      }
+    }
   }
 
   private void prepareToWrite() {

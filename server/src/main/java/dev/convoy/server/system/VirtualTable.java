@@ -1,9 +1,9 @@
 package dev.convoy.server.system;
 
-import dev.convoy.types.Cancellation;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -69,7 +69,7 @@ final class VirtualTable<T> {
     List<Function<T, @Nullable Object>> getters =
         getterFactories.stream().map(factory -> factory.apply(context)).toList();
     for (T object : source.apply(context)) {
-Cancellation.checkCancellation();
+      Cancellation.checkCancellation();
       rows.appendValues(getters.stream().map(getter -> box(getter.apply(object))).toList());
     }
     return rows.toBatch();

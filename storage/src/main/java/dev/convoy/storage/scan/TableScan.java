@@ -11,6 +11,8 @@ import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
+import dev.convoy.types.MemoryReservation;
+import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
@@ -55,6 +57,7 @@ public final class TableScan implements SplittableScan {
   // The matches of several blocks are combined until a batch has this many rows.
   private int minBatchRowCount = 1;
   private int nextRecentRow;
+  private @Nullable MemoryReservation reservation;
   private boolean isClosed;
 
   public TableScan(
@@ -229,7 +232,7 @@ public final class TableScan implements SplittableScan {
     do {
       selectBatch();
       if (batchSelection.getRowCount() > 0) {
-        return scanner.readOutput(batchSelection);
+        return reserveIfWide(scanner.readOutput(batchSelection));
       }
     } while (openNextSegment());
     return readRecentRows();
@@ -254,6 +257,16 @@ public final class TableScan implements SplittableScan {
         selectBlock(nextBlock++);
       }
     }
+  }
+
+  /** The readers hold the stored block beside its values. Raises 53200. */
+  private Batch reserveIfWide(Batch batch) {
+    long byteCount = batch.getRetainedBytes();
+    if (byteCount > BatchSizes.MAX_BYTES && ValueMemory.hasBudget()) {
+      reservation = reservation == null ? ValueMemory.createReservation() : reservation;
+      reservation.resize(2 * byteCount);
+    }
+    return batch;
   }
 
   private void selectBlock(int block) {
@@ -325,5 +338,8 @@ public final class TableScan implements SplittableScan {
   public void close() {
     isClosed = true;
     contents.pin().close();
+    if (reservation != null) {
+      reservation.close();
+    }
   }
 }

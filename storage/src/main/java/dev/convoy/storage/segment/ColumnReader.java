@@ -6,6 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
@@ -29,6 +30,8 @@ public final class ColumnReader {
   private static final byte[] NO_BYTES = new byte[0];
   // Reading one packed row costs about as much as unpacking this many in sequence.
   private static final int RANDOM_READ_COST = 6;
+
+  private static final int BOXED_BYTES_PER_STORED_BYTE = 10;
 
   private final SqlType type;
   private final int storedOrdinal;
@@ -132,8 +135,10 @@ public final class ColumnReader {
     if (format == ColumnFormat.DICTIONARY) {
       return Long.BYTES + getHeader().symbols().length() / Math.max(1, getHeader().maximum() + 1);
     }
+    long storedBytes =
+        format.hasCodes() ? 0 : getHeader().getExtent().length() / getSegment().getRowCount();
     return Long.BYTES
-        + (format.hasCodes() ? 0L : getHeader().getExtent().length() / getSegment().getRowCount());
+        + storedBytes * (type.kind() == TypeKind.ARRAY ? BOXED_BYTES_PER_STORED_BYTE : 1);
   }
 
   public ColumnHeader getHeader() {

@@ -239,7 +239,7 @@ public final class Segment implements AutoCloseable {
   public long estimateDecodedBytes(TableDescriptor table) {
     long addedBytes =
         table.history() == null ? 0 : table.history().estimateAddedBytes(getColumnCount());
-    // The stored estimate ignores the elements of arrays.
+    // The estimate of an older segment ignores the elements of arrays.
     return Math.max(getDecodedByteCount(), getByteCount()) + addedBytes * getRowCount();
   }
 

@@ -1,7 +1,9 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.ObjectVector;
@@ -25,6 +27,8 @@ public final class SegmentWriter {
       byteCount +=
           switch (rows.getVector(i).flatten()) {
             case TextVector text -> 4L * rows.getRowCount() + text.getOffsets()[rows.getRowCount()];
+            case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
+                BatchSizes.measureRows(arrays, 0, rows.getRowCount());
             case ObjectVector _, IntervalVector _ -> 48L * rows.getRowCount();
             case FlatVector _ -> 8L * rows.getRowCount();
           };
