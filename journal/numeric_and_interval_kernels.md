@@ -47,3 +47,5 @@ The prototype promised a factor of 2.5, and the complete version gained about 15
 - Sum and count in one long: on 192 nodes, the loops that sum runs and find them were about 4% of the CPU, and stored summaries now replace many of them.
 - A million sparse groups take twice DuckDB's time, 40% of it in probes of the hash table. A partial table that fits the cache would send more
   rows, which needs a measurement on many machines.
+- Looking up each key of a clustered batch once, as for q06's lane and service level (commit "Look up repeated keys of a clustered batch once"):
+  3.2 to 4.8 ns a row against 3.8 to 5.8, in three alternating runs. Unclustered keys, which it cannot speed up, differed as much, so this is noise.

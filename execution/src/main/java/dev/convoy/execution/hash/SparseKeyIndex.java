@@ -19,7 +19,6 @@ final class SparseKeyIndex implements PackedKeyIndex {
   private static final int MIN_ENTRY_COUNT = 128;
 
   private static final int UNRESOLVED = -2;
-private static final int MIN_ROWS_PER_REPEATED_KEY = 32;
 
   private final boolean hasLongKeys;
   private long[] longKeys = new long[0];
@@ -71,7 +70,6 @@ private static final int MIN_ROWS_PER_REPEATED_KEY = 32;
    * UNRESOLVED.
    */
   private void readHomeSlots(long[] keys, int rowCount, int[] groupIds) {
-if (tryResolveRepeatedKeys(keys, rowCount, groupIds)) { return; }
     long[] slots = this.slots;
     int shift = this.shift;
     boolean isLong = hasLongKeys;
@@ -89,37 +87,7 @@ if (tryResolveRepeatedKeys(keys, rowCount, groupIds)) { return; }
     }
   }
 
-  /**
- * Looks up each key once if the batch has few keys that differ in few bits, as in clustered input. Those bits index an array of the results. Returns false otherwise.
- */
-private boolean tryResolveRepeatedKeys(long[] keys, int rowCount, int[] groupIds) {
-int remainingLookupCount = rowCount / MIN_ROWS_PER_REPEATED_KEY;
-if (remainingLookupCount == 0) { return false; }
-long firstKey = keys[0];
-long varyingBits = 0;
-for (int row = 0; row < rowCount; row++) { varyingBits |= keys[row] ^ firstKey; }
-if (Long.bitCount(varyingBits) > Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT)) { return false; }
-// An entry is the group id + 2, or 0 before the lookup.
-int[] entries = new int[1 << Long.bitCount(varyingBits)];
-for (int row = 0; ; remainingLookupCount--) {
-row = copyKnownEntries(keys, row, rowCount, varyingBits, entries, groupIds);
-if (row == rowCount || remainingLookupCount == 0) { return row == rowCount; }
-entries[(int) Long.compress(keys[row], varyingBits)] = findGroupId(keys[row]) + 2;
-}}
-
-/** Returns the first row from {@code start} on whose entry is 0, else {@code end}. */
-private static int copyKnownEntries(long[] keys, int start, int end, long varyingBits, int[] entries, int[] groupIds) {
-for (int row = start; row < end; row++) {
-int entry = entries[(int) Long.compress(keys[row], varyingBits)];
-if (entry == 0) { return row; }
-groupIds[row] = entry - 2;
-}
-return end;
-}
-
-private int findGroupId(long key) { return getGroupId(slots[findIndex(key, computeTag(key, hasLongKeys))]); }
-
-@Override
+  @Override
   public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
     readHomeSlots(keys, rowCount, groupIds);
     int pendingCount = 0;
@@ -167,7 +135,7 @@ private int findGroupId(long key) { return getGroupId(slots[findIndex(key, compu
     readHomeSlots(keys, rowCount, groupIds);
     for (int row = 0; row < rowCount; row++) {
       if (groupIds[row] == UNRESOLVED) {
-        groupIds[row] = findGroupId(keys[row]);
+        groupIds[row] = getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
       }
     }
   }

@@ -1,7 +1,5 @@
 package dev.convoy.execution.hash;
 
-import java.util.stream.LongStream;
-import dev.convoy.execution.hash.GroupIdTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.types.SqlType;
@@ -89,17 +87,4 @@ class GroupIdTableTest {
     }
     return type.equals(SqlType.DOUBLE) ? (Object) (double) (int) number : (Object) number;
   }
-
-@Test void numbersClusteredKeysOfASparseRange() {
-GroupIdTable table = new GroupIdTable(List.of(SqlType.BIGINT));
-Map<Long, Integer> expected = new HashMap<>();
-int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-for (int runLength : new int[] {500, 3000, 100, 4, 500}) {
-List<Long> keys = LongStream.range(0, groupIds.length).mapToObj(row -> ((row % 3) << 40) + row / runLength).toList();
-Batch batch = new Batch(keys.size(), FlatVector.of(SqlType.BIGINT, keys));
-table.findGroups(batch, groupIds);
-assertThat(groupIds).isEqualTo(keys.stream().mapToInt(key -> expected.getOrDefault(key, GroupIdTable.NOT_FOUND)).toArray());
-table.insertGroups(batch, groupIds);
-assertThat(groupIds).isEqualTo(keys.stream().mapToInt(key -> expected.computeIfAbsent(key, _ -> expected.size())).toArray());
-}}
 }
