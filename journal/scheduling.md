@@ -18,15 +18,23 @@ The runs below shared 32 cores with other work, at a load average of 40 to 150. 
 | **Arrival order by the scheduler's clock, with a bounded boost for light shapes** | Chosen |
 
 One node with one core, 200,000 shipments a day, 1,600 queries a minute (70% to 90% busy), 18 s, alternated. Figures are p99 in ms, and
-the only difference is the boost.
+the builds differ only in the boost and in the delay of heavy shapes.
 
 | Boost | q04 | q09 | q01 | Dashboard | Dashboard p50 |
 |---|---|---|---|---|---|
 | None | 1,063; 982; 524 | 1,478; 980; 541 | 1,613; 1,173; 644 | 1,488; 1,149; 601 | 383; 191; 224 |
 | 8 s | 241; 570; 118 | 150; 298; 126 | 1,910; 1,790; 1,028 | 1,817; 1,778; 946 | 191; 130; 93 |
 
-The guess that light queries overtake for free was wrong: they lengthen every other wait by their share of the load, and the dashboard p99
-rose by 20% to 60%. A boost of B costs the others at most B times that share, so it is now 500 ms.
+Light queries do not overtake for free: they lengthen every other wait by their share of the load. A boost of B costs the others at most
+B times that share, so it is now 500 ms. The next runs were on a quiet machine, at 2,300 a minute (about 80% busy) for 25 s.
+
+| Boost | q04 | q05 | q08 | q09 | Dashboard | Dashboard p50 |
+|---|---|---|---|---|---|---|
+| None | 778; 626; 916 | 1,062; 745; 870 | 783; 651; 911 | 802; 628; 838 | 1,385; 769; 1,634 | 307; 252; 199 |
+| 500 ms | 232; 56; 127 | 342; 187; 644 | 273; 49; 104 | 372; 121; 118 | 924; 763; 743 | 199; 74; 87 |
+
+Each run draws its own arrivals, and its p99 is that of its worst burst. The dashboard p99 rose in the first table and fell in the second, so
+neither change is established. The gain of the light templates is.
 
 ## 200 joins beside a dashboard
 
