@@ -39,6 +39,9 @@ public interface Cluster extends AutoCloseable {
 
   ClusterStatus getStatus();
 
+  /** Returns the nodes that store no shard and do not lead the metadata group, without blocking. */
+  List<Integer> listPlannerNodeIds();
+
   /** Returns the sizes of the tables and indexes on the leader of each shard. */
   List<ShardSize> measureTableBytes();
 

@@ -4,6 +4,8 @@ import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.IsolationLevel;
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.cluster.ShardSize;
@@ -348,6 +350,15 @@ public final class ClusterNode implements Cluster {
   @Override
   public ClusterStatus getStatus() {
     return Futures.await(metadata.getStatus());
+  }
+
+  @Override
+  public List<Integer> listPlannerNodeIds() {
+    int leaderId = leaders.getKnownLeaderId(Topology.METADATA_GROUP_ID);
+    return topology.getTopology().nodes().stream()
+        .filter(node -> !node.hasRole(NodeRole.DATA) && node.nodeId() != leaderId)
+        .map(NodeDescriptor::nodeId)
+        .toList();
   }
 
   @Override

@@ -151,6 +151,11 @@ public final class LeaderClient {
     return retryCount.sum();
   }
 
+  /** Returns the node that last answered as the leader of {@code groupId}, or 0. */
+  public int getKnownLeaderId(int groupId) {
+    return leaderIds.getOrDefault(groupId, 0);
+  }
+
   /** Makes calls fail instead of retrying. */
   public void close() {
     isClosed = true;

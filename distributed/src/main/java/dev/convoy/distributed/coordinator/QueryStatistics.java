@@ -35,4 +35,24 @@ public record QueryStatistics(
 
   public static final QueryStatistics EMPTY =
       new QueryStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+
+  /** Returns these statistics with the requests that preceded the execution. */
+  public QueryStatistics addRoundTrips(long count, long bound) {
+    return new QueryStatistics(
+        roundTripCount + count,
+        roundTripBound + bound,
+        attemptCount,
+        replanCount,
+        cachedSubplanCount,
+        frameCount,
+        networkBytes,
+        cpuNanos,
+        maxNodeCpuNanos,
+        peakMemoryBytes,
+        spilledBytes,
+        queueNanos,
+        retryNanos,
+        stages,
+        profiles);
+  }
 }

@@ -6,6 +6,17 @@ import dev.convoy.types.SqlType;
 public final class IdAllocator {
   private int nextId;
 
+  public IdAllocator() {}
+
+  /** Continues after another allocator, whose {@link #getNextId} was {@code firstId}. */
+  public IdAllocator(int firstId) {
+    nextId = firstId;
+  }
+
+  public int getNextId() {
+    return nextId;
+  }
+
   public int allocateId() {
     return nextId++;
   }

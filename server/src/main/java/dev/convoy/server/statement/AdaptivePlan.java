@@ -25,6 +25,7 @@ final class AdaptivePlan implements Replanner {
   private final Supplier<Optimizer> optimizer;
   private final PhysicalPlan firstPlan;
   private final int coreCount;
+  private final int planningRequestCount;
   private final long minRowCount;
   private final StatementTrace trace;
   private volatile OptimizedPlan current;
@@ -36,7 +37,9 @@ final class AdaptivePlan implements Replanner {
       PlanCache.Entry first,
       Supplier<Optimizer> optimizer,
       PlanCache.Environment environment,
-      StatementTrace trace) {
+      StatementTrace trace,
+      int planningRequestCount) {
+    this.planningRequestCount = planningRequestCount;
     this.optimizer = optimizer;
     this.trace = trace;
     coreCount = environment.coreCount();
@@ -49,6 +52,11 @@ final class AdaptivePlan implements Replanner {
 
   OptimizedPlan getCurrent() {
     return current;
+  }
+
+  /** Returns 1 if another node was asked for the first plan, else 0. */
+  int getPlanningRequestCount() {
+    return planningRequestCount;
   }
 
   PhysicalPlan getFirstPlan() {

@@ -15,6 +15,7 @@ import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
 import dev.convoy.transport.Transport;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 
 /** What all sessions of a node share. */
 public record NodeServices(
@@ -27,12 +28,14 @@ public record NodeServices(
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
+    RemotePlanning remotePlanning,
     QueryResources sessionMemory,
     SessionScheduler sessionScheduler,
     PausedResults pausedResults)
     implements AutoCloseable {
   private static final double SESSION_HEAP_FRACTION = 0.1;
   private static final double PLAN_HEAP_FRACTION = 0.02;
+  private static final Duration REMOTE_PLANNING_TIMEOUT = Duration.ofMillis(250);
 
   /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
   public static NodeServices start(
@@ -46,6 +49,8 @@ public record NodeServices(
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.addLoadListener(coordinator::recordLoads);
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
+    PlanCache planCache =
+        new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION));
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
@@ -55,7 +60,12 @@ public record NodeServices(
         new Workload(transport, queryLog),
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
-        new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION)),
+        planCache,
+        new RemotePlanning(
+            transport,
+            () -> RemotePlanning.VersionedCatalog.read(cluster),
+            planCache,
+            REMOTE_PLANNING_TIMEOUT),
         resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
         new SessionScheduler(resources.getCoreCount()),
         new PausedResults(Runtime.getRuntime().maxMemory()));
@@ -65,6 +75,7 @@ public record NodeServices(
   public void close() {
     temporaryTables.close();
     sessions.terminateAll();
+    remotePlanning.close();
     coordinator.close();
     cluster.close();
   }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Expression;
@@ -39,7 +40,12 @@ public final class PlanCache {
       String timeZone) {}
 
   /** A plan, and its executable form. */
-  record Entry(OptimizedPlan found, PhysicalPlan executable) {}
+  record Entry(OptimizedPlan found, PhysicalPlan executable) {
+    static Entry search(Optimizer optimizer, Environment environment) {
+      OptimizedPlan found = optimizer.findParallelPlan(environment.coreCount());
+      return new Entry(found, optimizer.addLimits(found, environment.replanRowCount()));
+    }
+  }
 
   private record Key(Environment environment, ByteBuffer encodedPlan) {}
 

@@ -6,7 +6,6 @@ import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.StragglerPolicy;
-import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
@@ -31,8 +30,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public record QueryRunner(StatementContext context) {
   // a busy one.
   private static final double LONG_SCAN_ROW_COUNT = 16e6;
   private static final long ROW_FACTOR_PER_FALSE_NODE = 32;
+  private static final int MIN_REMOTE_PLANNING_NODE_COUNT = 32;
 
   public StatementResult.Rows runSelect(BoundQuery query) {
     return new StatementResult.Rows(
@@ -157,20 +159,46 @@ public record QueryRunner(StatementContext context) {
                     environment.settings(),
                     context.evaluation()));
     Supplier<PlanCache.Entry> planner =
-        () ->
-            context.callInSlices(
-                () -> {
-                  OptimizedPlan found = optimizer.get().findParallelPlan(environment.coreCount());
-                  return new PlanCache.Entry(
-                      found, optimizer.get().addLimits(found, environment.replanRowCount()));
-                });
+        () -> context.callInSlices(() -> PlanCache.Entry.search(optimizer.get(), environment));
+    AtomicInteger requestCount = new AtomicInteger();
     PlanCache.Entry first =
         catalog instanceof ScaledCatalog || catalog instanceof FalsifiedCatalog
             ? planner.get()
-            : context.node().planCache().getPlan(query.plan(), catalog, environment, planner);
-    AdaptivePlan plan = new AdaptivePlan(first, optimizer, environment, trace);
+            : context
+                .node()
+                .planCache()
+                .getPlan(
+                    query.plan(),
+                    catalog,
+                    environment,
+                    () -> requestRemotePlan(query, environment, requestCount).orElseGet(planner));
+    AdaptivePlan plan = new AdaptivePlan(first, optimizer, environment, trace, requestCount.get());
     trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
     return plan;
+  }
+
+  private Optional<PlanCache.Entry> requestRemotePlan(
+      BoundQuery query, PlanCache.Environment environment, AtomicInteger requestCount) {
+    if (!mayPlanRemotely()) {
+      return Optional.empty();
+    }
+    return PlanRequest.tryCreate(
+            query.plan(), query.ids(), context.getCatalog(), environment, context.evaluation())
+        .flatMap(
+            request ->
+                context
+                    .node()
+                    .remotePlanning()
+                    .requestPlan(
+                        request,
+                        context.node().cluster().listPlannerNodeIds(),
+                        requestCount::incrementAndGet));
+  }
+
+  private boolean mayPlanRemotely() {
+    Set<Integer> dataNodeIds = listDataNodeIds();
+    return dataNodeIds.size() >= MIN_REMOTE_PLANNING_NODE_COUNT
+        && dataNodeIds.contains(context.node().nodeId());
   }
 
   private Catalog getPlanningCatalog() {
@@ -254,7 +282,15 @@ public record QueryRunner(StatementContext context) {
                             .settings()
                             .getValue(Setting.STRAGGLER_POLICY)
                             .toUpperCase(Locale.ROOT))));
-    context.trace().setStatistics(execution.getStatistics());
+    context
+        .trace()
+        .setStatistics(
+            mayPlanRemotely()
+                ? execution
+                    .getStatistics()
+                    .thenApply(
+                        statistics -> statistics.addRoundTrips(plan.getPlanningRequestCount(), 1))
+                : execution.getStatistics());
     return new BatchSource() {
       @Override
       public @Nullable Batch readBatch() {
