@@ -26,6 +26,8 @@ import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,7 @@ public final class IndexBuildWorker {
   private static final Endpoint<Step, Step> RUN =
       new Endpoint<>("index.runStep", TrafficClass.CONTROL, Step.class, Step.class);
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CATALOG_POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration STEP_TIMEOUT = Duration.ofHours(1);
 
   private static final int MIN_SAMPLED_ROW_COUNT = 1 << 19;
@@ -81,10 +84,7 @@ public final class IndexBuildWorker {
   /** Runs {@code step} on a node, and waits for its commit. A node that falls silent fails it. */
   public void runStepOn(int nodeId, Step step) {
     CompletableFuture<Step> reply = transport.call(nodeId, RUN, step, STEP_TIMEOUT);
-    while (!Futures.await(
-        reply
-            .thenApply(_ -> true)
-            .completeOnTimeout(false, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))) {
+    while (!awaitCompletion(reply, PROBE_INTERVAL)) {
       transport.probe(nodeId);
     }
   }
@@ -96,11 +96,13 @@ public final class IndexBuildWorker {
     if (index == null || build == null) {
       return;
     }
+    CompletableFuture<Void> stepEnd = new CompletableFuture<>();
     try (QueryResources job = resources.openQuery(0, QueryPriority.createBackground());
         GatewayTransaction transaction =
             gateway.createTransaction(
                 IsolationLevel.READ_COMMITTED,
                 encoding -> runWithPermit(job.createTask(), encoding))) {
+      cancelIfDropped(step.indexId(), transaction, stepEnd);
       switch (step) {
         case SampleKeys _ ->
             sampleKeys(
@@ -126,7 +128,35 @@ public final class IndexBuildWorker {
                 indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
       }
       var _ = transaction.commit();
+    } finally {
+      stepEnd.complete(null);
     }
+  }
+
+  /** Polls the catalog until {@code stepEnd}. Cancelling CREATE INDEX drops the index. */
+  private void cancelIfDropped(
+      long indexId, GatewayTransaction transaction, CompletableFuture<Void> stepEnd) {
+    Thread.startVirtualThread(
+        () -> {
+          while (!awaitCompletion(stepEnd, CATALOG_POLL_INTERVAL)) {
+            // While the catalog is unavailable, the step continues.
+            if (gateway
+                .readView()
+                .thenApply(view -> view.catalog().schema().findIndex(indexId).isEmpty())
+                .exceptionally(_ -> false)
+                .join()) {
+              transaction.cancelWrites(
+                  new SqlException(SqlState.QUERY_CANCELED, "index " + indexId + " was dropped"));
+            }
+          }
+        });
+  }
+
+  private static boolean awaitCompletion(CompletableFuture<?> future, Duration timeout) {
+    return Futures.await(
+        future
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   /** Reads whole shards, because the rows of a shard may be clustered by the key. */
