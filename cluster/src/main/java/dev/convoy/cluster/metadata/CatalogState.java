@@ -1,5 +1,6 @@
 package dev.convoy.cluster.metadata;
 
+import dev.convoy.cluster.schema.DamagedCopies;
 import dev.convoy.cluster.schema.IndexBuild;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.RetainedSnapshot;
@@ -8,6 +9,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.schema.StoredSchema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
@@ -143,10 +145,19 @@ final class CatalogState {
   }
 
   /**
-   * Returns the changes that replace each index by one that is built anew, and allocates its id.
+   * Returns the changes that invalidate what is derived from the lost {@code shardIds}: retained
+   * snapshots, copies of replicated tables, and indexes, whose replacements get ids here.
    */
-  List<SchemaChange> planIndexRebuilds() {
+  List<SchemaChange> planRepairs(List<Integer> shardIds) {
     List<SchemaChange> changes = new ArrayList<>();
+    for (String key : RetainedSnapshot.listAll(schema).keySet()) {
+      changes.add(new SchemaChange.SetProperty(key, null));
+    }
+    for (TableDescriptor table : schema.tables().values()) {
+      if (table.distribution() == TableDistribution.REPLICATED) {
+        changes.add(DamagedCopies.readFrom(schema, table).planAddition(shardIds));
+      }
+    }
     for (IndexState state : schema.indexes().values()) {
       IndexDescriptor index = state.descriptor();
       changes.add(new SchemaChange.DropIndex(index.getIndexId()));

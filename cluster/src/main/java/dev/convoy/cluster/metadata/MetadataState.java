@@ -223,14 +223,11 @@ public final class MetadataState implements ReplicatedState {
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 
-  /**
-   * A table row and its index rows are on different shards, so a loss makes all indexes invalid.
-   */
   private void acceptLoss(List<Integer> shardIds) {
     commitLog.acceptLoss(shardIds);
-    List<SchemaChange> rebuilds = catalog.planIndexRebuilds();
-    if (!rebuilds.isEmpty()) {
-      var _ = commit(new CommitRequest(new TransactionId(0, 0), List.of(), List.of(), rebuilds));
+    List<SchemaChange> repairs = catalog.planRepairs(shardIds);
+    if (!repairs.isEmpty()) {
+      var _ = commit(new CommitRequest(new TransactionId(0, 0), List.of(), List.of(), repairs));
     }
   }
 
@@ -244,7 +241,8 @@ public final class MetadataState implements ReplicatedState {
       if (current.metadataGroup().nodeIds().contains(nodeId)) {
         skipNumbers(1);
       }
-      acceptLoss(
+      // Only logs of release 0.1.0 have this entry. A commit of repairs would shift their versions.
+      commitLog.acceptLoss(
           current.listHostedGroupIds(nodeId).stream()
               .filter(groupId -> groupId != Topology.METADATA_GROUP_ID)
               .toList());

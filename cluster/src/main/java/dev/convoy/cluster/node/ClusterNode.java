@@ -13,6 +13,7 @@ import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.IndexBuildWorker;
+import dev.convoy.cluster.gateway.ReplicatedTableRepair;
 import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.RemoteScanService;
@@ -21,6 +22,7 @@ import dev.convoy.cluster.metadata.Epochs;
 import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataService;
+import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.cluster.metadata.NodeHealth;
 import dev.convoy.cluster.placement.InitialPlacement;
 import dev.convoy.cluster.placement.Topology;
@@ -48,6 +50,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -242,21 +245,16 @@ public final class ClusterNode implements Cluster {
           scans.expireCursors();
           indexBuilder.resumeBuilds();
         });
-    threads.repeat(
-        "snapshot-expiry",
-        Duration.ofMinutes(1),
-        () ->
-            metadataService
-                .findLeadingReplica()
-                .ifPresent(_ -> getRetainedSnapshots().releaseExpiredSnapshots()));
-    threads.repeat(
-        "statistics",
-        STATISTICS_INTERVAL,
-        () ->
-            metadataService
-                .findLeadingReplica()
-                .ifPresent(
-                    leader -> statistics.analyzeStaleTables(leader.getState().listStaleTables())));
+    repeatOnMetadataLeader(
+        "snapshot-expiry", Duration.ofMinutes(1), _ -> getRetainedSnapshots().releaseExpiredSnapshots());
+    repeatOnMetadataLeader(
+        "table-repair", COMPACTION_INTERVAL, _ -> new ReplicatedTableRepair(gateway).repairTables());
+    repeatOnMetadataLeader(
+        "statistics", STATISTICS_INTERVAL, state -> statistics.analyzeStaleTables(state.listStaleTables()));
+  }
+
+  private void repeatOnMetadataLeader(String name, Duration interval, Consumer<MetadataState> task) {
+    threads.repeat(name, interval, () -> metadataService.findLeadingReplica().ifPresent(leader -> task.accept(leader.getState())));
   }
 
   /**

@@ -5,6 +5,8 @@ import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +20,13 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
     if (schemaName.equals(IndexDescriptor.STORAGE_SCHEMA)) {
       return schema.findIndex(name).map(SchemaCatalog::describeContents);
     }
-    return Optional.ofNullable(schema.tables().get(new Schema.Name(schemaName, name)));
+    TableDescriptor table = schema.tables().get(new Schema.Name(schemaName, name));
+    if (table != null && schema.properties().containsKey(DamagedCopies.getPropertyKey(table))) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the copies of table \"" + name + "\" are being restored after a loss of data");
+    }
+    return Optional.ofNullable(table);
   }
 
   @Override

@@ -56,16 +56,7 @@ final class IndexBuildTest {
       cluster.stop(1);
       cluster.eraseDisk(1);
       cluster.start(1);
-      TestCluster.waitUntil(
-          "the loss is accepted",
-          () -> {
-            try {
-              return !cluster.getNode(2).acceptDataLoss().isEmpty();
-            } catch (SqlException _) {
-              return false;
-            }
-          });
-      cluster.waitUntilUp();
+      cluster.acceptDataLoss(2);
       waitUntilReady(cluster);
       try (Snapshot snapshot = cluster.getNode(2).acquireSnapshot()) {
         TableDescriptor storage =

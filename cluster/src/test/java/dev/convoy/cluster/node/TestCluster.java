@@ -187,6 +187,20 @@ final class TestCluster implements AutoCloseable {
         });
   }
 
+  /** Waits until a loss is reported, accepts it through {@code nodeId}, and waits for all nodes. */
+  void acceptDataLoss(int nodeId) {
+    waitUntil(
+        "the loss is accepted",
+        () -> {
+          try {
+            return !getNode(nodeId).acceptDataLoss().isEmpty();
+          } catch (SqlException _) {
+            return false;
+          }
+        });
+    waitUntilUp();
+  }
+
   /** Cuts all connections between {@code nodeId} and the others, also those that restart. */
   void isolate(int nodeId) {
     isolatedIds.add(nodeId);
