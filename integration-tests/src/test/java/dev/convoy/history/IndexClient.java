@@ -72,7 +72,7 @@ record IndexClient(WorkloadClient client, History history) {
    */
   boolean compareAnswers(RandomIndex index) {
     long startTime = System.nanoTime();
-    String query = index.formatCorrelatedQuery();
+    String query = index.formatGroupingQuery();
     Optional<List<String>> results =
         queryAll(
             "query through " + index.name(),

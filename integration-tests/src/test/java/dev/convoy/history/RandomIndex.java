@@ -63,17 +63,11 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
   }
 
   /**
-   * Returns a query that correlates by the key. A plan on the index answers it wrongly if a row is
-   * on another shard than the plan assumes.
+   * Returns a query that groups by the key. A plan on the index answers it wrongly if a row is on
+   * another shard than the plan assumes, or if a stored summary is stale.
    */
-  String formatCorrelatedQuery() {
-    String timeRange =
-        columnNames.contains(TIME_COLUMN)
-            ? " AND b.%1$s >= a.%1$s - interval '1 day' AND b.%1$s < a.%1$s".formatted(TIME_COLUMN)
-            : "";
-    return """
-        SELECT count(*), sum((SELECT count(*) FROM (SELECT * FROM %1$s%2$s) b WHERE b.%3$s = a.%3$s%4$s))
-        FROM (SELECT * FROM %1$s%2$s) a"""
-        .formatted(table, predicate, columnNames.getFirst(), timeRange);
+  String formatGroupingQuery() {
+    return "SELECT count(*), sum(row_count * row_count) FROM (SELECT count(*) AS row_count FROM %s%s GROUP BY %s) groups"
+        .formatted(table, predicate, columnNames.getFirst());
   }
 }
