@@ -122,7 +122,8 @@ public final class RaftHost implements AutoCloseable {
       return Files.notExists(file)
           ? null
           : DurableFiles.readFile(file)
-              .map(bytes -> RecordCodec.decode(bytes, ReplicaStatus.Successors.class))
+              .map(bytes -> RecordCodec.decode(bytes, StoredSuccessors.class))
+.map(stored -> new ReplicaStatus.Successors(stored.position(), stored.memberIds()))
               .orElse(null);
     } catch (IOException e) {
       throw new SqlException(SqlState.IO_ERROR, "cannot read " + file + ": " + e.getMessage(), e);
