@@ -154,6 +154,16 @@ class RecoveryScenarioTest {
   }
 
   @Test
+  void restartsCleanlyJustAfterAPeerHasFallenSilent() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      scenario.getCluster().signalNode(1, "STOP");
+      scenario.getCluster().stopNodes(List.of(2));
+      scenario.startNodes(2);
+      scenario.assertServes(2, 3);
+    }
+  }
+
+  @Test
   void reportsALostMajorityUntilTheLossIsAccepted() throws Exception {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 4)) {
       scenario.assertServes(2);

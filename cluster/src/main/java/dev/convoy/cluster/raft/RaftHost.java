@@ -19,6 +19,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +177,9 @@ public final class RaftHost implements AutoCloseable {
   /** Declines leadership transfers from now on, and makes {@link #close} a clean shutdown. */
   public void prepareShutdown() {
     isStopping = true;
-    replicas.values().forEach(Replica::chooseWitnesses);
+    try (ExecutorService polls = Executors.newVirtualThreadPerTaskExecutor()) {
+      replicas.values().forEach(replica -> polls.execute(replica::chooseWitnesses));
+    }
   }
 
   /** Does the periodic work of all replicas. Call about ten times a second. */

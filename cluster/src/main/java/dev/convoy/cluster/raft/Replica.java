@@ -58,7 +58,7 @@ public final class Replica<S extends ReplicatedState> {
   private final AtomicBoolean isTicking = new AtomicBoolean();
   private volatile RecoveryDecision.@Nullable Wait lastWait;
 
-  /** The members that were reachable when a clean shutdown began; null before that. */
+  /** The members that answered when a clean shutdown began; null before that. */
   private volatile @Nullable List<Integer> witnessIds;
 
   private long lastWarningNanos = System.nanoTime();
@@ -114,8 +114,9 @@ public final class Replica<S extends ReplicatedState> {
     Optional.ofNullable(session).ifPresent(current -> current.recovery().confirmDisk());
   }
 
+  /** Blocks for a poll, because a member that has just fallen silent still seems reachable. */
   void chooseWitnesses() {
-    witnessIds = findRunning().map(RunningReplica::listReachablePeerIds).orElse(null);
+    witnessIds = findRunning().map(running -> host.pollReplicas(groupId, running.listReachablePeerIds())).map(replies -> List.copyOf(replies.keySet())).orElse(null);
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
