@@ -50,7 +50,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -246,15 +245,28 @@ public final class ClusterNode implements Cluster {
           indexBuilder.resumeBuilds();
         });
     repeatOnMetadataLeader(
-        "snapshot-expiry", Duration.ofMinutes(1), _ -> getRetainedSnapshots().releaseExpiredSnapshots());
+        "snapshot-expiry",
+        Duration.ofMinutes(1),
+        _ -> getRetainedSnapshots().releaseExpiredSnapshots());
     repeatOnMetadataLeader(
-        "table-repair", COMPACTION_INTERVAL, _ -> new ReplicatedTableRepair(gateway).repairTables());
+        "table-repair",
+        COMPACTION_INTERVAL,
+        _ -> new ReplicatedTableRepair(gateway).repairTables());
     repeatOnMetadataLeader(
-        "statistics", STATISTICS_INTERVAL, state -> statistics.analyzeStaleTables(state.listStaleTables()));
+        "statistics",
+        STATISTICS_INTERVAL,
+        state -> statistics.analyzeStaleTables(state.listStaleTables()));
   }
 
-  private void repeatOnMetadataLeader(String name, Duration interval, Consumer<MetadataState> task) {
-    threads.repeat(name, interval, () -> metadataService.findLeadingReplica().ifPresent(leader -> task.accept(leader.getState())));
+  private void repeatOnMetadataLeader(
+      String name, Duration interval, Consumer<MetadataState> task) {
+    threads.repeat(
+        name,
+        interval,
+        () ->
+            metadataService
+                .findLeadingReplica()
+                .ifPresent(leader -> task.accept(leader.getState())));
   }
 
   /**

@@ -125,7 +125,7 @@ public final class RaftHost implements AutoCloseable {
           ? null
           : DurableFiles.readFile(file)
               .map(bytes -> RecordCodec.decode(bytes, StoredSuccessors.class))
-.map(stored -> new ReplicaStatus.Successors(stored.position(), stored.memberIds()))
+              .map(stored -> new ReplicaStatus.Successors(stored.position(), stored.memberIds()))
               .orElse(null);
     } catch (IOException e) {
       throw new SqlException(SqlState.IO_ERROR, "cannot read " + file + ": " + e.getMessage(), e);

@@ -116,7 +116,11 @@ public final class Replica<S extends ReplicatedState> {
 
   /** Blocks for a poll, because a member that has just fallen silent still seems reachable. */
   void chooseWitnesses() {
-    witnessIds = findRunning().map(running -> host.pollReplicas(groupId, running.listReachablePeerIds())).map(replies -> List.copyOf(replies.keySet())).orElse(null);
+    witnessIds =
+        findRunning()
+            .map(running -> host.pollReplicas(groupId, running.listReachablePeerIds()))
+            .map(replies -> List.copyOf(replies.keySet()))
+            .orElse(null);
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {

@@ -17,7 +17,8 @@ public record ReplicaStatus(
     Voters voters,
     @Nullable Successors successors) {
   /** The members of a log that ends at {@code position}. */
-  public record Successors(LogPosition position, List<Integer> memberIds) implements StoredSuccessors {}
+  public record Successors(LogPosition position, List<Integer> memberIds)
+      implements StoredSuccessors {}
 
   public static ReplicaStatus createAbsent(@Nullable Successors successors) {
     return new ReplicaStatus(Phase.ABSENT, 0, LogPosition.START, Voters.NONE, successors);

@@ -7,7 +7,6 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
-import dev.convoy.types.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
