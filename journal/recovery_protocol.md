@@ -58,7 +58,7 @@ The hand-over at SIGTERM shows no gain here, because a refused connection on loo
 It runs the real `RecoveryProtocol`, `Witness`, `MetadataState` and `RepairPlanner`. JRaft has its own threads and timers, so Raft is a model,
 as are the loops around those classes. It has one shard, no snapshots and no delayed messages. A schedule takes about 4 ms of CPU.
 
-It found four faults in the new code, none of them a wrong answer. The first two were in the first design too.
+It found five faults, none of them a wrong answer. The first two and the last were in the first design too.
 
 | Fault | Rate | Fix |
 |---|---|---|
@@ -66,6 +66,7 @@ It found four faults in the new code, none of them a wrong answer. The first two
 | A member that had missed a move ignored the receiver's pre-votes, so a running majority had no leader. | 1 in 30,000 | A replica without a leader grants a pre-vote to any more current log. |
 | Two disks forgot a prepare, and its transaction committed afterwards. | 1 in 20,000 | A shard is fenced whenever a majority has restarted. |
 | An abandonment that only an isolated node had heard never spread. | 1 in 100,000 | That node greets the metadata members until they have logged it. |
+| A leader logged its own removal and lost its term before any member had the entry. With one member lost, the others needed its vote, and it did not campaign. | 1 in 100,000 | It campaigns under the joint configuration until the entry is applied. |
 
 A passing run proved less than it seemed. We removed nine rules, one at a time, and ran 10,000 random schedules of the first generator:
 

@@ -3,7 +3,6 @@ package dev.convoy.cluster.raft;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -120,16 +119,20 @@ final class JRaftNode extends NodeImpl implements LogView {
     }
   }
 
-  /** Makes {@code nodeIds} the only voters without a log entry. The next leader logs them. */
-  void forceVoters(List<Integer> nodeIds) {
+  /** Makes elections use {@code voters} without a log entry. The next leader logs them. */
+  void forceVoters(Voters voters) {
     writeLock.lock();
     try {
-      // Unlike resetPeers, this also ends a joint configuration whose new half equals nodeIds.
+      // Unlike resetPeers, this also ends a joint configuration whose new half stays the same.
       LogId id = ((ConfigurationEntry) CONFIGURATION.get(this)).getId();
       if (getNodeState() == State.STATE_FOLLOWER) {
         CONFIGURATION.set(
             this,
-            new ConfigurationEntry(id, PeerIds.toConfiguration(nodeIds), new Configuration()));
+            new ConfigurationEntry(
+                id,
+                PeerIds.toConfiguration(voters.sets().getFirst()),
+                PeerIds.toConfiguration(
+                    voters.sets().size() > 1 ? voters.sets().getLast() : List.of())));
       }
     } finally {
       writeLock.unlock();

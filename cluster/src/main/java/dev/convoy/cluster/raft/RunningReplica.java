@@ -322,6 +322,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     }
     int leaderId = PeerIds.toNodeId(node.getLeaderId());
     if (leaderId == 0) {
+      resumeOwnRemoval();
       excludeRetiredMajority();
     } else if (!host.getTransport().isReachable(leaderId)) {
       // Only one follower campaigns early, so that votes do not split.
@@ -346,6 +347,23 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /**
+   * JRaft stops campaigning once it has logged its own removal. If that entry reached no other
+   * member, they still need this replica's vote, which their shorter logs cannot get. So it
+   * campaigns under the joint configuration, each of whose quorums is one of the new configuration
+   * too.
+   */
+  private void resumeOwnRemoval() {
+    long index = node.getLastConfiguration().getId().getIndex();
+    if (index > node.getAppliedIndex()
+        && !node.getVoters().listIds().contains(host.getLocalNodeId())) {
+      Voters previous = PeerIds.toVoters(node.getConfigurationAt(index - 1));
+      if (previous.isJointWith(host.getLocalNodeId())) {
+        node.forceVoters(previous);
+      }
+    }
+  }
+
+  /**
    * Forms a group of the survivors once the operator has abandoned so many that no quorum is left.
    */
   private void excludeRetiredMajority() {
@@ -362,7 +380,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (!survivorIds.isEmpty()) {
       LOG.warn(
           "Reducing {} from the nodes {} to {}", node.getGroupId(), voters.listIds(), survivorIds);
-      node.forceVoters(survivorIds);
+      node.forceVoters(new Voters(List.of(survivorIds)));
     }
   }
 

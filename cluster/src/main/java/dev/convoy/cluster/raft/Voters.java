@@ -18,6 +18,10 @@ public record Voters(List<List<Integer>> sets) {
     return sets.stream().flatMap(List::stream).distinct().sorted().toList();
   }
 
+  public boolean isJointWith(int nodeId) {
+    return sets.size() > 1 && listIds().contains(nodeId);
+  }
+
   public List<Integer> listIdsExcept(Set<Integer> excludedIds) {
     return listIds().stream().filter(nodeId -> !excludedIds.contains(nodeId)).toList();
   }

@@ -112,9 +112,21 @@ final class ModelRaft {
     }
     if (silentTickCount > ELECTION_TICK_COUNT) {
       role = Role.FOLLOWER;
+      resumeOwnRemoval();
       if (excludeRetiredMajority()) {
         campaign();
       }
+    }
+  }
+
+  private void resumeOwnRemoval() {
+    if (!getVoters().listIds().contains(nodeId)) {
+      log.entries.subList(commitIndex, log.entries.size()).reversed().stream()
+          .map(Disk.Entry::voters)
+          .dropWhile(getVoters()::equals)
+          .findFirst()
+          .filter(previous -> previous.isJointWith(nodeId))
+          .ifPresent(previous -> forcedVoters = previous);
     }
   }
 
