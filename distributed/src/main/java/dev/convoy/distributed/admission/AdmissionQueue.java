@@ -26,9 +26,6 @@ import java.util.function.LongSupplier;
  * own shape. A query that has been queued is never refused.
  */
 public final class AdmissionQueue {
-  /** Standard queries run in sequence, so their expected CPU time in flight is limited too. */
-  public static final long CORE_NANOS_PER_SLOT = 60_000_000;
-
   static final int MAX_WAITING_COUNT = 1000;
 
   // The slots hold the queries that end in this time.
@@ -49,6 +46,7 @@ public final class AdmissionQueue {
   // An unmeasured shape with this many overdue queries is long.
   private static final int MAX_UNMEASURED_OVERDUE_COUNT = 2;
 
+  private final long maxCoreNanos;
   private final LongSupplier clock;
   private final Function<QueryShape, ExpectedCost> classifier;
   private final Map<CostClass, SlotPool> pools;
@@ -62,14 +60,15 @@ public final class AdmissionQueue {
   private record AdmittedQuery(QueryShape shape, long coreNanos, long admissionNanos) {}
 
   /**
-   * {@code minSlotCount} and {@code maxHoldTime} are those of standard queries. {@code clock}
+   * {@code minSlotCount}, {@code maxCoreNanos} (the expected CPU time in flight) and {@code maxHoldTime} are those of standard queries. {@code clock}
    * returns nanoseconds. {@code classifier} is asked again while a query waits.
    */
   public AdmissionQueue(
       int minSlotCount,
-      Duration maxHoldTime,
+      long maxCoreNanos, Duration maxHoldTime,
       Function<QueryShape, ExpectedCost> classifier,
       LongSupplier clock) {
+    this.maxCoreNanos = maxCoreNanos;
     this.classifier = classifier;
     this.clock = clock;
     pools =
@@ -165,7 +164,7 @@ public final class AdmissionQueue {
     SlotPool pool = getPool(costClass);
     return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * SLOT_SECONDS)
         && (costClass != CostClass.STANDARD
-            || pool.coreNanos < pool.minSlotCount * CORE_NANOS_PER_SLOT)
+            || pool.coreNanos < maxCoreNanos)
         && (costClass != CostClass.LONG
             || pool.admitted.size() + overdue.size()
                 < MAX_LONG_QUERIES_PER_SLOT * pool.minSlotCount);

@@ -1,5 +1,8 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.distributed.placement.ReplicaLoads;
+import dev.convoy.plan.node.Placement;
+import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.cache.CacheCandidates;
 import dev.convoy.distributed.cache.CachePlan;
 import dev.convoy.distributed.cache.SubplanCache;
@@ -74,11 +77,17 @@ final class AttemptPlanner {
       return prepareAttempt(isFirst, waiter);
     }
 
+    // The relay also decides the workers of wider stages, which must vary to spread the load.
+    int relayNodeId =
+        Fragment.collectFragments(request.plan().root()).stream()
+                .anyMatch(fragment -> fragment.target() instanceof Placement.SomeWorkers some && some.width() > 1)
+            ? ReplicaLoads.NO_NODE
+            : grant.relayNodeId();
     Supplier<WorkerLayout> layouts =
         () ->
             selector
                 .createLayout(request, topology, failureCountsByNode, grant.nodeIds())
-                .withRelayNode(grant.relayNodeId());
+                .withRelayNode(relayNodeId);
     CachePlan cachePlan =
         candidates == null
             ? CachePlan.createUncached(request.plan().root(), layouts.get())
@@ -101,10 +110,13 @@ final class AttemptPlanner {
 
   /** Makes later attempts, and for a short time other queries, avoid {@code nodeIds}. */
   void recordFailure(Set<Integer> nodeIds) {
-    for (int nodeId : nodeIds) {
-      failureCountsByNode.merge(nodeId, 1, Integer::sum);
-      selector.recordFailure(nodeId);
-    }
+    excludeNodes(nodeIds);
+    nodeIds.forEach(selector::recordFailure);
+  }
+
+  /** Makes only this query avoid {@code nodeIds}: the peers of a busy replica are often busy too. */
+  void excludeNodes(Set<Integer> nodeIds) {
+    nodeIds.forEach(nodeId -> failureCountsByNode.merge(nodeId, 1, Integer::sum));
   }
 
   long getQueueNanos() {

@@ -232,7 +232,7 @@ public final class QueryExecution implements BatchSource {
           new HedgedAttempt(
               current,
               hedgeWaiter -> {
-                planner.recordFailure(slowIds);
+                planner.excludeNodes(slowIds);
                 return coordinator.startAttempt(planner.prepareAttempt(false, hedgeWaiter));
               },
               coordinator.openResources());

@@ -21,15 +21,12 @@ final class NodeLoad {
   private static final double SLOW_START_GROWTH = 1.1;
   private static final double MAX_NORMAL_RATIO = 2.5;
   private static final double SLOWNESS_GAIN = 0.08;
-  // A second abnormal sample in sequence is no longer an accident, such as a frequent key.
-  private static final double ABNORMAL_GAIN = 0.3;
-  private static final double MAX_LOG_SAMPLE = 2.3;
+  private static final double MAX_LOG_SAMPLE = 1.5;
 
   private long foregroundNanos;
   private long backgroundNanos;
   private double logSlowness;
   private long sampleNanos;
-  private boolean wasAbnormal;
   private long candidacyQueryCount;
   private @Nullable Long failureNanos;
   private double workLimitNanos = Double.POSITIVE_INFINITY;
@@ -87,9 +84,8 @@ final class NodeLoad {
     double previous = getLogSlowness(now);
     logSlowness =
         previous
-            + (isAbnormal && wasAbnormal ? ABNORMAL_GAIN : SLOWNESS_GAIN) * (sample - previous);
+            + SLOWNESS_GAIN * (sample - previous);
     sampleNanos = now;
-    wasAbnormal = isAbnormal;
     workLimitNanos *= isAbnormal ? 1 : SLOW_START_GROWTH;
   }
 

@@ -21,6 +21,8 @@ public final class ReplicaLoads {
 
   // One message from each worker, and one to it.
   private static final long RELAY_NANOS_PER_SHARD = 500_000;
+  // About what a retry costs. With a longer backlog on its peers, an avoided node is worth a try.
+  private static final double AVOIDED_NODE_DELAY_NANOS = 1e9;
   // The requests of all coordinators should not wait for the tasks of a query.
   private static final double SCHEDULER_NODE_HANDICAP = 1.5;
 
@@ -116,7 +118,8 @@ public final class ReplicaLoads {
       NodeLoad node = getNode(nodeId);
       node.recordCandidacy(queryCount, now);
       double finish = prefersFirst ? offset : estimateFinishNanos(nodeId, work, now);
-      if (finish < bestFinish && node.acceptsWork(work, now)) {
+      finish += node.acceptsWork(work, now) ? 0 : AVOIDED_NODE_DELAY_NANOS;
+      if (finish < bestFinish) {
         bestFinish = finish;
         bestNodeId = nodeId;
       }

@@ -7,12 +7,12 @@ public enum StragglerPolicy {
    * a pause costs a second more. Use it only to compare.
    */
   WAIT,
-  /**
-   * Starts again without the stalled nodes, and waits for slow ones, which can take seconds. It
-   * saves the few percent of CPU that hedging may take. Use it if skewed data always makes one node
-   * the last.
-   */
+  /** The default: starts again without the stalled nodes, and waits for slow ones. */
   RETRY,
-  /** The default: as {@link #RETRY}, and races a second attempt against one with slow nodes. */
+  /**
+   * Also races a second attempt against one with slow nodes, which about halves the delay from a node
+   * that barely computes. It is off because it adds load, and no run on a busy cluster has shown a gain.
+   * Turn it on for a lightly loaded cluster whose machines are sometimes throttled.
+   */
   HEDGE
 }

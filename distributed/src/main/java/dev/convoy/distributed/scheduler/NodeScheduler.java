@@ -1,5 +1,6 @@
 package dev.convoy.distributed.scheduler;
 
+import java.util.concurrent.TimeUnit;
 import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.SchedulingConfig;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeScheduler {
   private static final int MIN_OWN_SLOT_COUNT = 16;
   private static final int MIN_SHARED_SLOT_COUNT = 48;
+  private static final long MAX_OWN_CORE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  // Replicas share the queries, and a wide one counts until its slowest node ends.
+  private static final long MAX_SHARED_CORE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Transport transport;
   private final ReplicaSelector selector;
@@ -49,10 +53,10 @@ public final class NodeScheduler {
     int sharedSlotCount = Math.max(MIN_SHARED_SLOT_COUNT, 4 * coreCount);
     own =
         new SchedulerService(
-            nodeId, coreCount, ownSlotCount, Duration.ofSeconds(1), directory, clock);
+            nodeId, coreCount, ownSlotCount, MAX_OWN_CORE_NANOS, Duration.ofSeconds(1), directory, clock);
     shared =
         new SchedulerService(
-            nodeId, coreCount, sharedSlotCount, Duration.ofSeconds(4), directory, clock);
+            nodeId, coreCount, sharedSlotCount, MAX_SHARED_CORE_NANOS, Duration.ofSeconds(4), directory, clock);
     transport.registerHandler(LeaseMessages.ACQUIRE, this::handleRequest);
     transport.registerReceiver(LeaseMessages.NOTIFY, (_, notice) -> shared.acceptNotice(notice));
     transport.registerReceiver(

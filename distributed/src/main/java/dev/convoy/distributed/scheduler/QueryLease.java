@@ -1,5 +1,6 @@
 package dev.convoy.distributed.scheduler;
 
+import java.util.stream.Collectors;
 import dev.convoy.distributed.cache.Digest;
 import dev.convoy.distributed.placement.ReplicaCandidates;
 import dev.convoy.distributed.placement.ReplicaLoads;
@@ -75,7 +76,7 @@ public final class QueryLease {
                     shape,
                     isAdmitted,
                     selector.listCandidates(request, topology, failureCountsByNode),
-                    Set.copyOf(failureCountsByNode.keySet()),
+                    failureCountsByNode.keySet().stream().filter(nodeId -> !selector.isHealthy(nodeId)).collect(Collectors.toSet()),
                     fingerprints),
                 counters,
                 waiter);

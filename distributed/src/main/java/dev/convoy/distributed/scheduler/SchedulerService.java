@@ -50,19 +50,19 @@ final class SchedulerService {
     }
   }
 
-  /** {@code minSlotCount} and {@code maxHoldTime} are those of the {@link AdmissionQueue}. */
+  /** The limits are those of the {@link AdmissionQueue}. */
   SchedulerService(
       int nodeId,
       int coreCount,
-      int minSlotCount,
+      int minSlotCount, long maxCoreNanos,
       Duration maxHoldTime,
       SubplanDirectory directory,
       LongSupplier clock) {
     this.clock = clock;
     this.directory = directory;
-    history = new ShapeHistory(coreCount, minSlotCount * AdmissionQueue.CORE_NANOS_PER_SLOT);
+    history = new ShapeHistory(coreCount, maxCoreNanos);
     loads = new ReplicaLoads(nodeId);
-    queue = new AdmissionQueue(minSlotCount, maxHoldTime, history::estimateCost, clock);
+    queue = new AdmissionQueue(minSlotCount, maxCoreNanos, maxHoldTime, history::estimateCost, clock);
   }
 
   /** The future fails if the lease is released before it is granted. Raises 53000 if overloaded. */

@@ -113,7 +113,7 @@ final class ShapeHistory {
             arrivalNanos,
             (long) (boostNanos - HEAVY_DELAY_FACTOR * excessNanos),
             2 * longQueryNanos,
-            Math.max(maxExpectedNanos, longQueryNanos / 2));
+            Math.max(maxExpectedNanos, longQueryNanos));
       }
     };
   }

@@ -17,7 +17,7 @@ public enum Setting {
   SUBQUERY_STRATEGY(
       "convoy.subquery_strategy", "auto", oneOf("auto", "unnest", "magic_set", "batched_apply")),
   QUERY_MEMORY_LIMIT("convoy.query_memory_limit", "0", Units.BYTES::normalize),
-  STRAGGLER_POLICY("convoy.straggler_policy", "hedge", oneOf("wait", "retry", "hedge")),
+  STRAGGLER_POLICY("convoy.straggler_policy", "retry", oneOf("wait", "retry", "hedge")),
   ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
   ENABLE_INDEXES("convoy.enable_indexes", "on", Setting::normalizeBoolean),
   MEMO_TASK_BUDGET(
