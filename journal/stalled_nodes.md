@@ -31,9 +31,21 @@ nodes may have avoided it afterwards. That flatters both later columns of the th
 
 ## Decision
 
-A stalled node causes a retry, which is as fast as a hedge and also works for a result too large to withhold. Slow nodes cause a hedge.
-Under overload every attempt is late, and hedges would add to the load, so the scheduler limits repeated attempts to 3%. A shape that has
-never completed gets neither, because a node that runs uncompiled code looks stalled.
+A stalled node causes a retry, which is as fast as a hedge and also works for a result too large to withhold. A shape that has never
+completed gets no early retry, because a node that runs uncompiled code looks stalled.
+
+Hedging past slow nodes, limited to 3% of the queries, was the default in "Retry past stalled nodes and hedge past slow ones, within a budget".
+On 192 nodes at 2 TB and 2,000 queries a minute, that build had a dashboard p99 of 447 ms with indexes, but 5,054 ms without them, against
+about 1,400 to 2,000 before. The cause was not isolated. These suspects were changed together:
+
+| Suspect | Change |
+|---|---|
+| A hedge made all queries avoid the slow node for 2 s. At two thirds load that saturates the shard's other replicas, which are then avoided too | Hedging is off by default and affects only its own query. An avoided node is used once its peers are 1 s behind |
+| The limit of 3 s on CPU time in flight counts a wide query until its slowest node ends | 10 s |
+| Stages of several workers started at the fastest node, and so used the same workers | Only plans without such stages use the fastest node |
+| Two slow samples raised a node's slowness four times as fast | Removed |
+
+A test then showed that the same build stamped a coordinator's suspect nodes with the wrong clock, and so never avoided them.
 
 The slow start of a returning replica replaces its initial slowness of 4.5, under which it still got heavy queries whenever its peers were
 busy. Only its unit test has exercised it in isolation.

@@ -60,12 +60,14 @@ public final class AdmissionQueue {
   private record AdmittedQuery(QueryShape shape, long coreNanos, long admissionNanos) {}
 
   /**
-   * {@code minSlotCount}, {@code maxCoreNanos} (the expected CPU time in flight) and {@code maxHoldTime} are those of standard queries. {@code clock}
-   * returns nanoseconds. {@code classifier} is asked again while a query waits.
+   * {@code minSlotCount}, {@code maxCoreNanos} (the expected CPU time in flight) and {@code
+   * maxHoldTime} are those of standard queries. {@code clock} returns nanoseconds. {@code
+   * classifier} is asked again while a query waits.
    */
   public AdmissionQueue(
       int minSlotCount,
-      long maxCoreNanos, Duration maxHoldTime,
+      long maxCoreNanos,
+      Duration maxHoldTime,
       Function<QueryShape, ExpectedCost> classifier,
       LongSupplier clock) {
     this.maxCoreNanos = maxCoreNanos;
@@ -163,8 +165,7 @@ public final class AdmissionQueue {
   private boolean hasFreeSlot(CostClass costClass) {
     SlotPool pool = getPool(costClass);
     return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * SLOT_SECONDS)
-        && (costClass != CostClass.STANDARD
-            || pool.coreNanos < maxCoreNanos)
+        && (costClass != CostClass.STANDARD || pool.coreNanos < maxCoreNanos)
         && (costClass != CostClass.LONG
             || pool.admitted.size() + overdue.size()
                 < MAX_LONG_QUERIES_PER_SLOT * pool.minSlotCount);

@@ -1,13 +1,12 @@
 package dev.convoy.distributed.coordinator;
 
-import dev.convoy.distributed.placement.ReplicaLoads;
-import dev.convoy.plan.node.Placement;
-import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.cache.CacheCandidates;
 import dev.convoy.distributed.cache.CachePlan;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.cache.SubplanDirectory;
+import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.placement.ReplicaSelector;
+import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.QuerySchedule;
 import dev.convoy.distributed.schedule.QueryTopology;
@@ -17,6 +16,7 @@ import dev.convoy.distributed.scheduler.LeaseGrant;
 import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.plan.node.PhysicalPlan;
+import dev.convoy.plan.node.Placement;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.TrafficCounters;
 import java.util.HashMap;
@@ -80,7 +80,9 @@ final class AttemptPlanner {
     // The relay also decides the workers of wider stages, which must vary to spread the load.
     int relayNodeId =
         Fragment.collectFragments(request.plan().root()).stream()
-                .anyMatch(fragment -> fragment.target() instanceof Placement.SomeWorkers some && some.width() > 1)
+                .anyMatch(
+                    fragment ->
+                        fragment.target() instanceof Placement.SomeWorkers some && some.width() > 1)
             ? ReplicaLoads.NO_NODE
             : grant.relayNodeId();
     Supplier<WorkerLayout> layouts =
@@ -114,7 +116,9 @@ final class AttemptPlanner {
     nodeIds.forEach(selector::recordFailure);
   }
 
-  /** Makes only this query avoid {@code nodeIds}: the peers of a busy replica are often busy too. */
+  /**
+   * Makes only this query avoid {@code nodeIds}: the peers of a busy replica are often busy too.
+   */
   void excludeNodes(Set<Integer> nodeIds) {
     nodeIds.forEach(nodeId -> failureCountsByNode.merge(nodeId, 1, Integer::sum));
   }

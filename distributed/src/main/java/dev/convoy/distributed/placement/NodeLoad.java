@@ -82,9 +82,7 @@ final class NodeLoad {
     boolean isAbnormal = ratioToMedian > MAX_NORMAL_RATIO;
     double sample = Math.clamp(Math.log(ratioToMedian), -MAX_LOG_SAMPLE, MAX_LOG_SAMPLE);
     double previous = getLogSlowness(now);
-    logSlowness =
-        previous
-            + SLOWNESS_GAIN * (sample - previous);
+    logSlowness = previous + SLOWNESS_GAIN * (sample - previous);
     sampleNanos = now;
     workLimitNanos *= isAbnormal ? 1 : SLOW_START_GROWTH;
   }

@@ -164,7 +164,7 @@ public final class ReplicaSelector {
   }
 
   public void recordFailure(int nodeId) {
-    failureNanos.put(nodeId, System.nanoTime());
+    failureNanos.put(nodeId, clock.getAsLong());
   }
 
   private Map<Integer, List<Integer>> spreadShards(

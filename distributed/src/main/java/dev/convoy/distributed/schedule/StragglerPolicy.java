@@ -10,9 +10,9 @@ public enum StragglerPolicy {
   /** The default: starts again without the stalled nodes, and waits for slow ones. */
   RETRY,
   /**
-   * Also races a second attempt against one with slow nodes, which about halves the delay from a node
-   * that barely computes. It is off because it adds load, and no run on a busy cluster has shown a gain.
-   * Turn it on for a lightly loaded cluster whose machines are sometimes throttled.
+   * Also races a second attempt against one with slow nodes, which about halves the delay from a
+   * node that barely computes. It is off because it adds load, and no run on a busy cluster has
+   * shown a gain. Turn it on for a lightly loaded cluster whose machines are sometimes throttled.
    */
   HEDGE
 }

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.scheduler;
 
-import java.util.concurrent.TimeUnit;
 import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.SchedulingConfig;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -53,10 +53,22 @@ public final class NodeScheduler {
     int sharedSlotCount = Math.max(MIN_SHARED_SLOT_COUNT, 4 * coreCount);
     own =
         new SchedulerService(
-            nodeId, coreCount, ownSlotCount, MAX_OWN_CORE_NANOS, Duration.ofSeconds(1), directory, clock);
+            nodeId,
+            coreCount,
+            ownSlotCount,
+            MAX_OWN_CORE_NANOS,
+            Duration.ofSeconds(1),
+            directory,
+            clock);
     shared =
         new SchedulerService(
-            nodeId, coreCount, sharedSlotCount, MAX_SHARED_CORE_NANOS, Duration.ofSeconds(4), directory, clock);
+            nodeId,
+            coreCount,
+            sharedSlotCount,
+            MAX_SHARED_CORE_NANOS,
+            Duration.ofSeconds(4),
+            directory,
+            clock);
     transport.registerHandler(LeaseMessages.ACQUIRE, this::handleRequest);
     transport.registerReceiver(LeaseMessages.NOTIFY, (_, notice) -> shared.acceptNotice(notice));
     transport.registerReceiver(

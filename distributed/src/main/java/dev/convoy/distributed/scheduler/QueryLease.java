@@ -1,6 +1,5 @@
 package dev.convoy.distributed.scheduler;
 
-import java.util.stream.Collectors;
 import dev.convoy.distributed.cache.Digest;
 import dev.convoy.distributed.placement.ReplicaCandidates;
 import dev.convoy.distributed.placement.ReplicaLoads;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One query's dealings with the schedulers. Used by one thread at a time. */
@@ -76,7 +76,9 @@ public final class QueryLease {
                     shape,
                     isAdmitted,
                     selector.listCandidates(request, topology, failureCountsByNode),
-                    failureCountsByNode.keySet().stream().filter(nodeId -> !selector.isHealthy(nodeId)).collect(Collectors.toSet()),
+                    failureCountsByNode.keySet().stream()
+                        .filter(nodeId -> !selector.isHealthy(nodeId))
+                        .collect(Collectors.toSet()),
                     fingerprints),
                 counters,
                 waiter);

@@ -54,7 +54,8 @@ final class SchedulerService {
   SchedulerService(
       int nodeId,
       int coreCount,
-      int minSlotCount, long maxCoreNanos,
+      int minSlotCount,
+      long maxCoreNanos,
       Duration maxHoldTime,
       SubplanDirectory directory,
       LongSupplier clock) {
@@ -62,7 +63,8 @@ final class SchedulerService {
     this.directory = directory;
     history = new ShapeHistory(coreCount, maxCoreNanos);
     loads = new ReplicaLoads(nodeId);
-    queue = new AdmissionQueue(minSlotCount, maxCoreNanos, maxHoldTime, history::estimateCost, clock);
+    queue =
+        new AdmissionQueue(minSlotCount, maxCoreNanos, maxHoldTime, history::estimateCost, clock);
   }
 
   /** The future fails if the lease is released before it is granted. Raises 53000 if overloaded. */

@@ -22,7 +22,8 @@ class AdmissionQueueTest {
   private long nowNanos;
   private final AdmissionQueue queue =
       new AdmissionQueue(
-          16, 1_000_000_000,
+          16,
+          1_000_000_000,
           Duration.ofSeconds(1),
           shape ->
               new ExpectedCost(CostClass.values()[shape.costExponent()], shape.hash() * 1_000_000L),

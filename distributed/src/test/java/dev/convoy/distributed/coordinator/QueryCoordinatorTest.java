@@ -190,6 +190,20 @@ class QueryCoordinatorTest {
   }
 
   @Test
+  void avoidsSuspectNodesForShortTime() {
+    Set<Integer> usedIds = ConcurrentHashMap.newKeySet();
+    cluster.setShardOpenListener(usedIds::add);
+    List.of(1, 2).forEach(cluster.getNode(0)::avoidNode);
+    cluster.runQuery(0, request);
+    assertThat(usedIds).doesNotContain(1, 2);
+
+    cluster.advanceClock((int) (SchedulingConfig.AVOIDANCE_NANOS / SchedulingConfig.TICK_NANOS));
+    List.of(2, 3).forEach(cluster.getNode(0)::avoidNode);
+    cluster.runQuery(0, request);
+    assertThat(usedIds).contains(1).doesNotContain(2);
+  }
+
+  @Test
   void leavesReplicaThatIsBehind() {
     cluster.runQuery(0, request);
     var _ = blockFirstReplica();
