@@ -147,6 +147,10 @@ final class FaultyCluster implements AutoCloseable {
     return directory.resolve("node-" + nodeId);
   }
 
+  Path getLogFile(int nodeId) {
+    return directory.resolve("node-" + nodeId + ".log");
+  }
+
   private Path getBackupDirectory(int nodeId) {
     return directory.resolve("backup-" + nodeId);
   }
@@ -235,9 +239,7 @@ final class FaultyCluster implements AutoCloseable {
         nodeId,
         builder
             .redirectErrorStream(true)
-            .redirectOutput(
-                ProcessBuilder.Redirect.appendTo(
-                    directory.resolve("node-" + nodeId + ".log").toFile()))
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()))
             .start());
   }
 

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.bench.ConnectionOptions;
 import dev.convoy.testsupport.PortRange;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ import picocli.CommandLine.Option;
 @Command(name = "check-history", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class HistoryMain implements Callable<Integer> {
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern FAILED_BUILD =
+      Pattern.compile("The build of index \\d+ failed\\R.*");
   private static final List<String> RESOURCE_METRICS =
       List.of(
           "convoy_open_snapshots",
@@ -168,6 +172,17 @@ public final class HistoryMain implements Callable<Integer> {
     }
   }
 
+  /** A client that has lost its connection cannot tell a failed build from a cancelled one. */
+  private static void checkBuildLogs(FaultyCluster cluster, History history) throws IOException {
+    for (int nodeId : cluster.getNodeIds()) {
+      FAILED_BUILD
+          .matcher(Files.readString(cluster.getLogFile(nodeId)))
+          .results()
+          .map(line -> new Violation(Promise.INDEX_BUILD, "node " + nodeId + ": " + line.group()))
+          .forEach(history.violations::add);
+    }
+  }
+
   /** Starts a local cluster and runs the workload on it while faults are injected. */
   static History recordHistory(
       Path clusterDirectory,
@@ -187,6 +202,7 @@ public final class HistoryMain implements Callable<Integer> {
         if (new FaultInjector(cluster, history, seed).injectFaults(kinds, faultCount)) {
           workload.finishRun(Duration.ZERO);
           checkRelease(cluster, history);
+          checkBuildLogs(cluster, history);
         }
       }
     }

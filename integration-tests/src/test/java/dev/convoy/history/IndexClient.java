@@ -35,7 +35,7 @@ record IndexClient(WorkloadClient client, History history) {
       Thread.sleep(POLL_INTERVAL);
     }
     if (lastAnswerTime - lastFailureTime > 0) {
-      client.reportViolation(Promise.RECOVERY, startTime, index.formatCreate() + " never ended");
+      client.reportViolation(Promise.INDEX_BUILD, startTime, index.formatCreate() + " never ended");
     }
     return false;
   }

@@ -252,6 +252,13 @@ class TransactionTest {
   }
 
   @Test
+  void failsAScanOfAClosedStoreWithARetryableState() {
+    shard.write(TABLE, createKeys(0, 10));
+    shard.close();
+    assertFails(SqlState.CANNOT_CONNECT_NOW, () -> shard.startScan(requestAll(TABLE), 1));
+  }
+
+  @Test
   void deletesADroppedTableAfterTheHorizonAndTheLastScan() {
     shard.write(TABLE, createKeys(0, 5000));
     shard.apply(new ShardCommand.DropTable(TABLE.tableId(), ++shard.version));

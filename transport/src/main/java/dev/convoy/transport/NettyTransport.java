@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -453,6 +454,10 @@ final class NettyTransport implements Transport, Connection.Listener {
     }
     try {
       return handler.handle(senderId, message);
+    } catch (RejectedExecutionException _) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.CONNECTION_FAILURE, "node " + getLocalNodeId() + " is shutting down"));
     } catch (RuntimeException e) {
       if (!(e instanceof SqlException)) {
         LOGGER.error("The handler of {} failed", handler.name(), e);

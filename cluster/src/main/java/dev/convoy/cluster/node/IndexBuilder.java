@@ -45,13 +45,15 @@ final class IndexBuilder {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /**
-   * Failures that a lost node, a replica under repair or a conflict causes. Any other ends the
-   * build.
+   * Failures that a lost node or lease, a replica under repair or a conflict causes. Any other ends
+   * the build.
    */
   private static final Set<SqlState> TRANSIENT_STATES =
       Set.of(
           SqlState.CONNECTION_FAILURE,
           SqlState.DATA_CORRUPTED,
+          SqlState.IO_ERROR,
+          SqlState.SNAPSHOT_TOO_OLD,
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.CANNOT_CONNECT_NOW,

@@ -38,6 +38,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * concurrently.
  */
 public final class ReplicaState {
+  private static final long DISCARDED_HORIZON = Long.MAX_VALUE;
+
   // Fewer aborted marks stay until their segment changes, which saves a search for them.
   private static final int MIN_SWEPT_MARK_COUNT = 1024;
 
@@ -341,6 +343,9 @@ public final class ReplicaState {
       // transaction is resolved.
       if (snapshot.version() < horizon) {
         contents.pin().close();
+        if (horizon == DISCARDED_HORIZON) {
+          throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the replica has been closed");
+        }
         throw new SqlException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: version " + snapshot.version() + " is below the horizon " + horizon);
@@ -369,7 +374,7 @@ public final class ReplicaState {
 
   /** Deletes all segments once running scans have ended, and fails the scans that start later. */
   public void discard() {
-    horizon = Long.MAX_VALUE;
+    horizon = DISCARDED_HORIZON;
     compactionJobs.clear();
     tables.values().forEach(StoredTable::removeAllSegments);
   }
