@@ -88,3 +88,5 @@ A passing run proved less than it seemed. We removed nine rules, one at a time, 
   The simulation has no such cache; a test on real replicas found it. The gateway now sends all outcomes again.
 - A metadata group of five on five nodes made `remove-node` impossible. The group now shrinks.
 - A new node cannot find a cluster if none of its `--peers` runs. An erased member can, because the leader greets silent nodes.
+- At 2 TB, a replaced node's first snapshot copy had failed. By reading: the source dropped the snapshot within 100 ms while it counted the
+  receiver as unreachable, which it does until its own connection is back. It now waits 30 s. The failure was not reproduced, so this cause is a guess.

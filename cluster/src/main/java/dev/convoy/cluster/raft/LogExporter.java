@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.util.Utils;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,14 @@ import java.util.function.IntPredicate;
 final class LogExporter {
   private static final int MAX_REPLY_BYTES = 2 << 20;
 
+  /** A peer that has just started counts as unreachable until this node has reconnected to it. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+
   /** The snapshot that each peer is copying. An open reader keeps its files. */
   private final Map<Integer, SnapshotReader> readers = new ConcurrentHashMap<>();
+
+  /** When each peer last requested a snapshot or was reachable while it copied one. */
+  private final Map<Integer, Long> contactNanos = new ConcurrentHashMap<>();
 
   RaftProtocol.FetchReply fetchAfter(
       int peerId, LogPosition previous, LogView log, SnapshotDirectory snapshots) {
@@ -54,6 +61,16 @@ final class LogExporter {
     return new RaftProtocol.Entries(encodedEntries);
   }
 
+  /** Releases the snapshots of the peers that have been unreachable for too long. Call often. */
+  void releaseSilentPeers(IntPredicate isReachable) {
+    long now = System.nanoTime();
+    readers.keySet().stream()
+        .filter(isReachable::test)
+        .forEach(peerId -> contactNanos.put(peerId, now));
+    releaseSnapshots(
+        peerId -> now - contactNanos.getOrDefault(peerId, now) > SILENCE_TIMEOUT.toNanos());
+  }
+
   /** Releases the snapshots of the peers that {@code isFinished} accepts. */
   void releaseSnapshots(IntPredicate isFinished) {
     for (int peerId : List.copyOf(readers.keySet())) {
@@ -68,6 +85,7 @@ final class LogExporter {
     if (reader == null) {
       throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the source replica has no snapshot");
     }
+    contactNanos.put(peerId, System.nanoTime());
     Utils.closeQuietly(readers.put(peerId, reader));
     return new RaftProtocol.SnapshotOffer(reader.generateURIForCopy());
   }

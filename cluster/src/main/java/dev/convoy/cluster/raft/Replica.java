@@ -199,7 +199,7 @@ public final class Replica<S extends ReplicatedState> {
 
   private void runTick(long maxLogBytes) {
     try {
-      exporter.releaseSnapshots(peerId -> !host.getTransport().isReachable(peerId));
+      exporter.releaseSilentPeers(host.getTransport()::isReachable);
       findRunning().ifPresent(running -> running.tick(maxLogBytes));
     } finally {
       isTicking.set(false);
