@@ -50,7 +50,7 @@ public final class SessionScheduler {
     private final Runnable cancellationCheck;
     private CpuScheduler.@Nullable Rank heldRank;
     private long sliceStartNanos = System.nanoTime();
-    private int sliceCount;
+    private long sliceCount;
 
     Computation(Runnable cancellationCheck) {
       this.cancellationCheck = cancellationCheck;
@@ -60,7 +60,8 @@ public final class SessionScheduler {
       long now = System.nanoTime();
       if (now - sliceStartNanos > SLICE_NANOS) {
         close();
-        boolean isBackground = ++sliceCount > FOREGROUND_SLICE_COUNT;
+        sliceCount += (now - sliceStartNanos) / SLICE_NANOS;
+        boolean isBackground = sliceCount > FOREGROUND_SLICE_COUNT;
         acquirePermit(new CpuScheduler.Rank(isBackground, isBackground ? now : sliceCount));
       }
     }

@@ -51,6 +51,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final CommandWatcher watcher;
   private final MessageWriter writer;
   private final Session session;
+  private final MessageMemory messageMemory;
   private final SessionScheduler scheduler;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
@@ -70,6 +71,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
     this.writer = writer;
     scheduler = node.sessionScheduler();
+    messageMemory = new MessageMemory(node.sessionMemory().createReservation());
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, session);
   }
@@ -92,7 +94,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       if ((isSkippingToSync && type != 'S') || type == 'd' || type == 'c' || type == 'f') {
         reader.skipMessage();
       } else {
-        processMessage(reader.readMessage(MessageReader.MAX_MESSAGE_BYTES));
+        processMessage(readMessage(type));
       }
       writer.flushIfFull();
     }
@@ -117,6 +119,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
 
   @Override
   public void close() {
+    messageMemory.releaseAll();
     watcher.close();
     session.close();
   }
@@ -127,6 +130,16 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     char type = reader.peekType();
     watcher.setInputInUse(false);
     return type;
+  }
+
+  private Message readMessage(char type) throws IOException {
+    try {
+      messageMemory.reserveBody(reader.peekBodyLength());
+    } catch (SqlException refusal) {
+      reader.skipMessage();
+      return Message.createRefused(type, refusal);
+    }
+    return reader.readMessage(MessageReader.MAX_MESSAGE_BYTES);
   }
 
   private void processMessage(Message message) throws IOException {
@@ -205,6 +218,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private void synchronize() throws IOException {
     isSkippingToSync = false;
     var _ = tryCommand(session::synchronize);
+    messageMemory.releaseAll();
     for (Setting setting : Setting.REPORTED) {
       String value = session.getSettings().getValue(setting);
       if (!value.equals(reportedValues.put(setting, value))) {
@@ -273,7 +287,9 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     session.checkAllowed(query);
     Portal portal;
     try {
-      portal = new Portal(query, readParameters(message, query), message.readFormats());
+      List<Constant> parameters = readParameters(message, query);
+      messageMemory.reserveArrays(parameters);
+      portal = new Portal(query, parameters, message.readFormats());
       session.getObjects().addPortal(portalName, portal);
     } catch (SqlException failure) {
 

@@ -7,15 +7,24 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A message from the client. Reading past its end raises 08P01. */
 final class Message {
   private final char type;
   private final ByteBuffer body;
+  private @Nullable SqlException refusal;
 
   Message(char type, byte[] body) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
+  }
+
+  /** Returns a message whose body was skipped. Reading it raises {@code reason}. */
+  static Message createRefused(char type, SqlException reason) {
+    Message message = new Message(type, new byte[0]);
+    message.refusal = reason;
+    return message;
   }
 
   char getType() {
@@ -87,6 +96,9 @@ final class Message {
   }
 
   private ByteBuffer require(int byteCount) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (byteCount < 0 || byteCount > body.remaining()) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION, "message of type '" + type + "' is too short");

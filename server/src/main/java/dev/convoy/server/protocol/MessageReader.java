@@ -53,6 +53,15 @@ final class MessageReader {
     return new Message(type, readBody(input, maxByteCount));
   }
 
+  /** Returns the size of the next message's body without consuming it. */
+  int peekBodyLength() throws IOException {
+    input.mark(1 + Integer.BYTES);
+    input.readUnsignedByte();
+    int length = readLength(input, MAX_MESSAGE_BYTES);
+    input.reset();
+    return length;
+  }
+
   /** Waits for the next message, and returns its type without consuming it. */
   char peekType() throws IOException {
     input.mark(1);

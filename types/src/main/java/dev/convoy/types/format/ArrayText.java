@@ -1,5 +1,6 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The text form of one-dimensional arrays. */
 final class ArrayText {
+  private static final int ELEMENTS_PER_CHECKPOINT = 4096;
   private static final Pattern SPECIAL_CHARACTER = Pattern.compile("[\\s{},\"\\\\]");
 
   private ArrayText() {}
@@ -53,6 +55,9 @@ final class ArrayText {
             !isLiteral && value.equalsIgnoreCase("NULL")
                 ? null
                 : TextFormat.parse(elementType, value, context));
+        if (elements.size() % ELEMENTS_PER_CHECKPOINT == 0) {
+          Cancellation.checkCancellation();
+        }
         element.setLength(0);
         significantLength = 0;
         isLiteral = false;
