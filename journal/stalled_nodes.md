@@ -36,7 +36,8 @@ completed gets no early retry, because a node that runs uncompiled code looks st
 
 Hedging past slow nodes, limited to 3% of the queries, was the default in "Retry past stalled nodes and hedge past slow ones, within a budget".
 On 192 nodes at 2 TB and 2,000 queries a minute, that build had a dashboard p99 of 447 ms with indexes, but 5,054 ms without them, against
-about 1,400 to 2,000 before. The cause was not isolated. These suspects were changed together:
+about 1,400 to 2,000 before. Two later runs without indexes had 1,355 and 2,357 ms at a fifth less CPU a query, so cold code probably started the overload.
+What prolonged it was not isolated. These suspects were changed together:
 
 | Suspect | Change |
 |---|---|
