@@ -27,6 +27,9 @@ final class WorkloadClient implements AutoCloseable {
       List.of("auto", "unnest", "magic_set", "batched_apply");
   private static final int INVARIANT_COUNT = 3;
 
+  /** The errors of a write that a change of an index or a column would cause. */
+  private static final Pattern SCHEMA_CONFLICT = Pattern.compile("concurrent (CREATE|DROP|change of)|lacks rows of its table");
+
   private record Counters(long snapshotVersion, long commitVersion) {}
 
   private final ConnectionOptions cluster;
@@ -100,6 +103,9 @@ final class WorkloadClient implements AutoCloseable {
               isUnknown ? History.Outcome.UNKNOWN : History.Outcome.FAILED,
               History.UNKNOWN_VERSION));
       recordFailure(startTime, kind + " " + writeId, failure);
+      if (SCHEMA_CONFLICT.matcher(String.valueOf(failure.getMessage())).find()) {
+        reportViolation(Promise.INDEX_BUILD, startTime, kind + " got " + failure.getMessage());
+      }
       return;
     }
     History.Span span = createSpan(startTime);
