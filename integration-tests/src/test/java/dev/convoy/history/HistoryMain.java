@@ -19,6 +19,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /**
  * Runs the history check outside JUnit: for many faults on local clusters, or against a cluster
@@ -86,6 +87,11 @@ public final class HistoryMain implements Callable<Integer> {
       description = "Keeps the logs of each local cluster, and its disks after a violation.")
   private Path directory = Path.of("target", "history");
 
+  @Parameters(
+      paramLabel = "NODE_OPTION",
+      description = "After --: further options of 'convoy node'.")
+  private String[] nodeOptions = {};
+
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new HistoryMain())
@@ -113,7 +119,8 @@ public final class HistoryMain implements Callable<Integer> {
               usesTls
                   ? kinds.stream().filter(kind -> kind != FaultKind.CLOCK_JUMP).toList()
                   : kinds,
-              Math.min(faultsPerCluster, faultCount - injectedCount));
+              Math.min(faultsPerCluster, faultCount - injectedCount),
+              nodeOptions);
       int newViolationCount = reportViolations(clusterDirectory.toString(), history);
       if (newViolationCount == 0) {
         FaultyCluster.deleteDisks(clusterDirectory);
@@ -191,10 +198,12 @@ public final class HistoryMain implements Callable<Integer> {
       boolean usesTls,
       long seed,
       List<FaultKind> kinds,
-      int faultCount)
+      int faultCount,
+      String... nodeOptions)
       throws Exception {
     History history = new History();
-    try (FaultyCluster cluster = new FaultyCluster(clusterDirectory, layout, firstPort, usesTls)) {
+    try (FaultyCluster cluster =
+        new FaultyCluster(clusterDirectory, layout, firstPort, usesTls, nodeOptions)) {
       assertThat(cluster.waitUntilUp(FaultInjector.RECOVERY_TIMEOUT))
           .as("the nodes that did not start; see the logs in %s", clusterDirectory)
           .isEmpty();

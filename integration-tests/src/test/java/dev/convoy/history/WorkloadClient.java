@@ -28,7 +28,8 @@ final class WorkloadClient implements AutoCloseable {
   private static final int INVARIANT_COUNT = 3;
 
   /** The errors of a write that a change of an index or a column would cause. */
-  private static final Pattern SCHEMA_CONFLICT = Pattern.compile("concurrent (CREATE|DROP|change of)|lacks rows of its table");
+  private static final Pattern SCHEMA_CONFLICT =
+      Pattern.compile("concurrent (CREATE|DROP|change of)|lacks rows of its table");
 
   private record Counters(long snapshotVersion, long commitVersion) {}
 
