@@ -6,6 +6,7 @@ import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -34,9 +35,11 @@ public final class TopRowsOperator {
           for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
             operator.addBatch(batch);
             if (!reservation.tryResize(operator.getRetainedBytes())) {
+              // The sort reads the candidates from disk, so that their memory is free for it.
+              BatchSource candidates = spillRows(operator.finish(), layout, context);
               reservation.resize(0);
               return selectBySorting(
-                  Concatenation.of(List.of(operator.finish(), input)),
+                  Concatenation.of(List.of(candidates, input)),
                   layout,
                   keys,
                   order,
@@ -50,6 +53,16 @@ public final class TopRowsOperator {
           input.close();
           reservation.close();
         });
+  }
+
+  private static BatchSource spillRows(
+      BatchSource rows, List<Column> layout, OperatorContext context) {
+    SpillFile file = context.createSpillFile(ColumnLayout.getTypes(layout));
+    for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+      context.checkpoint();
+      file.writeBatch(batch);
+    }
+    return Concatenation.defer(file::openReader, file::close);
   }
 
   /** The path that spills: sorts by the keys and the order, and counts the rows of each key. */
