@@ -78,9 +78,14 @@ public final class SpillFile implements AutoCloseable {
 
   /** As {@link #openReader()}, from a result of {@link #markPosition}. */
   public synchronized BatchSource openReader(long position) {
+    releaseBuffer();
+    return new Reader(position, byteCount);
+  }
+
+  /** Writes the buffered batches and frees their buffer, which is as large as the largest batch. */
+  public void releaseBuffer() {
     flushBuffer();
     buffer = new ByteWriter(0);
-    return new Reader(position, byteCount);
   }
 
   /** Deletes the file. */

@@ -100,5 +100,6 @@ public final class SortOperator {
           Math.max(maxBatchBytes, BatchSizes.measureRows(batch, 0, batch.getRowCount()));
       run.writeBatch(batch);
     }
+    run.releaseBuffer();
   }
 }
