@@ -1,5 +1,6 @@
 package dev.convoy.client;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
@@ -134,6 +135,7 @@ class PrivilegeTest {
         "CREATE TEMP TABLE invoices AS SELECT 7 AS amount; CREATE VIEW leak AS TABLE public.invoices; CREATE VIEW shared AS TABLE totals; GRANT SELECT ON shared TO PUBLIC");
     assertThat(anna.queryValue("SELECT * FROM totals, invoices")).isEqualTo("10|7");
     anna.assertFails("42501", "TABLE leak");
+    administrator.assertFails("42501", "TABLE leak");
     anna.assertFails(
         "42501",
         "CREATE OR REPLACE VIEW totals AS SELECT amount::bigint AS sum FROM public.invoices");
@@ -142,6 +144,26 @@ class PrivilegeTest {
     assertThat(ben.queryValue("TABLE shared")).isEqualTo("10");
     administrator.execute("REVOKE SELECT ON totals FROM anna");
     ben.assertFails("42501", "TABLE shared");
+  }
+
+  @Test
+  void requiresThePrivilegeOfEachMergeAction() throws SQLException {
+    String merge = "MERGE INTO invoices USING (VALUES (1)) s (id) ON false WHEN ";
+    Map<String, String> clausesByPrivilege =
+        Map.of(
+            "INSERT", "NOT MATCHED AND false THEN INSERT DEFAULT VALUES",
+            "UPDATE", "MATCHED THEN UPDATE SET amount = 0",
+            "DELETE", "MATCHED THEN DELETE");
+    for (Map.Entry<String, String> clause : clausesByPrivilege.entrySet()) {
+      for (String missing : List.of("SELECT", clause.getKey())) {
+        administrator.execute("GRANT ALL ON invoices TO anna; REVOKE " + missing + " ON invoices FROM anna");
+        anna.assertFails("42501", merge + clause.getValue());
+      }
+      administrator.execute("REVOKE ALL ON invoices FROM anna; GRANT SELECT, " + clause.getKey() + " ON invoices TO anna");
+      anna.execute(merge + clause.getValue());
+    }
+    ben.execute("CREATE TEMP TABLE amounts (amount bigint)");
+    ben.assertFails("42501", "MERGE INTO amounts USING invoices i ON false WHEN NOT MATCHED THEN INSERT VALUES (i.amount)");
   }
 
   @Test

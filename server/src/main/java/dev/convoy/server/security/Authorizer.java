@@ -1,5 +1,7 @@
 package dev.convoy.server.security;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
@@ -16,26 +18,23 @@ import java.util.Set;
  * snapshot, in which its name may belong to another relation.
  */
 public final class Authorizer {
-  private final AccessCatalog latest;
+  private final Supplier<AccessCatalog> latest;
   private final Snapshot snapshot;
   private final Role role;
   private final Set<String> inheritedNames;
 
-  private Authorizer(AccessCatalog latest, Snapshot snapshot, Role role) {
+  private Authorizer(Supplier<AccessCatalog> latest, Snapshot snapshot, Role role) {
     this.latest = latest;
     this.snapshot = snapshot;
     this.role = role;
-    inheritedNames = role.isSuperuser() ? Set.of() : latest.listInheritedNames(role.name());
+    inheritedNames = role.isSuperuser() ? Set.of() : latest.get().listInheritedNames(role.name());
   }
 
   /** Raises 28000 if {@code loginRole} has been dropped. */
   public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
-    if (loginRole.isAdministrator()) {
-      // Nothing can take its privileges away.
-      return new Authorizer(new AccessCatalog(Map.of()), snapshot, loginRole);
-    }
-    AccessCatalog latest = new AccessStore(transaction).readCatalog();
-    return new Authorizer(latest, snapshot, latest.getSessionRole(loginRole));
+    Supplier<AccessCatalog> latest = Suppliers.memoize(new AccessStore(transaction)::readCatalog);
+    // Nothing can take the administrator's privileges away.
+    return new Authorizer(latest, snapshot, loginRole.isAdministrator() ? loginRole : latest.get().getSessionRole(loginRole));
   }
 
   public String getRoleName() {
@@ -48,14 +47,11 @@ public final class Authorizer {
 
   /** Returns the authorizer for the relations that the definition of a view names. */
   public Authorizer forViewOwner(String viewName) {
-    if (role.isSuperuser()) {
-      return this;
-    }
     String ownerName = getLists(Securable.ofRelation(viewName)).getFirst().ownerName();
     return new Authorizer(
         latest,
         snapshot,
-        latest.findRole(ownerName).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)));
+        latest.get().findRole(ownerName).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)));
   }
 
   public boolean isMemberOf(String roleName) {
@@ -107,10 +103,10 @@ public final class Authorizer {
     String key = AccessCatalog.getKey(object);
     Optional<String> property = snapshot.findProperty(key);
     AccessControlList list = AccessCatalog.decodeList(object, property);
-    String newest = latest.properties().get(key);
+    String newest = latest.get().properties().get(key);
     return newest == null || newest.equals(property.orElse(""))
         ? List.of(list)
-        : List.of(list, latest.getList(object));
+        : List.of(list, latest.get().getList(object));
   }
 
   private String describeObject(Securable object) {
