@@ -1,12 +1,12 @@
 package dev.convoy.client;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -156,14 +156,20 @@ class PrivilegeTest {
             "DELETE", "MATCHED THEN DELETE");
     for (Map.Entry<String, String> clause : clausesByPrivilege.entrySet()) {
       for (String missing : List.of("SELECT", clause.getKey())) {
-        administrator.execute("GRANT ALL ON invoices TO anna; REVOKE " + missing + " ON invoices FROM anna");
+        administrator.execute(
+            "GRANT ALL ON invoices TO anna; REVOKE " + missing + " ON invoices FROM anna");
         anna.assertFails("42501", merge + clause.getValue());
       }
-      administrator.execute("REVOKE ALL ON invoices FROM anna; GRANT SELECT, " + clause.getKey() + " ON invoices TO anna");
+      administrator.execute(
+          "REVOKE ALL ON invoices FROM anna; GRANT SELECT, "
+              + clause.getKey()
+              + " ON invoices TO anna");
       anna.execute(merge + clause.getValue());
     }
     ben.execute("CREATE TEMP TABLE amounts (amount bigint)");
-    ben.assertFails("42501", "MERGE INTO amounts USING invoices i ON false WHEN NOT MATCHED THEN INSERT VALUES (i.amount)");
+    ben.assertFails(
+        "42501",
+        "MERGE INTO amounts USING invoices i ON false WHEN NOT MATCHED THEN INSERT VALUES (i.amount)");
   }
 
   @Test

@@ -109,6 +109,37 @@ class IndexMaintenanceTest {
   }
 
   @Test
+  void losesNoUpdateOfConcurrentMerges() throws Exception {
+    client.execute(CREATE_INDEXES);
+    client.execute(
+        "INSERT INTO indexed_events SELECT id, 0, '2026-01-01', 'a', 0 FROM generate_series(1, 2) id");
+    // Rows 1 and 2 count the statements. Each writer inserts and deletes its own row in turn.
+    String merge =
+        """
+        MERGE INTO indexed_events e USING (VALUES (1), (2), (%d)) s (id) ON e.id = s.id
+        WHEN MATCHED AND e.id > 2 THEN DELETE
+        WHEN MATCHED THEN UPDATE SET amount = amount + 1, kind = kind + 1
+        WHEN NOT MATCHED THEN INSERT (id, amount) VALUES (s.id, 0)""";
+    try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> otherWriter =
+          writers.submit(
+              () -> {
+                for (int count = 0; count < 5; count++) {
+                  other.execute(merge.formatted(3));
+                }
+                return null;
+              });
+      for (int count = 0; count < 10; count++) {
+        client.execute(merge.formatted(4));
+      }
+      otherWriter.get();
+    }
+    assertThat(client.queryValue("SELECT array_agg(amount ORDER BY id)::text FROM indexed_events"))
+        .isEqualTo("{15,15,0}");
+    assertThat(client.queryValue(COUNT_DIFFERENCES)).isEqualTo("0");
+  }
+
+  @Test
   void fillsAnIndexThatFollowsRolledBackWritesToANewTable() throws SQLException {
     client.execute("BEGIN; TRUNCATE indexed_events; SAVEPOINT empty; " + createInsert(1, 10));
     client.execute("ROLLBACK TO empty; " + CREATE_INDEXES + "; " + createInsert(11, 20));
@@ -273,12 +304,18 @@ class IndexMaintenanceTest {
             "at > current_date",
             "at > 'today'",
             "random() < 0.5",
+            "label::date > '2026-01-01'",
+            "(label::date[])[1] > '2026-01-01'",
+            "ARRAY[at]::timestamptz[]::text LIKE '%+00%'",
             "at::timestamptz > '2026-01-01 00:00Z'")) {
       client.assertFails("42P17", "CREATE INDEX ON indexed_events (kind) WHERE " + predicate);
     }
     client.assertFails(
         "0A000",
         "CREATE INDEX ON indexed_events (kind) WHERE id IN (SELECT id FROM indexed_events)");
+    client.assertFails(
+        "0A000", "CREATE INDEX ON indexed_events (kind) WHERE indexed_events IS NOT NULL");
+    client.execute("CREATE INDEX ON indexed_events (kind) WHERE kind::text::integer > 0");
     client.assertFails("0A000", "ALTER TABLE indexed_events RENAME amount TO total");
     client.assertFails("42809", "DROP INDEX indexed_events");
     client.assertFails("42501", "DELETE FROM convoy_index.events_by_kind");

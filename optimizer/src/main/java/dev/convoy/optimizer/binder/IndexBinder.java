@@ -16,8 +16,11 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.expression.Repeatability;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.EvaluationContext;
 import java.util.ArrayList;
@@ -27,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds CREATE INDEX, DROP INDEX and the predicates of partial indexes. */
 public final class IndexBinder {
+  private static final Set<TypeKind> TEMPORAL_KINDS =
+      Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
   /** The access methods that serve equality on a column, as an index here does. */
   private static final Set<String> SUPPORTED_METHODS = Set.of("btree", "hash");
 
@@ -87,15 +94,25 @@ public final class IndexBinder {
             SqlFunctionProvider.NONE,
             Parameters.createValues(List.of()));
     List<Column> ownColumns = FromBinder.createScan(context, table, false).columns();
+    // Only a whole-row reference reads this column, because no identifier is empty.
+    Column futureColumn = context.ids.createColumn("", SqlType.TEXT);
     Expression predicate =
         Scope.createRoot(context)
             .createBlock()
             .withNamespace(
-                Namespace.createTable(table.name(), FromBinder.getColumnNames(table), ownColumns))
+                Namespace.createTable(
+                    table.name(),
+                    Stream.concat(FromBinder.getColumnNames(table).stream(), Stream.of(""))
+                        .toList(),
+                    PlanNode.concatenate(ownColumns, List.of(futureColumn))))
             .enterClause(Clause.WHERE)
             .bindCondition("WHERE", SqlParser.parseExpression(predicateSql));
     if (context.deferredValues.containsDeferredValue(predicate)) {
       throw createSubqueryFailure();
+    }
+    if (Expressions.getColumns(predicate).contains(futureColumn)) {
+      // ADD COLUMN would change which rows the index must hold.
+      throw SqlException.createUnsupported("a whole-row reference in the predicate of an index");
     }
     Map<Column, Expression> replacements = new HashMap<>();
     IntStream.range(0, ownColumns.size())
@@ -153,9 +170,6 @@ public final class IndexBinder {
     if (table.distribution() == TableDistribution.REPLICATED) {
       return skipCreation(
           "no index was created: every shard has all rows of \"" + table.name() + "\"");
-    }
-    if (!table.schema().equals(BindingContext.USER_SCHEMA)) {
-      return skipCreation("no index was created: \"" + table.name() + "\" is a temporary table");
     }
     String name =
         create.name() == null ? chooseName(table, keyNames, create.includedNames()) : create.name();
@@ -264,10 +278,10 @@ public final class IndexBinder {
    */
   private static int chooseSortOrdinal(
       TableDescriptor table, List<Integer> ordinals, int keyCount) {
-    Set<TypeKind> temporalKinds = Set.of(TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
     return IntStream.range(0, ordinals.size())
         .filter(
-            index -> temporalKinds.contains(table.columns().get(ordinals.get(index)).type().kind()))
+            index ->
+                TEMPORAL_KINDS.contains(table.columns().get(ordinals.get(index)).type().kind()))
         .boxed()
         .min(
             Comparator.comparingInt(
@@ -288,7 +302,6 @@ public final class IndexBinder {
             .toList();
     Expression predicate = bindPredicate(table, predicateSql, columns);
     if (!predicate.equals(bindPredicate(table, predicateSql, columns, OTHER_CONTEXT))
-        || Expressions.isVolatile(predicate)
         || Expressions.containsMatch(predicate, IndexBinder::mayReadContext)) {
       throw new SqlException(
           SqlState.INVALID_OBJECT_DEFINITION,
@@ -297,12 +310,22 @@ public final class IndexBinder {
     }
   }
 
-  private static boolean mayReadContext(Expression expression) {
-    return (expression instanceof Call || expression instanceof Cast)
-        && (expression.getOperands().isEmpty()
-            || (expression instanceof Call call && call.function().name().equals("age"))
-            || Stream.concat(Stream.of(expression), expression.getOperands().stream())
-                .anyMatch(value -> value.type().kind() == TypeKind.TIMESTAMPTZ));
+  private static boolean mayReadContext(Expression node) {
+    if (!(node instanceof Call || node instanceof Cast)) {
+      return false;
+    }
+    // Of the casts from text, only those to a date or timestamp accept words such as 'today'.
+    boolean mayReadClock =
+        Repeatability.variesByStatement(node)
+            && (node instanceof Call || TEMPORAL_KINDS.contains(getScalarKind(node)));
+    return mayReadClock
+        || Stream.concat(Stream.of(node), node.getOperands().stream())
+            .anyMatch(value -> getScalarKind(value) == TypeKind.TIMESTAMPTZ);
+  }
+
+  /** Returns the kind of {@code value}, or of its elements if it is an array. */
+  private static TypeKind getScalarKind(Expression value) {
+    return Objects.requireNonNullElse(value.type().elementType(), value.type()).kind();
   }
 
   private static SqlException createSubqueryFailure() {

@@ -1,16 +1,15 @@
 package dev.convoy.server.security;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Decides what a role may do in one statement. Roles are those of the newest state, at every
@@ -34,7 +33,10 @@ public final class Authorizer {
   public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
     Supplier<AccessCatalog> latest = Suppliers.memoize(new AccessStore(transaction)::readCatalog);
     // Nothing can take the administrator's privileges away.
-    return new Authorizer(latest, snapshot, loginRole.isAdministrator() ? loginRole : latest.get().getSessionRole(loginRole));
+    return new Authorizer(
+        latest,
+        snapshot,
+        loginRole.isAdministrator() ? loginRole : latest.get().getSessionRole(loginRole));
   }
 
   public String getRoleName() {
