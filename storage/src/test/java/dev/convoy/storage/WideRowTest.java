@@ -9,6 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.InList;
+import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
@@ -23,6 +27,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.roaringbitmap.RoaringBitmap;
 
 final class WideRowTest {
   @TempDir Path directory;
@@ -82,5 +87,18 @@ final class WideRowTest {
         assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(100_000);
       }
     }
+  }
+
+  @Test
+  void countsTheConstantsOfAFilterInItsCacheKey() {
+    List<Constant> values = Collections.nCopies(1000, new Constant(SqlType.TEXT, "x".repeat(100)));
+    var key =
+        new SplittableScan.PartKey(
+            1,
+            1,
+            new RoaringBitmap(),
+            Map.of(),
+            List.of(new InList(new Column(0, "note", SqlType.TEXT), values)));
+    assertThat(key.estimateBytes()).isGreaterThan(100_000);
   }
 }

@@ -23,6 +23,9 @@ final class LruMap<K, V> {
   /** {@code byteCount} covers {@code key}, {@code value} and the map's own overhead. */
   synchronized void put(K key, V value, long byteCount) {
     remove(key);
+    if (byteCount > capacityBytes) {
+      return;
+    }
     entries.put(key, new Entry<>(value, byteCount));
     usedBytes += byteCount;
     while (usedBytes > capacityBytes) {

@@ -15,14 +15,16 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** An external merge sort. */
 public final class SortOperator {
   private static final int MAX_MERGE_WIDTH = 32;
   private static final int MIN_MERGE_WIDTH = 4;
+  // Each run holds a file descriptor, and runs are short while other queries hold the memory.
+  private static final int MAX_RUN_COUNT = 2 * MAX_MERGE_WIDTH;
 
   private final List<SqlType> types;
   private final RowOrder order;
@@ -60,24 +62,41 @@ public final class SortOperator {
               + (long) RowSorter.BYTES_PER_ROW * buffer.getRowCount())) {
         writeRun(sortBuffer(buffer));
         buffer = new BatchBuilder(types);
+        if (runs.size() >= MAX_RUN_COUNT) {
+          mergeShortestRuns(reserveMergeWidth());
+        }
       }
     }
     if (runs.isEmpty()) {
       return sortBuffer(buffer);
     }
     writeRun(sortBuffer(buffer));
-    // Each merged run holds one batch, encoded and decoded.
+    int mergeWidth = reserveMergeWidth();
+    while (runs.size() > mergeWidth) {
+      mergeShortestRuns(mergeWidth);
+    }
+    return mergeRuns(runs);
+  }
+
+  /** Returns how many runs can be merged at once. Each holds one batch, encoded and decoded. */
+  private int reserveMergeWidth() {
     int mergeWidth = Math.min(MAX_MERGE_WIDTH, runs.size());
     while (mergeWidth > MIN_MERGE_WIDTH && !reservation.tryResize(2 * maxBatchBytes * mergeWidth)) {
       mergeWidth--;
     }
     reservation.resize(2 * maxBatchBytes * mergeWidth);
-    while (runs.size() > mergeWidth) {
-      List<SpillFile> merged = Stream.generate(runs::remove).limit(mergeWidth).toList();
-      writeRun(mergeRuns(merged));
-      merged.forEach(SpillFile::close);
-    }
-    return mergeRuns(runs);
+    return mergeWidth;
+  }
+
+  private void mergeShortestRuns(int count) {
+    List<SpillFile> merged =
+        runs.stream()
+            .sorted(Comparator.comparingLong(SpillFile::getRowCount))
+            .limit(count)
+            .toList();
+    writeRun(mergeRuns(merged));
+    runs.removeAll(merged);
+    merged.forEach(SpillFile::close);
   }
 
   private BatchSource sortBuffer(BatchBuilder buffer) {

@@ -2,9 +2,12 @@ package dev.convoy.execution.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.range.RangeJoins;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
@@ -20,6 +23,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -391,5 +395,24 @@ class OrderedOperatorsTest {
                     createSource(rightRows),
                     OperatorContext.createStandalone(1 << 30, directory))))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void boundsTheOpenFilesOfASortWithShortRuns() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    long maxFileCount = system.getOpenFileDescriptorCount() + 100;
+    List<List<Object>> rows = createRows(500, 1);
+    BatchSource input =
+        new MapOperator(
+            Concatenation.of(rows.stream().map(row -> createSource(List.of(row))).toList()),
+            batch -> {
+              assertThat(system.getOpenFileDescriptorCount()).isLessThan(maxFileCount);
+              return batch;
+            });
+    assertThat(
+            readRows(
+                SortOperator.create(
+                    input, LAYOUT, ORDER, OperatorContext.createStandalone(1, directory))))
+        .isEqualTo(rows.stream().sorted(COMPARATOR).toList());
   }
 }

@@ -1,9 +1,12 @@
 package dev.convoy.storage.scan;
 
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.types.BoxedValues;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +65,22 @@ public interface SplittableScan extends BatchSource {
     public long estimateBytes() {
       return FIXED_BYTES
           + deletedPositions.getLongSizeInBytes()
-          + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum();
+          + valueSets.values().stream().mapToLong(ValueSet::getByteCount).sum()
+          + residuals.stream().mapToLong(PartKey::estimateConstantBytes).sum();
+    }
+
+    private static long estimateConstantBytes(Expression expression) {
+      if (expression instanceof Constant constant) {
+        return BoxedValues.estimateBytes(constant.value());
+      }
+      // One value stands for all, because a scan may have thousands of parts.
+      long listBytes =
+          expression instanceof InList list && !list.values().isEmpty()
+              ? list.values().size()
+                  * estimateConstantBytes(list.values().get(list.values().size() / 2))
+              : 0;
+      return listBytes
+          + expression.getOperands().stream().mapToLong(PartKey::estimateConstantBytes).sum();
     }
   }
 
