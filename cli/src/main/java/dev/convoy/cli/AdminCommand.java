@@ -1,7 +1,7 @@
 package dev.convoy.cli;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import dev.convoy.cli.transfer.Client;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package dev.convoy.cli;
 
 import dev.convoy.bench.BenchMain;
-import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.cli.transfer.Client;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,18 +1,14 @@
 package dev.convoy.execution;
 
-import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.KeyFilter;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,17 +35,6 @@ public final class OperatorContext {
     this.evaluationContext = evaluationContext;
     this.nodeValues = nodeValues;
     this.runtimeFilters = runtimeFilters;
-  }
-
-  /** Returns the context of an operator that runs outside any distributed query. */
-  public static OperatorContext createStandalone(long memoryLimitBytes, Path spillDirectory) {
-    NodeResources node =
-        new NodeResources(1, Runtime.getRuntime().maxMemory() / 2, spillDirectory, Long.MAX_VALUE);
-    return new OperatorContext(
-        node.openQuery(memoryLimitBytes).createTask(),
-        EvaluationContext.DEFAULT,
-        new ConcurrentHashMap<>(),
-        new HashMap<>());
   }
 
   public TaskContext getTask() {

@@ -3,7 +3,7 @@ package dev.convoy.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.convoy.bench.ParallelTasks;
+import dev.convoy.bench.client.ParallelTasks;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.DriverManager;

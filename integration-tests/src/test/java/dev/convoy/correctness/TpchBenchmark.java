@@ -2,8 +2,8 @@ package dev.convoy.correctness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.bench.ParallelTasks;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.bench.client.Sql;
 import io.trino.tpch.TpchTable;
 import java.io.IOException;
 import java.io.Reader;

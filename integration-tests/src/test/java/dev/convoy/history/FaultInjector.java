@@ -1,6 +1,6 @@
 package dev.convoy.history;
 
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

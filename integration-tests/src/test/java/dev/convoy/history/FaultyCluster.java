@@ -1,6 +1,6 @@
 package dev.convoy.history;
 
-import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.server.NodePorts;
 import dev.convoy.server.security.CredentialsGenerator;
 import dev.convoy.testing.CommandResult;

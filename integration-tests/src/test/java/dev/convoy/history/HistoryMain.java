@@ -2,7 +2,7 @@ package dev.convoy.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;

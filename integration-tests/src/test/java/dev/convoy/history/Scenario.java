@@ -3,7 +3,7 @@ package dev.convoy.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.Sql;
 import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
 import java.nio.file.Path;

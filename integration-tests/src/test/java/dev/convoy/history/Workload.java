@@ -1,7 +1,7 @@
 package dev.convoy.history;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package dev.convoy.history;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;

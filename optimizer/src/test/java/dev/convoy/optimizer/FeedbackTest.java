@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.Interval;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;

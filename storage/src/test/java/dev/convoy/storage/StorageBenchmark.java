@@ -16,7 +16,7 @@ import dev.convoy.storage.segment.Statistic;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;

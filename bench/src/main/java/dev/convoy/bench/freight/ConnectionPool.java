@@ -1,8 +1,8 @@
 package dev.convoy.bench.freight;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.ParallelTasks;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.bench.client.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;

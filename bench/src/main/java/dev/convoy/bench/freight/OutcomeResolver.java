@@ -1,6 +1,6 @@
 package dev.convoy.bench.freight;
 
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.Sql;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

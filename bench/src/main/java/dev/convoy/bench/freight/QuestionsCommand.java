@@ -2,8 +2,8 @@ package dev.convoy.bench.freight;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;

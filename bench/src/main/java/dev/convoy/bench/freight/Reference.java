@@ -1,7 +1,7 @@
 package dev.convoy.bench.freight;
 
-import dev.convoy.bench.ParallelTasks;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.convoy.bench.freight;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

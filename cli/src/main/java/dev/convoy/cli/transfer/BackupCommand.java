@@ -1,8 +1,8 @@
 package dev.convoy.cli.transfer;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.ParallelTasks;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.bench.client.Sql;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;

@@ -1,7 +1,7 @@
 package dev.convoy.cli.transfer;
 
-import dev.convoy.bench.ConnectionOptions;
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.bench.client.Sql;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;

@@ -2,7 +2,7 @@ package dev.convoy.cli.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
 import java.nio.file.Files;

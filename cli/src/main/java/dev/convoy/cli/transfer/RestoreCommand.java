@@ -2,7 +2,7 @@ package dev.convoy.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.convoy.bench.ConnectionOptions;
+import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.convoy.cli.transfer;
 
-import dev.convoy.bench.Sql;
+import dev.convoy.bench.client.Sql;
 import dev.convoy.server.system.SchemaFormatter;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -17,7 +17,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.SplittableScan;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.storage.scan.TableReader;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.node.PhysicalPlan;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import java.util.Collection;
 import java.util.HashMap;

@@ -25,8 +25,9 @@ import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.KeyFilter;
 import dev.convoy.types.vector.ShardFunction;
@@ -159,7 +160,7 @@ final class ShardScans {
   private static Scan addRowId(Scan scan) {
     return new Scan(
         scan.table(),
-        PlanNode.concatenate(scan.columns(), List.of(ROW_ID)),
+        ImmutableLists.concatenate(scan.columns(), List.of(ROW_ID)),
         Stream.concat(scan.ordinals().stream(), Stream.of(TableDescriptor.ROW_ID_ORDINAL)).toList(),
         scan.outputCount(),
         scan.filter(),

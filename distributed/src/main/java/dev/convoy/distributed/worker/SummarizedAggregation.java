@@ -18,6 +18,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.storage.segment.Statistic;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -166,7 +167,7 @@ record SummarizedAggregation(
           new AggregateCall(
               call.output(), requireNonNull(call.findMergingName()), List.of(measures.getLast())));
     }
-    Values runs = new Values(PlanNode.concatenate(keyColumns, measures), List.of());
+    Values runs = new Values(ImmutableLists.concatenate(keyColumns, measures), List.of());
     IdentityHashMap<PlanNode, PlanNode> originals = new IdentityHashMap<>();
     originals.put(runs, scan);
     PlanNode input = runs;
@@ -212,7 +213,7 @@ record SummarizedAggregation(
               join.buildsLeft(),
               join.isBuildShared(),
               join.runtimeFilters(),
-              PlanNode.concatenate(
+              ImmutableLists.concatenate(
                   join.columns().stream().filter(column -> !removed.contains(column)).toList(),
                   measures));
       default -> operator.withInputs(List.of(input));

@@ -21,7 +21,7 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;

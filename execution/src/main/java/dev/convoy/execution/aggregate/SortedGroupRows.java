@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.range.PagedRows;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.SortKey;

@@ -2,12 +2,12 @@ package dev.convoy.execution.aggregate;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.KeyedPartitions;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
-import dev.convoy.execution.range.KeyedPartitions;
-import dev.convoy.execution.range.PagedRows;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.execution.sort.SortOperator;
@@ -15,9 +15,9 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.NodeExpressions;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.runtime.SpillFile;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
@@ -123,7 +123,7 @@ final class SortingAggregation {
   }
 
   private BatchSource aggregateOnDisk(BatchSource input) {
-    List<Column> fileLayout = PlanNode.concatenate(layout, List.of(GROUP_ID, ROW_NUMBER));
+    List<Column> fileLayout = ImmutableLists.concatenate(layout, List.of(GROUP_ID, ROW_NUMBER));
     try (SpillFile file = context.createSpillFile(ColumnLayout.getTypes(fileLayout))) {
       int[] starts = writeNumberedRows(input, file);
       return computeResults(

@@ -5,7 +5,7 @@ import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKind;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -48,7 +48,7 @@ final class BitmapProbe extends UnaryOperatorBase {
         ColumnLayout.getIndexes(
             node.mark() == null
                 ? left.payload()
-                : PlanNode.concatenate(left.payload(), List.of(node.mark().output())),
+                : ImmutableLists.concatenate(left.payload(), List.of(node.mark().output())),
             node.columns());
     this.selector = new RowSelector(ColumnLayout.getTypes(left.payload()));
   }

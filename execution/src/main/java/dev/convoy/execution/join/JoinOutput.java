@@ -4,7 +4,7 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.JoinKind;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;
@@ -28,7 +28,7 @@ final class JoinOutput {
     List<Column> columns =
         node.mark() == null
             ? projection.getColumns()
-            : PlanNode.concatenate(projection.getColumns(), List.of(node.mark().output()));
+            : ImmutableLists.concatenate(projection.getColumns(), List.of(node.mark().output()));
     outputIndexes = ColumnLayout.getIndexes(columns, node.columns());
   }
 

@@ -2,7 +2,7 @@ package dev.convoy.execution.join;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
@@ -34,7 +34,7 @@ final class PairProjection {
         layout.probe().payload().stream().filter(requestedColumns::contains).toList();
     List<Column> buildColumns =
         layout.build().payload().stream().filter(requestedColumns::contains).toList();
-    columns = PlanNode.concatenate(probeColumns, buildColumns);
+    columns = ImmutableLists.concatenate(probeColumns, buildColumns);
     int[] payloadIndexes = layout.probe().getPayloadIndexes();
     probeIndexes =
         Arrays.stream(ColumnLayout.getIndexes(layout.probe().payload(), probeColumns))

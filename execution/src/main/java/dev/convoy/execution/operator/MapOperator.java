@@ -11,7 +11,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.function.BatchTooLargeException;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.CallAccumulator;
+import dev.convoy.execution.buffer.RowBuffer;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.RowBuffer;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;

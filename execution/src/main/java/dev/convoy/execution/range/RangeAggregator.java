@@ -1,6 +1,7 @@
 package dev.convoy.execution.range;
 
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.vector.Batch;

@@ -2,6 +2,7 @@ package dev.convoy.execution.range;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.RowBuffer;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;

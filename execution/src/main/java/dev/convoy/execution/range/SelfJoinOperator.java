@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.KeyedPartitions;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
@@ -23,7 +24,7 @@ import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.runtime.SpillFile;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.LongVector;

@@ -4,8 +4,8 @@ import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.operator.UnaryOperatorBase;
 import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.ConstantVector;
@@ -88,7 +88,7 @@ public final class SliceOperators {
     List<Column> columns =
         definition.merges().isEmpty()
             ? layout
-            : PlanNode.concatenate(definition.keys(), List.of(definition.position()));
+            : ImmutableLists.concatenate(definition.keys(), List.of(definition.position()));
     Map<Column, Vector> vectors = new HashMap<>();
     for (Column column : columns) {
       FlatVector values = FlatVector.create(column.type());

@@ -1,6 +1,7 @@
 package dev.convoy.execution.range;
 
 import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;

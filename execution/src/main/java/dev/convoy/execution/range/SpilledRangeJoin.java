@@ -2,6 +2,7 @@ package dev.convoy.execution.range;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.execution.sort.RowOrder;

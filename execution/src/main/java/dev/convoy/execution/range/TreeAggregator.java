@@ -2,6 +2,8 @@ package dev.convoy.execution.range;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.aggregate.CallAccumulator;
+import dev.convoy.execution.buffer.PageCache;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.aggregate.Accumulator;

@@ -2,9 +2,9 @@ package dev.convoy.execution.window;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.MapOperator;
-import dev.convoy.execution.range.PagedRows;
 import dev.convoy.execution.sort.RowOrder;
 import dev.convoy.execution.sort.RowSorter;
 import dev.convoy.execution.sort.RunNumbering;

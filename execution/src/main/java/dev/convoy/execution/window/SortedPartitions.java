@@ -3,7 +3,7 @@ package dev.convoy.execution.window;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.range.PagedRows;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.range.SortedSearch;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.SortKey;

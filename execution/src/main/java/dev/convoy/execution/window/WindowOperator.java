@@ -2,8 +2,8 @@ package dev.convoy.execution.window;
 
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.execution.range.KeyedPartitions;
-import dev.convoy.execution.range.PagedRows;
+import dev.convoy.execution.buffer.KeyedPartitions;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;

@@ -3,6 +3,7 @@ package dev.convoy.execution.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.TestContexts;
 import dev.convoy.execution.hash.TestRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
@@ -51,7 +52,7 @@ class AggregateOperatorTest {
             new AggregateCall(createOutput(11), "sum", List.of(VALUE)),
             new AggregateCall(createOutput(12), "count", List.of(VALUE), true, null, List.of()),
             new AggregateCall(createOutput(13), "count", List.of(), false, IS_EVEN, List.of()));
-    OperatorContext context = OperatorContext.createStandalone(memoryLimit, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(memoryLimit, spillDirectory);
     List<List<Object>> actual =
         TestRows.readRows(
             AggregateOperator.create(
@@ -85,7 +86,7 @@ class AggregateOperatorTest {
             List.of(KEY),
             List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
             true);
-    OperatorContext context = OperatorContext.createStandalone(memoryLimit, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(memoryLimit, spillDirectory);
     List<List<Object>> actual =
         TestRows.readRows(
             AggregateOperator.create(node, TestRows.createSource(INPUT, rows, random), context));
@@ -125,7 +126,7 @@ class AggregateOperatorTest {
             AggregateOperator.create(
                 node,
                 TestRows.createSource(input, rows, random),
-                OperatorContext.createStandalone(memoryLimit, spillDirectory)));
+                TestContexts.createStandalone(memoryLimit, spillDirectory)));
 
     assertThat(
             actual.stream()
@@ -140,7 +141,7 @@ class AggregateOperatorTest {
     List<List<Object>> rows = createRows(300_000, 200_000, random);
     AggregateCall call =
         new AggregateCall(createOutput(10), "count", List.of(KEY), true, null, List.of());
-    OperatorContext context = OperatorContext.createStandalone(100_000, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(100_000, spillDirectory);
     BatchSource operator =
         AggregateOperator.create(
             new Aggregate(TestRows.createInput(INPUT), List.of(), List.of(call), false),
@@ -165,13 +166,13 @@ class AggregateOperatorTest {
             null,
             List.of(new SortKey(VALUE, false, false)));
     Aggregate node = new Aggregate(TestRows.createInput(INPUT), List.of(KEY), List.of(call), false);
-    OperatorContext context = OperatorContext.createStandalone(2_000_000, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(2_000_000, spillDirectory);
     List<List<Object>> expected =
         TestRows.readRows(
             AggregateOperator.create(
                 node,
                 TestRows.createSource(INPUT, rows, random),
-                OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory)));
+                TestContexts.createStandalone(Long.MAX_VALUE, spillDirectory)));
     assertThat(
             TestRows.readRows(
                 AggregateOperator.create(
@@ -191,7 +192,7 @@ class AggregateOperatorTest {
         AggregateOperator.create(
             new Aggregate(TestRows.createInput(INPUT), List.of(), calls, false),
             BatchSource.of(List.of()),
-            OperatorContext.createStandalone(1, spillDirectory));
+            TestContexts.createStandalone(1, spillDirectory));
     assertThat(TestRows.readRows(operator)).containsExactly(Arrays.asList(0L, null, 0L));
   }
 

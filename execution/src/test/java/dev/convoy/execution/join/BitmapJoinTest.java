@@ -2,7 +2,7 @@ package dev.convoy.execution.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.TestContexts;
 import dev.convoy.execution.hash.TestRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -71,7 +71,7 @@ class BitmapJoinTest {
                   node,
                   TestRows.createSource(LEFT, left, random),
                   TestRows.createSource(RIGHT, right, random),
-                  OperatorContext.createStandalone(
+                  TestContexts.createStandalone(
                       random.nextInt(4) == 0 ? 40_000 : Long.MAX_VALUE, spillDirectory)));
 
       Set<List<Object>> rightKeys = new HashSet<>(right);

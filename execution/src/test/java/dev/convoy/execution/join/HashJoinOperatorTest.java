@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.TestContexts;
 import dev.convoy.execution.hash.TestRows;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
@@ -17,6 +18,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RuntimeFilter;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
@@ -31,7 +33,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,7 +118,7 @@ class HashJoinOperatorTest {
                     node,
                     TestRows.createSource(LEFT, rows, random),
                     TestRows.createSource(RIGHT, rows, random),
-                    OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory))))
+                    TestContexts.createStandalone(Long.MAX_VALUE, spillDirectory))))
         .isEmpty();
   }
 
@@ -126,7 +127,7 @@ class HashJoinOperatorTest {
     HashJoin node = createJoinWithFilter(7);
     Random random = new Random(1);
     BatchSource left = TestRows.createSource(LEFT, createRows(1, 1, "", random), random);
-    OperatorContext context = OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(Long.MAX_VALUE, spillDirectory);
     assertThat(HashJoinOperator.create(node, left, BatchSource.of(List.of()), context).readBatch())
         .isNull();
     assertThat(left.readBatch()).isNotNull();
@@ -152,7 +153,7 @@ class HashJoinOperatorTest {
             .filter(key -> key != 700)
             .mapToObj(key -> List.<Object>of((long) key, 0L, 0L, ""))
             .toList();
-    OperatorContext context = OperatorContext.createStandalone(Long.MAX_VALUE, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(Long.MAX_VALUE, spillDirectory);
 
     TestRows.readRows(
         HashJoinOperator.create(
@@ -181,7 +182,7 @@ class HashJoinOperatorTest {
     HashJoin node = createJoinWithFilter(7);
     List<List<Object>> rows =
         IntStream.range(10, 5000).mapToObj(key -> List.<Object>of((long) key, 0L, 0L, "")).toList();
-    OperatorContext context = OperatorContext.createStandalone(1, spillDirectory);
+    OperatorContext context = TestContexts.createStandalone(1, spillDirectory);
     TestRows.readRows(
         HashJoinOperator.create(
             node,
@@ -209,7 +210,7 @@ class HashJoinOperatorTest {
             node,
             TestRows.createSource(LEFT, left, random),
             TestRows.createSource(RIGHT, right, random),
-            OperatorContext.createStandalone(memoryLimit, spillDirectory));
+            TestContexts.createStandalone(memoryLimit, spillDirectory));
     if (node.kind() == JoinKind.SINGLE
         && left.stream().anyMatch(row -> findMatches(node, row, right).size() > 1)) {
       assertThatThrownBy(() -> TestRows.readRows(operator))
@@ -258,7 +259,7 @@ class HashJoinOperatorTest {
     for (List<Object> row : left) {
       List<List<Object>> matches = findMatches(node, row, right);
       matches.forEach(pair -> matchedRightRows.add(pair.subList(4, 8)));
-      List<List<Object>> unmatched = List.of(concatenate(row, nulls));
+      List<List<Object>> unmatched = List.of(ImmutableLists.concatenate(row, nulls));
       result.addAll(
           switch (node.kind()) {
             case INNER -> matches;
@@ -269,7 +270,7 @@ class HashJoinOperatorTest {
               List<Object> tests =
                   matches.stream().map(pair -> evaluate(node.mark().test(), pair)).toList();
               yield List.of(
-                  concatenate(
+                  ImmutableLists.concatenate(
                       unmatched.getFirst(),
                       Collections.singletonList(
                           tests.contains(true)
@@ -281,7 +282,7 @@ class HashJoinOperatorTest {
     if (node.kind() == JoinKind.FULL) {
       right.stream()
           .filter(row -> !matchedRightRows.contains(row))
-          .forEach(row -> result.add(concatenate(nulls, row)));
+          .forEach(row -> result.add(ImmutableLists.concatenate(nulls, row)));
     }
     return result;
   }
@@ -295,7 +296,7 @@ class HashJoinOperatorTest {
                 node.keys().isEmpty()
                     || (Objects.equals(key, row.getFirst())
                         && (key != null || node.keys().getFirst().isNullSafe())))
-        .map(row -> concatenate(leftRow, row))
+        .map(row -> ImmutableLists.concatenate(leftRow, row))
         .filter(pair -> Objects.equals(evaluate(node.residual(), pair), true))
         .toList();
   }
@@ -309,10 +310,6 @@ class HashJoinOperatorTest {
     List<Object> values =
         expression.getOperands().stream().map(operand -> evaluate(operand, pair)).toList();
     return values.contains(false) ? Boolean.FALSE : values.contains(null) ? null : Boolean.TRUE;
-  }
-
-  private static List<Object> concatenate(List<Object> first, List<Object> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   private static List<List<Object>> createRows(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.TestContexts;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.operator.MapOperator;
@@ -127,7 +127,7 @@ class OrderedOperatorsTest {
                     createSource(rows),
                     LAYOUT,
                     ORDER,
-                    OperatorContext.createStandalone(memoryLimit, directory))))
+                    TestContexts.createStandalone(memoryLimit, directory))))
         .isEqualTo(rows.stream().sorted(COMPARATOR).toList());
   }
 
@@ -155,7 +155,7 @@ class OrderedOperatorsTest {
                     List.of(KEY),
                     order,
                     45,
-                    OperatorContext.createStandalone(memoryLimit, directory))))
+                    TestContexts.createStandalone(memoryLimit, directory))))
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
@@ -179,7 +179,7 @@ class OrderedOperatorsTest {
                 List.of(KEY),
                 order,
                 1,
-                OperatorContext.createStandalone(memoryLimit, directory)));
+                TestContexts.createStandalone(memoryLimit, directory)));
     Collection<List<Object>> expected =
         rows.stream()
             .collect(
@@ -247,7 +247,7 @@ class OrderedOperatorsTest {
                     join,
                     createSource(leftRows),
                     createSource(rightRows),
-                    OperatorContext.createStandalone(memoryLimit, directory))))
+                    TestContexts.createStandalone(memoryLimit, directory))))
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 
@@ -284,7 +284,7 @@ class OrderedOperatorsTest {
             join,
             createSource(leftRows),
             createSource(rightRows),
-            OperatorContext.createStandalone(1 << 30, directory)));
+            TestContexts.createStandalone(1 << 30, directory)));
   }
 
   @Test
@@ -393,7 +393,7 @@ class OrderedOperatorsTest {
                     join,
                     createSource(leftRows),
                     createSource(rightRows),
-                    OperatorContext.createStandalone(1 << 30, directory))))
+                    TestContexts.createStandalone(1 << 30, directory))))
         .isEqualTo(expected);
   }
 
@@ -412,7 +412,7 @@ class OrderedOperatorsTest {
     assertThat(
             readRows(
                 SortOperator.create(
-                    input, LAYOUT, ORDER, OperatorContext.createStandalone(1, directory))))
+                    input, LAYOUT, ORDER, TestContexts.createStandalone(1, directory))))
         .isEqualTo(rows.stream().sorted(COMPARATOR).toList());
   }
 }

@@ -17,12 +17,12 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.expression.Repeatability;
-import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -104,7 +104,7 @@ public final class IndexBinder {
                     table.name(),
                     Stream.concat(FromBinder.getColumnNames(table).stream(), Stream.of(""))
                         .toList(),
-                    PlanNode.concatenate(ownColumns, List.of(futureColumn))))
+                    ImmutableLists.concatenate(ownColumns, List.of(futureColumn))))
             .enterClause(Clause.WHERE)
             .bindCondition("WHERE", SqlParser.parseExpression(predicateSql));
     if (context.deferredValues.containsDeferredValue(predicate)) {

@@ -11,6 +11,7 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Collections;
@@ -123,7 +124,8 @@ final class JoinPlanner {
       throw SqlException.createUnsupported(
           "a FULL JOIN condition with both a subquery and a volatile function");
     }
-    List<Column> outputs = PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns());
+    List<Column> outputs =
+        ImmutableLists.concatenate(left.getOutputColumns(), right.getOutputColumns());
     List<String> names = outputs.stream().map(Column::name).toList();
     SharedInput sharedLeft = new SharedInput(context, left, left.getOutputColumns());
     SharedInput sharedRight = new SharedInput(context, right, right.getOutputColumns());

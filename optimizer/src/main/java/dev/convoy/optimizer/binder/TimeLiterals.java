@@ -6,7 +6,7 @@ import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -20,13 +20,13 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -177,7 +177,7 @@ final class WriteBinder {
       rows.add(List.copyOf(row));
     }
     return new Relation(
-        QueryBinder.createValues(context, PlanNode.concatenate(columns, positions), rows),
+        QueryBinder.createValues(context, ImmutableLists.concatenate(columns, positions), rows),
         columns.stream().map(Column::name).toList(),
         List.copyOf(columns),
         positions.stream().map(position -> new SortKey(position, false, false)).toList());

@@ -20,6 +20,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.Determinism;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -145,7 +146,7 @@ final class PushAggregateBelowJoin implements ExplorationRule {
       }
       return new Choice(
           choice.description(),
-          PlanNode.concatenate(List.copyOf(used), states),
+          ImmutableLists.concatenate(List.copyOf(used), states),
           choice.forms().stream().map(form -> requireNonNull(pushed.get(form))).toList(),
           choice.strategies());
     }

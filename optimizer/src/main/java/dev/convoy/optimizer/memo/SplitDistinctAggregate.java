@@ -8,6 +8,7 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,7 @@ final class SplitDistinctAggregate implements ExplorationRule {
     List<AggregateCall> outerCalls = new ArrayList<>(split.mergingCalls());
     for (AggregateCall call : distinctCalls) {
       boolean hasDuplicates =
-          !PlanNode.concatenate(aggregate.keys(), call.arguments()).containsAll(innerKeys);
+          !ImmutableLists.concatenate(aggregate.keys(), call.arguments()).containsAll(innerKeys);
       // DISTINCT also sorts the values of array_agg and string_agg, as in PostgreSQL.
       outerCalls.add(
           new AggregateCall(

@@ -26,6 +26,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Determinism;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.OrderedSets;
@@ -255,7 +256,7 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
                           ? new AggregateCall(
                               call.output(),
                               OrderedSets.WEIGHTED_PREFIX + call.name(),
-                              PlanNode.concatenate(
+                              ImmutableLists.concatenate(
                                   call.arguments(), List.of(states.get(calls.indexOf(call)))),
                               false,
                               null,

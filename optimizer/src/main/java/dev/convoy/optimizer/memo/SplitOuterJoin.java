@@ -19,6 +19,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +143,7 @@ final class SplitOuterJoin implements ExplorationRule {
     SpooledInput leftRows = new SpooledInput(join.left(), memo);
     SpooledInput rightRows = new SpooledInput(join.right(), memo);
     List<Column> columns =
-        PlanNode.concatenate(
+        ImmutableLists.concatenate(
             List.copyOf(left.columns().keySet()), List.copyOf(right.columns().keySet()));
     Map<Column, Column> copies = new HashMap<>();
     columns.forEach(column -> copies.put(column, leftRows.getCopy(rightRows.getCopy(column))));

@@ -30,7 +30,7 @@ import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.With;
 import dev.convoy.types.PhysicalType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -14,6 +14,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,7 +98,7 @@ final class AggregateCoalescing {
                                 second, column -> renames.getOrDefault(column, column)))
                         .aggregates();
                 List<AggregateCall> calls =
-                    Plans.concatenate(
+                    ImmutableLists.concatenate(
                         addFilter(first.aggregates(), firstOnly, projection),
                         addFilter(renamed, secondOnly, projection));
                 return Plans.createAggregate(projection.build(), List.of(), calls);
@@ -115,7 +116,7 @@ final class AggregateCoalescing {
                         Expressions.createConjunction(
                             call.filter() == null
                                 ? conjuncts
-                                : Plans.concatenate(conjuncts, List.of(call.filter())));
+                                : ImmutableLists.concatenate(conjuncts, List.of(call.filter())));
                     return new AggregateCall(
                         call.output(),
                         call.name(),
@@ -185,7 +186,7 @@ final class AggregateCoalescing {
       firstOnly = first.stream().filter(conjunct -> !common.contains(conjunct)).toList();
       secondOnly = second.stream().filter(conjunct -> !common.contains(conjunct)).toList();
       if (!allowsDifference
-          || !Plans.concatenate(firstOnly, secondOnly).stream()
+          || !ImmutableLists.concatenate(firstOnly, secondOnly).stream()
               .allMatch(conjunct -> context.isComputable(conjunct, input))) {
         return Optional.empty();
       }
@@ -194,7 +195,8 @@ final class AggregateCoalescing {
               List.of(
                   Expressions.createConjunction(firstOnly),
                   Expressions.createConjunction(secondOnly)));
-      return Optional.of(Plans.createFilter(input, Plans.concatenate(common, List.of(either))));
+      return Optional.of(
+          Plans.createFilter(input, ImmutableLists.concatenate(common, List.of(either))));
     }
 
     private Scan mergeScans(Scan first, Scan second) {

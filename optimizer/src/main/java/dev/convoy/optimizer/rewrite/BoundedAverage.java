@@ -23,6 +23,7 @@ import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
@@ -169,7 +170,7 @@ final class BoundedAverage {
     PlanNode candidateRows =
         Plans.selectColumns(
             candidates.build(),
-            Plans.concatenate(inputs.left().getOutputColumns(), List.of(isDecided)));
+            ImmutableLists.concatenate(inputs.left().getOutputColumns(), List.of(isDecided)));
     SpoolScan candidateScan = createSpool(candidateRows);
 
     PlanNode undecided =

@@ -33,6 +33,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -83,7 +84,9 @@ final class CorrelationLifter {
                   next.conjuncts(), context.properties.getOutputColumns(next.plan()))
               .equalities()
               .isEmpty()) {
-        result = new Lifted(next.plan(), Plans.concatenate(result.conjuncts(), next.conjuncts()));
+        result =
+            new Lifted(
+                next.plan(), ImmutableLists.concatenate(result.conjuncts(), next.conjuncts()));
       }
     }
     return result;
@@ -113,7 +116,7 @@ final class CorrelationLifter {
                   (input, keys) ->
                       Plans.createAggregate(
                           input,
-                          Plans.concatenate(aggregate.keys(), keys),
+                          ImmutableLists.concatenate(aggregate.keys(), keys),
                           aggregate.aggregates()));
       case Window window ->
           liftByKeys(
@@ -156,7 +159,7 @@ final class CorrelationLifter {
   }
 
   static List<Column> prependKeys(List<Column> first, List<Column> second) {
-    return Plans.concatenate(first, second).stream().distinct().toList();
+    return ImmutableLists.concatenate(first, second).stream().distinct().toList();
   }
 
   private boolean readsOuter(PlanNode node) {
@@ -217,7 +220,7 @@ final class CorrelationLifter {
               return Optional.of(
                   new Lifted(
                       rebuilder.apply(projection.build(), Correlation.getInnerKeys(equalities)),
-                      Plans.concatenate(correlation.outerConjuncts(), equalities)));
+                      ImmutableLists.concatenate(correlation.outerConjuncts(), equalities)));
             });
   }
 
@@ -265,7 +268,7 @@ final class CorrelationLifter {
                               new Lifted(
                                   Plans.createJoin(
                                       JoinKind.INNER, left.plan(), right.plan(), List.of()),
-                                  Plans.concatenate(left.conjuncts(), right.conjuncts())),
+                                  ImmutableLists.concatenate(left.conjuncts(), right.conjuncts())),
                               conjuncts);
                         }));
   }
@@ -291,6 +294,6 @@ final class CorrelationLifter {
             JoinKind.INNER,
             join.left(),
             Plans.createAggregate(right.build(), Correlation.getInnerKeys(equalities), List.of()),
-            Plans.concatenate(correlation.outerConjuncts(), equalities)));
+            ImmutableLists.concatenate(correlation.outerConjuncts(), equalities)));
   }
 }

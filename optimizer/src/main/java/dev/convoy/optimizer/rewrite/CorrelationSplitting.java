@@ -22,6 +22,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
 import java.util.ArrayList;
@@ -293,7 +294,8 @@ final class CorrelationSplitting {
                 term.replace(List.of(conjunct), false, first),
                 term.replace(List.of(conjunct), false, rest));
         return isInvertible && !excludesByNull(first, rest) && !excludesByNull(rest, first)
-            ? Plans.concatenate(parts, List.of(term.replace(List.of(conjunct), true, first, rest)))
+            ? ImmutableLists.concatenate(
+                parts, List.of(term.replace(List.of(conjunct), true, first, rest)))
             : parts;
       }
     }

@@ -18,6 +18,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -95,7 +96,7 @@ final class CountThreshold {
         context.createProjection(
             Plans.createFilter(
                 range.inner(),
-                Plans.concatenate(
+                ImmutableLists.concatenate(
                     range.equalities(),
                     List.of(range.guard(), Predicates.createIsNotNull(bound.left())))));
     Column position = input.addColumn("position", bound.left());

@@ -34,6 +34,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -203,7 +204,9 @@ final class DomainPushdown {
           aggregate,
           (input, bindings) ->
               Plans.createAggregate(
-                  input, Plans.concatenate(bindings, aggregate.keys()), aggregate.aggregates()));
+                  input,
+                  ImmutableLists.concatenate(bindings, aggregate.keys()),
+                  aggregate.aggregates()));
     }
     RangeCorrelation range = rangeJoins.findForAggregate(aggregate, Constant.TRUE).orElse(null);
     if (range != null) {
@@ -280,7 +283,7 @@ final class DomainPushdown {
                 });
     Expression condition =
         Expressions.createConjunction(
-            Plans.concatenate(second.conjuncts(), List.of(join.condition())));
+            ImmutableLists.concatenate(second.conjuncts(), List.of(join.condition())));
     return bind(
         new Join(join.kind(), first.plan(), second.plan(), condition, join.mark()),
         first.bindings());
@@ -314,7 +317,7 @@ final class DomainPushdown {
     Domain.Bound right = push(join.right());
     Expression condition =
         Expressions.createConjunction(
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 domain.createMatch(left.bindings(), right.bindings()), List.of(join.condition())));
     Projection projection =
         context.createProjection(
@@ -342,13 +345,13 @@ final class DomainPushdown {
         IntStream.range(0, branches.size())
             .mapToObj(
                 index ->
-                    PlanNode.concatenate(
+                    ImmutableLists.concatenate(
                         union.inputColumns().get(index), branches.get(index).bindings()))
             .toList();
     return new Domain.Bound(
         new UnionAll(
             branches.stream().map(Domain.Bound::plan).toList(),
-            PlanNode.concatenate(union.columns(), bindings),
+            ImmutableLists.concatenate(union.columns(), bindings),
             inputColumns),
         bindings);
   }
@@ -380,8 +383,8 @@ final class DomainPushdown {
                   return Plans.createFilter(
                       new SpoolScan(
                           spoolId,
-                          PlanNode.concatenate(scan.columns(), bindings),
-                          PlanNode.concatenate(scan.producerColumns(), producer.bindings())),
+                          ImmutableLists.concatenate(scan.columns(), bindings),
+                          ImmutableLists.concatenate(scan.producerColumns(), producer.bindings())),
                       domain.createMatch(domain.getExpressions(), bindings));
                 }));
     return new Domain.Bound(new With(spoolId, producer.plan(), body.plan()), body.bindings());

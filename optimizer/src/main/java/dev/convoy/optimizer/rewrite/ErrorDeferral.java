@@ -14,6 +14,7 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,7 +73,7 @@ final class ErrorDeferral {
             List.of(
                 apply.left(),
                 Plans.createAggregate(
-                    input.build(), List.of(), Plans.concatenate(calls, List.of(error)))));
+                    input.build(), List.of(), ImmutableLists.concatenate(calls, List.of(error)))));
     Expression raise =
         Predicates.createGuarded(apply.guard(), DeferredErrors.createRaise(error.output()));
     return Plans.appendColumns(

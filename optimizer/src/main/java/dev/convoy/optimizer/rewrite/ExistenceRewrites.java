@@ -22,6 +22,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Mark;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,7 +84,7 @@ final class ExistenceRewrites {
         Plans.createAggregate(
             input.build(),
             List.of(),
-            Plans.concatenate(List.of(rowCount, valueCount), summary.calls()));
+            ImmutableLists.concatenate(List.of(rowCount, valueCount), summary.calls()));
     Expression hasRows =
         new Comparison(ComparisonOperator.GREATER, rowCount.output(), Predicates.ZERO);
     Expression hasNull =
@@ -196,7 +197,7 @@ final class ExistenceRewrites {
     Projection right = context.createProjection(lifted.plan());
     Expression isMatch =
         Expressions.createConjunction(
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 List.of(right.addColumn("matched", Constant.TRUE)), lifted.conjuncts()));
     return Optional.of(
         new Filter(

@@ -20,10 +20,11 @@ import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -239,7 +240,7 @@ final class ExpressionSimplifier {
                         && Nullability.isNullOn(conjuncts.getLast(), Set.of(column)));
     return simplifyNode(
         areChecks
-            ? new And(Plans.concatenate(leading, List.of(negate(conjuncts.getLast()))))
+            ? new And(ImmutableLists.concatenate(leading, List.of(negate(conjuncts.getLast()))))
             : new Or(conjuncts.stream().map(this::negate).toList()));
   }
 

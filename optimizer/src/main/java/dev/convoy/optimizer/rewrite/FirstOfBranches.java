@@ -21,6 +21,7 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Nullability;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ final class FirstOfBranches {
       return node;
     }
     Column isPresent = context.ids.createColumn("matched", SqlType.BOOLEAN);
-    List<Column> columns = Plans.concatenate(limit.getOutputColumns(), List.of(isPresent));
+    List<Column> columns = ImmutableLists.concatenate(limit.getOutputColumns(), List.of(isPresent));
     PlanNode plan = apply.left();
     Map<Column, Column> best = Map.of();
     for (int index = 0; index < union.inputs().size(); index++) {
@@ -74,7 +75,7 @@ final class FirstOfBranches {
                 createPrecedence(
                     row,
                     best,
-                    Plans.concatenate(
+                    ImmutableLists.concatenate(
                         List.of(new SortKey(isPresent, false, false)), limit.order())));
         Projection chosen = context.createProjection(tested.build());
         row.put(

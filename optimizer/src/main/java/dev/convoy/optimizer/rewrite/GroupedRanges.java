@@ -10,6 +10,7 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -47,7 +48,7 @@ record GroupedRanges(Aggregate aggregate, RangeCorrelation range, RewriteContext
     PlanNode groups =
         Plans.createAggregate(
             inner.build(),
-            Plans.concatenate(Correlation.getInnerKeys(equalities), aggregate.keys()),
+            ImmutableLists.concatenate(Correlation.getInnerKeys(equalities), aggregate.keys()),
             List.of());
     PlanNode pairs = Plans.createJoin(JoinKind.INNER, left, groups, equalities);
     PlanCopier.Copy rows = PlanCopier.copy(bound.inner(), context.ids);
@@ -65,9 +66,9 @@ record GroupedRanges(Aggregate aggregate, RangeCorrelation range, RewriteContext
             new RangeCorrelation(
                 rows.plan(),
                 copied.guard(),
-                Plans.concatenate(copied.equalities(), groupKeys),
+                ImmutableLists.concatenate(copied.equalities(), groupKeys),
                 copied.dimensions()),
-            Plans.concatenate(calls, List.of(rowCount))),
+            ImmutableLists.concatenate(calls, List.of(rowCount))),
         new Comparison(ComparisonOperator.NOT_EQUAL, rowCount.output(), Predicates.ZERO));
   }
 }

@@ -22,6 +22,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.property.Nullability;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,8 +56,8 @@ final class LateEvaluation {
     Split addStep(UnaryOperator<PlanNode> step, Collection<Column> outputs) {
       return new Split(
           rest,
-          Plans.concatenate(steps, List.of(step)),
-          Set.copyOf(Plans.concatenate(columns, outputs)));
+          ImmutableLists.concatenate(steps, List.of(step)),
+          Set.copyOf(ImmutableLists.concatenate(columns, outputs)));
     }
 
     PlanNode applySteps(PlanNode input) {
@@ -197,7 +198,7 @@ final class LateEvaluation {
     Split input =
         splitSteps(
             apply.left(),
-            isPinned ? Set.copyOf(Plans.concatenate(required, readColumns)) : required,
+            isPinned ? Set.copyOf(ImmutableLists.concatenate(required, readColumns)) : required,
             false);
     boolean isLate =
         !isPinned

@@ -6,7 +6,7 @@ import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

@@ -20,6 +20,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.property.Nullability;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -136,7 +137,7 @@ final class NearestRows {
         Plans.appendColumns(
             new RangeJoins(context).createUnion(rows.getOutputColumns(), branches),
             List.of(new Assignment(first.column(), sortValue), new Assignment(key.column(), rank))),
-        Plans.concatenate(List.of(key), limit.order().subList(1, limit.order().size())),
+        ImmutableLists.concatenate(List.of(key), limit.order().subList(1, limit.order().size())),
         limit.count(),
         limit.offset(),
         false);

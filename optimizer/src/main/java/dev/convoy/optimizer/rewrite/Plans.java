@@ -17,9 +17,9 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,14 +62,16 @@ final class Plans {
   static PlanNode appendColumns(PlanNode input, List<Assignment> assignments) {
     return assignments.isEmpty()
         ? input
-        : new Project(input, concatenate(passThrough(input.getOutputColumns()), assignments));
+        : new Project(
+            input, ImmutableLists.concatenate(passThrough(input.getOutputColumns()), assignments));
   }
 
   /** Returns {@code project} over {@code input}, also passing {@code columns} through. */
   static Project extendProject(Project project, PlanNode input, Collection<Column> columns) {
     Set<Column> missing = new LinkedHashSet<>(columns);
     project.assignments().forEach(assignment -> missing.remove(assignment.column()));
-    return new Project(input, concatenate(project.assignments(), passThrough(missing)));
+    return new Project(
+        input, ImmutableLists.concatenate(project.assignments(), passThrough(missing)));
   }
 
   static List<Assignment> passThrough(Collection<Column> columns) {
@@ -153,12 +155,6 @@ final class Plans {
         apply.right(),
         Expressions.createConjunction(List.of(apply.guard(), apply.condition())),
         apply.mark());
-  }
-
-  static <T> List<T> concatenate(Collection<? extends T> first, Collection<? extends T> second) {
-    List<T> elements = new ArrayList<>(first);
-    elements.addAll(second);
-    return Collections.unmodifiableList(elements);
   }
 
   /**

@@ -37,6 +37,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,8 +78,8 @@ final class PredicatePushdown {
     }
     if (original instanceof Filter filter) {
       List<Expression> own = simplifyToConjuncts(filter.predicate(), scope);
-      own = Plans.concatenate(own, infer(own, scope.ranges(), filter));
-      return push(filter.input(), Plans.concatenate(own, conjuncts), scope);
+      own = ImmutableLists.concatenate(own, infer(own, scope.ranges(), filter));
+      return push(filter.input(), ImmutableLists.concatenate(own, conjuncts), scope);
     }
     PlanNode node =
         NodeExpressions.mapExpressions(
@@ -159,7 +160,7 @@ final class PredicatePushdown {
     }
     return kept.contains(Constant.FALSE)
         ? new Values(input.getOutputColumns(), List.of())
-        : Plans.createFilter(input, Plans.concatenate(kept, impure));
+        : Plans.createFilter(input, ImmutableLists.concatenate(kept, impure));
   }
 
   private PlanNode stopAt(PlanNode node, List<Expression> conjuncts, OuterScope scope) {

@@ -16,7 +16,7 @@ import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.Nullability;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -45,7 +45,7 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -17,11 +17,12 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -100,7 +101,7 @@ public final class RangeBuckets {
         new RangeGroupJoin(
             outer.build(),
             inner.build(),
-            Plans.concatenate(join.keys(), List.of(bucketKey)),
+            ImmutableLists.concatenate(join.keys(), List.of(bucketKey)),
             join.position(),
             join.lower(),
             join.upper(),
@@ -130,7 +131,7 @@ public final class RangeBuckets {
     PlanNode totals =
         Plans.createAggregate(
             frequentRows.build(),
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 totalKeys.stream().map(JoinKey::right).distinct().toList(), List.of(bucket)),
             totalCalls);
 
@@ -158,7 +159,7 @@ public final class RangeBuckets {
             .toList();
     return new Project(
         new RangeGroupJoin(bucketed.build(), totals, totalKeys, bucket, lower, upper, merges),
-        Plans.concatenate(Plans.passThrough(join.left().getOutputColumns()), results));
+        ImmutableLists.concatenate(Plans.passThrough(join.left().getOutputColumns()), results));
   }
 
   private List<AggregateCall> copyCalls(List<AggregateCall> calls) {

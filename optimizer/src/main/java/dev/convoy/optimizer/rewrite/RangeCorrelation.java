@@ -7,6 +7,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.TypeCoercion;
@@ -39,7 +40,8 @@ record RangeCorrelation(
               Projection operands = context.createProjection(lifted.plan());
               Correlation correlation =
                   Correlation.classify(
-                          Plans.concatenate(Expressions.getConjuncts(guard), lifted.conjuncts()),
+                          ImmutableLists.concatenate(
+                              Expressions.getConjuncts(guard), lifted.conjuncts()),
                           context.properties.getOutputColumns(lifted.plan()))
                       .guardOuterOperands()
                       .projectFailingOperands(operands);

@@ -13,9 +13,10 @@ import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.UnionAll;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,7 +114,7 @@ public final class RangeJoinUnion {
             createBound(shape.upper(), anchor, position, length),
             united.calls(),
             results.stream().map(result -> (Column) result.expression()).toList()),
-        Plans.concatenate(
+        ImmutableLists.concatenate(
             results,
             Plans.passThrough(united.calls().stream().map(AggregateCall::output).toList())));
   }

@@ -25,6 +25,7 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.property.Nullability;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -227,7 +228,8 @@ final class RangeJoins {
               Split split = splitRows(inputs, common);
               return createUnion(
                   inputs.right().getOutputColumns(),
-                  Plans.concatenate(split.edgeRows(), List.of(reducer.apply(split.commonRows()))));
+                  ImmutableLists.concatenate(
+                      split.edgeRows(), List.of(reducer.apply(split.commonRows()))));
             })
         .orElse(inputs.right());
   }
@@ -256,7 +258,7 @@ final class RangeJoins {
                               .equals(inner.getDefinition(range.position())))) {
         PlanNode rest = remainder.createPlan();
         return new Split(
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 List.of(inner.restrict(outer.conjuncts()).createPlan()),
                 common.selectEdgeRows(rest)),
             common.selectCommonRows(rest));
@@ -284,7 +286,7 @@ final class RangeJoins {
     Aggregate grouped =
         Plans.createAggregate(
             inputs.right(),
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 inputs.getRightKeys(), List.of(inputs.ranges().getFirst().position())),
             partials);
     return inputs.createGroupJoin(
@@ -322,7 +324,7 @@ final class RangeJoins {
               JoinKind.LEFT,
               edges,
               totals,
-              Plans.concatenate(
+              ImmutableLists.concatenate(
                   common.createOuterConjuncts(),
                   keys.stream().map(Predicates::createEquality).toList()));
     } else {

@@ -18,6 +18,7 @@ import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.UnionAll;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -234,7 +235,7 @@ public final class RangeSelfJoins {
             upper,
             united.calls(),
             List.copyOf(leftColumns.values())),
-        Plans.concatenate(
+        ImmutableLists.concatenate(
             results,
             Plans.passThrough(united.calls().stream().map(AggregateCall::output).toList())));
   }

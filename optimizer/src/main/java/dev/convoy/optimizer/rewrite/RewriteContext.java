@@ -10,7 +10,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.Arrays;
 import java.util.List;
 

@@ -19,6 +19,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Nullability;
+import dev.convoy.types.ImmutableLists;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -114,7 +115,7 @@ record RowSource(PlanNode source, List<Expression> conjuncts, Map<Column, Expres
 
   /** Adds conjuncts over the columns of {@code source}. */
   RowSource restrict(List<Expression> added) {
-    return new RowSource(source, Plans.concatenate(conjuncts, added), definitions);
+    return new RowSource(source, ImmutableLists.concatenate(conjuncts, added), definitions);
   }
 
   private RowSource project(List<Column> columns, List<? extends Expression> values) {
@@ -167,7 +168,8 @@ record RowSource(PlanNode source, List<Expression> conjuncts, Map<Column, Expres
    * False if unknown.
    */
   boolean isDisjointFrom(RowSource other) {
-    return RangeAnalysis.mergeRanges(Plans.concatenate(conjuncts, other.conjuncts), Map.of())
+    return RangeAnalysis.mergeRanges(
+            ImmutableLists.concatenate(conjuncts, other.conjuncts), Map.of())
         .contains(Constant.FALSE);
   }
 

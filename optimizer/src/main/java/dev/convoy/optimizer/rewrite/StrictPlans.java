@@ -23,12 +23,13 @@ import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.CoercionContext;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -203,7 +204,7 @@ public final class StrictPlans {
                       argument,
                       Predicates.createGuarded(
                           new Or(
-                              Plans.concatenate(
+                              ImmutableLists.concatenate(
                                   List.of(Predicates.createIsNotNull(argument)), outerReads)),
                           zero));
               return input.addColumn(argument.name(), value);

@@ -19,9 +19,10 @@ import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.WindowFrame;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -89,7 +90,7 @@ public final class WindowBuckets {
     PlanNode local =
         new Window(
             rows.build(),
-            Plans.concatenate(window.partitionKeys(), List.of(bucket)),
+            ImmutableLists.concatenate(window.partitionKeys(), List.of(bucket)),
             window.order(),
             localCalls);
 
@@ -103,7 +104,7 @@ public final class WindowBuckets {
     PlanNode totals =
         new Aggregate(
             largeRows.build(),
-            Plans.concatenate(
+            ImmutableLists.concatenate(
                 window.partitionKeys().stream().map(getCopy).toList(), List.of(totalBucket)),
             totalCalls,
             false);

@@ -14,7 +14,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.PlanPrinter;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.property.PlanProperties;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;

@@ -15,7 +15,7 @@ import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Function;

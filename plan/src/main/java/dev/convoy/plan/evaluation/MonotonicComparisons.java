@@ -18,7 +18,7 @@ import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.function.Casts;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.time.ZoneHistory;

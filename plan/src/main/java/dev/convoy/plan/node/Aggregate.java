@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 
 /**
@@ -12,7 +13,8 @@ public record Aggregate(
     implements PlanNode {
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(keys, aggregates.stream().map(AggregateCall::output).toList());
+    return ImmutableLists.concatenate(
+        keys, aggregates.stream().map(AggregateCall::output).toList());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public record AsOfJoin(
 
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns());
+    return ImmutableLists.concatenate(left.getOutputColumns(), right.getOutputColumns());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,8 @@ public record Expand(PlanNode input, List<SetFunctionCall> calls, @Nullable Colu
     implements PlanNode {
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(
-        PlanNode.concatenate(
+    return ImmutableLists.concatenate(
+        ImmutableLists.concatenate(
             input.getOutputColumns(), calls.stream().map(SetFunctionCall::output).toList()),
         ordinality == null ? List.of() : List.of(ordinality));
   }

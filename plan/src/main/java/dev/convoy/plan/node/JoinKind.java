@@ -3,6 +3,7 @@ package dev.convoy.plan.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,11 @@ public enum JoinKind {
   public List<Column> getOutputColumns(PlanNode left, PlanNode right, @Nullable Mark mark) {
     return switch (this) {
       case INNER, LEFT, FULL, SINGLE ->
-          PlanNode.concatenate(left.getOutputColumns(), right.getOutputColumns());
+          ImmutableLists.concatenate(left.getOutputColumns(), right.getOutputColumns());
       case SEMI, ANTI -> left.getOutputColumns();
       case MARK ->
-          PlanNode.concatenate(left.getOutputColumns(), List.of(requireNonNull(mark).output()));
+          ImmutableLists.concatenate(
+              left.getOutputColumns(), List.of(requireNonNull(mark).output()));
     };
   }
 }

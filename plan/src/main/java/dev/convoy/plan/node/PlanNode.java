@@ -1,8 +1,6 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** A relational operator over bags of rows. */
@@ -37,10 +35,4 @@ public sealed interface PlanNode
   List<PlanNode> getInputs();
 
   PlanNode withInputs(List<PlanNode> newInputs);
-
-  static List<Column> concatenate(List<Column> first, List<Column> second) {
-    List<Column> columns = new ArrayList<>(first);
-    columns.addAll(second);
-    return Collections.unmodifiableList(columns);
-  }
 }

@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -32,7 +33,7 @@ public record RangeCollapse(
 
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(
+    return ImmutableLists.concatenate(
         getRowColumns(), aggregates.stream().map(AggregateCall::output).toList());
   }
 

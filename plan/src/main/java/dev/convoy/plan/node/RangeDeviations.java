@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 
 /**
@@ -36,7 +37,7 @@ public record RangeDeviations(
 
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(keys, results.getColumns());
+    return ImmutableLists.concatenate(keys, results.getColumns());
   }
 
   @Override

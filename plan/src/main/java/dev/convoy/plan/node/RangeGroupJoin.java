@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public record RangeGroupJoin(
 
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(
+    return ImmutableLists.concatenate(
         left.getOutputColumns(), aggregates.stream().map(AggregateCall::output).toList());
   }
 

@@ -2,6 +2,7 @@ package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,8 @@ public record RangeSelfJoin(
 
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(columns, aggregates.stream().map(AggregateCall::output).toList());
+    return ImmutableLists.concatenate(
+        columns, aggregates.stream().map(AggregateCall::output).toList());
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.convoy.plan.node;
 import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 
 /**
@@ -55,7 +56,7 @@ public record RangeSlices(PlanNode input, Step step, Definition definition) impl
   @Override
   public List<Column> getOutputColumns() {
     return step == Step.DISTRIBUTE
-        ? PlanNode.concatenate(input.getOutputColumns(), List.of(definition.receiver()))
+        ? ImmutableLists.concatenate(input.getOutputColumns(), List.of(definition.receiver()))
         : input.getOutputColumns();
   }
 

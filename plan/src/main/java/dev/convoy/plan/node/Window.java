@@ -1,6 +1,7 @@
 package dev.convoy.plan.node;
 
 import dev.convoy.plan.expression.Column;
+import dev.convoy.types.ImmutableLists;
 import java.util.List;
 
 /** Appends window function results. It sorts its own input. */
@@ -9,7 +10,7 @@ public record Window(
     implements PlanNode {
   @Override
   public List<Column> getOutputColumns() {
-    return PlanNode.concatenate(
+    return ImmutableLists.concatenate(
         input.getOutputColumns(), calls.stream().map(WindowCall::output).toList());
   }
 

@@ -2,8 +2,8 @@ package dev.convoy.server.copy;
 
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.FlatVector;
 import java.util.List;
 import java.util.function.Consumer;

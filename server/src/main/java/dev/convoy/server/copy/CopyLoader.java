@@ -5,7 +5,7 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,7 +3,7 @@ package dev.convoy.server.copy;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Vector;

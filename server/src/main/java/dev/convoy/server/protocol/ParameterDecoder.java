@@ -6,7 +6,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.format.ValueWriter;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;

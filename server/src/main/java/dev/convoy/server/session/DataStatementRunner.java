@@ -28,7 +28,7 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;

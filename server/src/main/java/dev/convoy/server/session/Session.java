@@ -26,7 +26,7 @@ import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.server.system.UnimplementedNames;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

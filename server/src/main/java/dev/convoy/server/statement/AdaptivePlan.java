@@ -2,8 +2,8 @@ package dev.convoy.server.statement;
 
 import dev.convoy.distributed.schedule.Replanner;
 import dev.convoy.optimizer.OptimizedPlan;
-import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.feedback.ExchangeLimits;
+import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.ExchangeObservation;

@@ -1,6 +1,6 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.optimizer.Optimizer;
+import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ForwardingCatalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -8,7 +8,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -15,7 +15,7 @@ import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.server.system.SystemContext;
 import dev.convoy.server.system.SystemFunctions;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.function.Supplier;
 

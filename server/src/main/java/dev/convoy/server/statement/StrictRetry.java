@@ -4,7 +4,7 @@ import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.rewrite.StrictPlans;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.SqlException;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.function.Function;

@@ -11,7 +11,7 @@ import dev.convoy.server.security.Role;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

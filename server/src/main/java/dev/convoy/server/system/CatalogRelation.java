@@ -13,7 +13,7 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

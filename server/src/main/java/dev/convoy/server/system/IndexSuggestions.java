@@ -3,8 +3,8 @@ package dev.convoy.server.system;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.SqlFunctionProvider;
-import dev.convoy.optimizer.index.IndexAdvisor;
-import dev.convoy.optimizer.index.IndexAdvisor.Suggestion;
+import dev.convoy.optimizer.planner.IndexAdvisor;
+import dev.convoy.optimizer.planner.IndexAdvisor.Suggestion;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
@@ -13,7 +13,7 @@ import dev.convoy.server.activity.Workload;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 
 /** The table {@code convoy.index_suggestions}. */

@@ -2,9 +2,9 @@ package dev.convoy.server.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
+import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -22,7 +22,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.KeyFilter;
 import java.util.ArrayList;
 import java.util.List;

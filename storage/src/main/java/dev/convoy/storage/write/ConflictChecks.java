@@ -16,7 +16,7 @@ import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.LongVector;

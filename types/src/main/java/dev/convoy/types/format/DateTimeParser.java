@@ -4,7 +4,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;

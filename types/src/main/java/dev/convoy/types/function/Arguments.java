@@ -9,6 +9,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.ValueMemory;
 import dev.convoy.types.format.TextFormat;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
 import java.time.ZoneId;

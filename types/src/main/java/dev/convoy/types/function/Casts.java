@@ -16,6 +16,7 @@ import dev.convoy.types.kernel.NumericPaths;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.numeric.NumberRanges;
 import dev.convoy.types.numeric.ScaledLongs;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
 import java.math.MathContext;

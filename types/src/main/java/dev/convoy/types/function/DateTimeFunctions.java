@@ -5,7 +5,6 @@ import static dev.convoy.types.SqlType.DATE;
 import static dev.convoy.types.SqlType.DOUBLE;
 import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.INTERVAL;
-import static dev.convoy.types.SqlType.NUMERIC;
 import static dev.convoy.types.SqlType.TEXT;
 import static dev.convoy.types.SqlType.TIMESTAMP;
 import static dev.convoy.types.SqlType.TIMESTAMPTZ;
@@ -16,37 +15,26 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.DateTimeTemplate;
-import dev.convoy.types.kernel.DoublePaths;
-import dev.convoy.types.kernel.FastPath;
-import dev.convoy.types.kernel.IntervalPaths;
 import dev.convoy.types.kernel.LongPaths;
-import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.time.DayCache;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.TimeZones;
 import dev.convoy.types.time.Timestamps;
-import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** Fields, truncation, zones, construction and formatting of dates, timestamps and intervals. */
+/** Truncation, zones, construction and formatting of dates, timestamps and intervals. */
 final class DateTimeFunctions {
-  private static final int MICROSECOND_SCALE = 6;
-
   private DateTimeFunctions() {}
 
   static void register(FunctionTable table) {
     registerClock(table);
-    registerFields(table);
+    ExtractFunctions.register(table);
     registerConstructors(table);
     for (SqlType type : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       table
@@ -54,14 +42,14 @@ final class DateTimeFunctions {
               "date_trunc",
               type,
               List.of(TEXT, type),
-              call -> truncate(getUnit(call), call.getLong(1), call.getZoneOf(1)))
-          .markFailingUnless(call -> hasField(call, TimeField::isUnit))
+              call -> truncate(FieldArguments.getUnit(call), call.getLong(1), call.getZoneOf(1)))
+          .markFailingUnless(call -> FieldArguments.hasField(call, TimeField::isUnit))
           .withFastPath(
               call -> {
-                if (!hasField(call, TimeField::isUnit)) {
+                if (!FieldArguments.hasField(call, TimeField::isUnit)) {
                   return null;
                 }
-                TimeField unit = getUnit(call);
+                TimeField unit = FieldArguments.getUnit(call);
                 ZoneId zone = call.getZoneOf(1);
                 DayCache starts =
                     new DayCache(local -> Timestamps.toInstant(unit.truncate(local), zone));
@@ -120,7 +108,7 @@ final class DateTimeFunctions {
             "date_trunc",
             TIMESTAMPTZ,
             List.of(TEXT, TIMESTAMPTZ, TEXT),
-            call -> truncate(getUnit(call), call.getLong(1), getNamedZone(call, 2)))
+            call -> truncate(FieldArguments.getUnit(call), call.getLong(1), getNamedZone(call, 2)))
         .markFailing();
     table
         .define(
@@ -190,62 +178,6 @@ final class DateTimeFunctions {
             List.of(),
             call -> TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.now())))
         .markVolatile();
-  }
-
-  private static void registerFields(FunctionTable table) {
-    for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      boolean isDate = type.equals(DATE);
-      Predicate<Arguments> hasEpochField =
-          call -> !isDate && hasField(call, TimeField.EPOCH::equals);
-      Predicate<Arguments> hasIntegerField =
-          call ->
-              !type.equals(INTERVAL)
-                  && hasField(call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
-      table
-          .define("extract", NUMERIC, List.of(TEXT, type), call -> extractNumeric(call, isDate))
-          .markFailingUnless(hasIntegerField)
-          .withResultType(
-              call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
-          .withFastPath(
-              call ->
-                  ArithmeticOperators.hasLongResult(call)
-                      ? createExtraction(call)
-                      : hasEpochField.test(call)
-                          ? IntervalPaths.createEpoch()
-                          : type.equals(INTERVAL) && hasField(call, TimeField.DAY::equals)
-                              ? IntervalPaths.createDayExtraction()
-                              : null);
-      table
-          .define(
-              "date_part",
-              DOUBLE,
-              List.of(TEXT, type),
-              call -> {
-                Number field = extractField(call, false);
-                return field == null ? null : field.doubleValue();
-              })
-          .markFailingUnless(hasIntegerField)
-          .withFastPath(
-              call ->
-                  hasIntegerField.test(call)
-                      ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT)
-                      : hasEpochField.test(call)
-                          ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC)
-                          : null);
-    }
-  }
-
-  private static FastPath createExtraction(Arguments call) {
-    TimeField field = getField(call);
-    ZoneId zone = call.getZoneOf(1);
-    LongUnaryOperator extraction =
-        field.isTimeOfDay() ? field::extractInteger : new DayCache(field::extractInteger);
-    long unit = call.getType(1).equals(DATE) ? Timestamps.MICROSECONDS_PER_DAY : 1;
-    return LongPaths.createMapping(
-        1,
-        Timestamps.MIN_TIMESTAMP / unit,
-        Timestamps.MAX_TIMESTAMP / unit,
-        value -> extraction.applyAsLong(Timestamps.toLocal(value * unit, zone)));
   }
 
   private static void registerConstructors(FunctionTable table) {
@@ -356,38 +288,6 @@ final class DateTimeFunctions {
     return call.getCompiled(call.getText(index), ZoneId.class, TimeZones::resolveZone);
   }
 
-  private static boolean hasField(Arguments call, Predicate<TimeField> predicate) {
-    TimeField field = call.hasValue(0) ? TimeField.findField(call.getText(0)) : null;
-    return field != null && predicate.test(field);
-  }
-
-  private static TimeField getField(Arguments call) {
-    TimeField field = TimeField.findField(call.getText(0));
-    if (field == null) {
-      throw createUnrecognizedUnit(call);
-    }
-    return field;
-  }
-
-  private static TimeField getUnit(Arguments call) {
-    TimeField field = getField(call);
-    if (!field.isUnit()) {
-      throw createUnrecognizedUnit(call);
-    }
-    return field;
-  }
-
-  private static SqlException createUnrecognizedUnit(Arguments call) {
-    return new SqlException(
-        SqlState.INVALID_PARAMETER_VALUE,
-        "unit \"" + call.getText(0) + "\" not recognized for type " + call.getType(1));
-  }
-
-  private static SqlException createUnsupportedUnit(Arguments call) {
-    return SqlException.createUnsupported(
-        "unit \"" + call.getText(0) + "\" for type " + call.getType(1));
-  }
-
   private static long truncate(TimeField unit, long timestamp, ZoneId zone) {
     long local = Timestamps.toLocal(timestamp, zone);
     return unit.isTimeOfDay()
@@ -396,9 +296,9 @@ final class DateTimeFunctions {
   }
 
   private static Interval truncateInterval(Arguments call) {
-    TimeField unit = getUnit(call);
+    TimeField unit = FieldArguments.getUnit(call);
     if (unit == TimeField.WEEK) {
-      throw createUnsupportedUnit(call);
+      throw FieldArguments.createUnsupportedUnit(call);
     }
     Interval value = call.getInterval(1);
     Interval length = unit.getLength();
@@ -428,85 +328,5 @@ final class DateTimeFunctions {
         : Timestamps.checkTimestamp(
             timestamp
                 - Math.floorMod(timestamp - Timestamps.checkTimestamp(call.getLong(2)), length));
-  }
-
-  private static @Nullable Number extractNumeric(Arguments call, boolean isDateOnly) {
-    Number field = extractField(call, isDateOnly);
-    if (field instanceof Double) {
-      throw SqlException.createUnsupported("the numeric value " + field);
-    }
-    return field;
-  }
-
-  /**
-   * Returns a BigDecimal. A field of infinity is an infinite Double if it grows with time, else
-   * NULL.
-   */
-  private static @Nullable Number extractField(Arguments call, boolean isDateOnly) {
-    TimeField field = getField(call);
-    if (call.getValue(1) instanceof Interval interval) {
-      return extractFromInterval(call, field, interval);
-    }
-    long local = call.getLocalTimestamp(1);
-
-    boolean hasZone = call.getType(1).equals(TIMESTAMPTZ);
-    if ((isDateOnly && field.isTimeOfDay())
-        || (!hasZone && field.compareTo(TimeField.TIMEZONE) >= 0)) {
-      throw createUnsupportedUnit(call);
-    }
-    if (Timestamps.isInfinite(local)) {
-      return switch (field) {
-        case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH ->
-            Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
-        default -> null;
-      };
-    }
-    long instant = hasZone ? call.getLong(1) : local;
-    long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
-    return switch (field) {
-      case MILLISECOND, SECOND -> extractSeconds(field, Timestamps.getTime(local));
-      case EPOCH ->
-          BigDecimal.valueOf(instant, MICROSECOND_SCALE)
-              .setScale(isDateOnly ? 0 : MICROSECOND_SCALE, RoundingMode.UNNECESSARY);
-      case JULIAN ->
-          BigDecimal.valueOf(Timestamps.toDate(local) + Timestamps.EPOCH_JULIAN_DAY)
-              .add(
-                  isDateOnly
-                      ? BigDecimal.ZERO
-                      : Decimals.divide(
-                          BigDecimal.valueOf(Timestamps.getTime(local)),
-                          BigDecimal.valueOf(Timestamps.MICROSECONDS_PER_DAY)));
-      case TIMEZONE -> BigDecimal.valueOf(offsetSeconds);
-      case TIMEZONE_HOUR -> BigDecimal.valueOf(offsetSeconds / 3600);
-      case TIMEZONE_MINUTE -> BigDecimal.valueOf(offsetSeconds / 60 % 60);
-      default -> BigDecimal.valueOf(field.extractInteger(local));
-    };
-  }
-
-  private static BigDecimal extractFromInterval(Arguments call, TimeField field, Interval value) {
-    return switch (field) {
-      case MICROSECOND, MILLISECOND, SECOND -> extractSeconds(field, value.microseconds());
-      case MINUTE ->
-          BigDecimal.valueOf(value.microseconds() / Timestamps.MICROSECONDS_PER_MINUTE % 60);
-      case HOUR -> BigDecimal.valueOf(value.microseconds() / Timestamps.MICROSECONDS_PER_HOUR);
-      case DAY -> BigDecimal.valueOf(value.days());
-      case MONTH -> BigDecimal.valueOf(value.months() % 12);
-      case QUARTER -> BigDecimal.valueOf(value.months() % 12 / 3 + 1L);
-      case YEAR, DECADE, CENTURY, MILLENNIUM ->
-          BigDecimal.valueOf(value.months() / field.getLength().months());
-      case EPOCH -> {
-        // A year has 365.25 days and a month 30.
-        long hours = value.months() / 12 * 8766L + (value.months() % 12 * 30L + value.days()) * 24;
-        yield BigDecimal.valueOf(hours * 3600)
-            .add(BigDecimal.valueOf(value.microseconds(), MICROSECOND_SCALE));
-      }
-      default -> throw createUnsupportedUnit(call);
-    };
-  }
-
-  private static BigDecimal extractSeconds(TimeField field, long microseconds) {
-    return BigDecimal.valueOf(
-        microseconds % Timestamps.MICROSECONDS_PER_MINUTE,
-        (int) Math.log10((double) field.getLength().microseconds()));
   }
 }

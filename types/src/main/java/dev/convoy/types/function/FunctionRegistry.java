@@ -1,6 +1,7 @@
 package dev.convoy.types.function;
 
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package dev.convoy.types.function;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

@@ -13,6 +13,7 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;

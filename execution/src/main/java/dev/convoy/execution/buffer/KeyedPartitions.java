@@ -1,4 +1,4 @@
-package dev.convoy.execution.range;
+package dev.convoy.execution.buffer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -62,7 +62,7 @@ public final class KeyedPartitions {
   /**
    * For an operator with one input, whose {@code processor} gets a partition as separate batches.
    */
-  KeyedPartitions(
+  public KeyedPartitions(
       Side input,
       Function<RowBuffer, BatchSource> processor,
       @Nullable BinaryOperator<BatchSource> externalProcessor,

@@ -1,4 +1,4 @@
-package dev.convoy.execution.range;
+package dev.convoy.execution.buffer;
 
 import static java.util.Objects.requireNonNull;
 
@@ -102,16 +102,16 @@ public final class PagedRows implements AutoCloseable {
     return rowCount;
   }
 
-  int getPageIndex(int row) {
+  public int getPageIndex(int row) {
     return row >>> pageBits;
   }
 
-  int getPageCount() {
+  public int getPageCount() {
     return rowCount == 0 ? 0 : getPageIndex(rowCount - 1) + 1;
   }
 
   /** Returns the first row of a page, or the row count past the last page. */
-  int getPageStart(int pageIndex) {
+  public int getPageStart(int pageIndex) {
     return (int) Math.min(rowCount, (long) pageIndex << pageBits);
   }
 

@@ -1,5 +1,7 @@
-package dev.convoy.optimizer;
+package dev.convoy.optimizer.planner;
 
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.EstimateCorrections;
@@ -22,7 +24,7 @@ import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package dev.convoy.execution.range;
+package dev.convoy.execution.buffer;
 
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.Concatenation;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Collects batches, and concatenates them once, at their final size. Text with few distinct values
  * stays encoded.
  */
-final class RowBuffer {
+public final class RowBuffer {
   private static final int MAX_DICTIONARY_SIZE = 256;
 
   private final List<SqlType> types;
@@ -27,12 +27,12 @@ final class RowBuffer {
   private int rowCount;
   private long byteCount;
 
-  RowBuffer(List<SqlType> types) {
+  public RowBuffer(List<SqlType> types) {
     this.types = types;
   }
 
   /** Adds a copy of {@code batch}. */
-  void addBatch(Batch batch) {
+  public void addBatch(Batch batch) {
     Batch copy = batch.toImmutable();
     batches.add(copy);
     rowCount = Math.addExact(rowCount, copy.getRowCount());
@@ -41,22 +41,22 @@ final class RowBuffer {
         Math.max(copy.getRetainedBytes(), (long) Long.BYTES * types.size() * copy.getRowCount());
   }
 
-  List<Batch> getBatches() {
+  public List<Batch> getBatches() {
     return batches;
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return rowCount;
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return byteCount;
   }
 
   /**
    * Moves the rows to a source of ordinary batches, which releases each batch that it has returned.
    */
-  BatchSource openReader() {
+  public BatchSource openReader() {
     Queue<Batch> remaining = new ArrayDeque<>(batches);
     clear();
     return new Concatenation(
@@ -65,7 +65,7 @@ final class RowBuffer {
   }
 
   /** Returns all rows as one batch, and empties this buffer. */
-  Batch removeRows() {
+  public Batch removeRows() {
     Vector[] vectors = new Vector[types.size()];
     for (int column = 0; column < vectors.length; column++) {
       Vector encoded = encodeColumn(column);

@@ -1,4 +1,4 @@
-package dev.convoy.bench;
+package dev.convoy.bench.client;
 
 import java.util.List;
 import java.util.concurrent.Callable;

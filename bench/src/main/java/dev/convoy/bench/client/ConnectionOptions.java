@@ -1,4 +1,4 @@
-package dev.convoy.bench;
+package dev.convoy.bench.client;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
-package dev.convoy.execution.range;
+package dev.convoy.execution.buffer;
 
 import java.util.LinkedHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a value for each of the pages that were used last. */
-final class PageCache<T> {
+public final class PageCache<T> {
   /** Enough for the current row and the ends of the frames of several window calls. */
   private static final int CAPACITY = 16;
 
@@ -14,11 +14,11 @@ final class PageCache<T> {
   private @Nullable T lastValue;
   private int lastPageIndex;
 
-  PageCache(IntFunction<T> loader) {
+  public PageCache(IntFunction<T> loader) {
     this.loader = loader;
   }
 
-  T get(int pageIndex) {
+  public T get(int pageIndex) {
     if (lastValue == null || pageIndex != lastPageIndex) {
       lastValue = values.computeIfAbsent(pageIndex, loader::apply);
       lastPageIndex = pageIndex;

@@ -1,4 +1,4 @@
-package dev.convoy.bench;
+package dev.convoy.bench.client;
 
 import java.sql.Connection;
 import java.sql.ResultSet;

@@ -1,7 +1,6 @@
-package dev.convoy.optimizer.index;
+package dev.convoy.optimizer.planner;
 
 import dev.convoy.optimizer.OptimizedPlan;
-import dev.convoy.optimizer.Optimizer;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
@@ -20,7 +19,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.function.EvaluationContext;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,6 +1,5 @@
-package dev.convoy.types.function;
+package dev.convoy.types.time;
 
-import dev.convoy.types.time.TimeZones;
 import java.time.ZoneId;
 
 /**

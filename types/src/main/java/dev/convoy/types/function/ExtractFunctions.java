@@ -1,0 +1,173 @@
+package dev.convoy.types.function;
+
+import static dev.convoy.types.SqlType.DATE;
+import static dev.convoy.types.SqlType.DOUBLE;
+import static dev.convoy.types.SqlType.INTERVAL;
+import static dev.convoy.types.SqlType.NUMERIC;
+import static dev.convoy.types.SqlType.TEXT;
+import static dev.convoy.types.SqlType.TIMESTAMP;
+import static dev.convoy.types.SqlType.TIMESTAMPTZ;
+
+import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.kernel.DoublePaths;
+import dev.convoy.types.kernel.FastPath;
+import dev.convoy.types.kernel.IntervalPaths;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.numeric.Decimals;
+import dev.convoy.types.time.DayCache;
+import dev.convoy.types.time.TimeField;
+import dev.convoy.types.time.Timestamps;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The functions {@code extract} and {@code date_part}. */
+final class ExtractFunctions {
+  private static final int MICROSECOND_SCALE = 6;
+
+  private ExtractFunctions() {}
+
+  static void register(FunctionTable table) {
+    for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+      boolean isDate = type.equals(DATE);
+      Predicate<Arguments> hasEpochField =
+          call -> !isDate && FieldArguments.hasField(call, TimeField.EPOCH::equals);
+      Predicate<Arguments> hasIntegerField =
+          call ->
+              !type.equals(INTERVAL)
+                  && FieldArguments.hasField(
+                      call, field -> field.isInteger() && !(isDate && field.isTimeOfDay()));
+      table
+          .define("extract", NUMERIC, List.of(TEXT, type), call -> extractNumeric(call, isDate))
+          .markFailingUnless(hasIntegerField)
+          .withResultType(
+              call -> hasIntegerField.test(call) ? SqlType.createNumeric(8, 0) : NUMERIC)
+          .withFastPath(
+              call ->
+                  ArithmeticOperators.hasLongResult(call)
+                      ? createExtraction(call)
+                      : hasEpochField.test(call)
+                          ? IntervalPaths.createEpoch()
+                          : type.equals(INTERVAL)
+                                  && FieldArguments.hasField(call, TimeField.DAY::equals)
+                              ? IntervalPaths.createDayExtraction()
+                              : null);
+      table
+          .define(
+              "date_part",
+              DOUBLE,
+              List.of(TEXT, type),
+              call -> {
+                Number field = extractField(call, false);
+                return field == null ? null : field.doubleValue();
+              })
+          .markFailingUnless(hasIntegerField)
+          .withFastPath(
+              call ->
+                  hasIntegerField.test(call)
+                      ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT)
+                      : hasEpochField.test(call)
+                          ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC)
+                          : null);
+    }
+  }
+
+  private static FastPath createExtraction(Arguments call) {
+    TimeField field = FieldArguments.getField(call);
+    ZoneId zone = call.getZoneOf(1);
+    LongUnaryOperator extraction =
+        field.isTimeOfDay() ? field::extractInteger : new DayCache(field::extractInteger);
+    long unit = call.getType(1).equals(DATE) ? Timestamps.MICROSECONDS_PER_DAY : 1;
+    return LongPaths.createMapping(
+        1,
+        Timestamps.MIN_TIMESTAMP / unit,
+        Timestamps.MAX_TIMESTAMP / unit,
+        value -> extraction.applyAsLong(Timestamps.toLocal(value * unit, zone)));
+  }
+
+  private static @Nullable Number extractNumeric(Arguments call, boolean isDateOnly) {
+    Number field = extractField(call, isDateOnly);
+    if (field instanceof Double) {
+      throw SqlException.createUnsupported("the numeric value " + field);
+    }
+    return field;
+  }
+
+  /**
+   * Returns a BigDecimal. A field of infinity is an infinite Double if it grows with time, else
+   * NULL.
+   */
+  private static @Nullable Number extractField(Arguments call, boolean isDateOnly) {
+    TimeField field = FieldArguments.getField(call);
+    if (call.getValue(1) instanceof Interval interval) {
+      return extractFromInterval(call, field, interval);
+    }
+    long local = call.getLocalTimestamp(1);
+
+    boolean hasZone = call.getType(1).equals(TIMESTAMPTZ);
+    if ((isDateOnly && field.isTimeOfDay())
+        || (!hasZone && field.compareTo(TimeField.TIMEZONE) >= 0)) {
+      throw FieldArguments.createUnsupportedUnit(call);
+    }
+    if (Timestamps.isInfinite(local)) {
+      return switch (field) {
+        case YEAR, ISOYEAR, DECADE, CENTURY, MILLENNIUM, JULIAN, EPOCH ->
+            Double.valueOf(Long.signum(local) * Double.POSITIVE_INFINITY);
+        default -> null;
+      };
+    }
+    long instant = hasZone ? call.getLong(1) : local;
+    long offsetSeconds = (local - instant) / Timestamps.MICROSECONDS_PER_SECOND;
+    return switch (field) {
+      case MILLISECOND, SECOND -> extractSeconds(field, Timestamps.getTime(local));
+      case EPOCH ->
+          BigDecimal.valueOf(instant, MICROSECOND_SCALE)
+              .setScale(isDateOnly ? 0 : MICROSECOND_SCALE, RoundingMode.UNNECESSARY);
+      case JULIAN ->
+          BigDecimal.valueOf(Timestamps.toDate(local) + Timestamps.EPOCH_JULIAN_DAY)
+              .add(
+                  isDateOnly
+                      ? BigDecimal.ZERO
+                      : Decimals.divide(
+                          BigDecimal.valueOf(Timestamps.getTime(local)),
+                          BigDecimal.valueOf(Timestamps.MICROSECONDS_PER_DAY)));
+      case TIMEZONE -> BigDecimal.valueOf(offsetSeconds);
+      case TIMEZONE_HOUR -> BigDecimal.valueOf(offsetSeconds / 3600);
+      case TIMEZONE_MINUTE -> BigDecimal.valueOf(offsetSeconds / 60 % 60);
+      default -> BigDecimal.valueOf(field.extractInteger(local));
+    };
+  }
+
+  private static BigDecimal extractFromInterval(Arguments call, TimeField field, Interval value) {
+    return switch (field) {
+      case MICROSECOND, MILLISECOND, SECOND -> extractSeconds(field, value.microseconds());
+      case MINUTE ->
+          BigDecimal.valueOf(value.microseconds() / Timestamps.MICROSECONDS_PER_MINUTE % 60);
+      case HOUR -> BigDecimal.valueOf(value.microseconds() / Timestamps.MICROSECONDS_PER_HOUR);
+      case DAY -> BigDecimal.valueOf(value.days());
+      case MONTH -> BigDecimal.valueOf(value.months() % 12);
+      case QUARTER -> BigDecimal.valueOf(value.months() % 12 / 3 + 1L);
+      case YEAR, DECADE, CENTURY, MILLENNIUM ->
+          BigDecimal.valueOf(value.months() / field.getLength().months());
+      case EPOCH -> {
+        // A year has 365.25 days and a month 30.
+        long hours = value.months() / 12 * 8766L + (value.months() % 12 * 30L + value.days()) * 24;
+        yield BigDecimal.valueOf(hours * 3600)
+            .add(BigDecimal.valueOf(value.microseconds(), MICROSECOND_SCALE));
+      }
+      default -> throw FieldArguments.createUnsupportedUnit(call);
+    };
+  }
+
+  private static BigDecimal extractSeconds(TimeField field, long microseconds) {
+    return BigDecimal.valueOf(
+        microseconds % Timestamps.MICROSECONDS_PER_MINUTE,
+        (int) Math.log10((double) field.getLength().microseconds()));
+  }
+}
