@@ -1,5 +1,5 @@
 -- Lookups as analysts write them, over the freight tables and lookup_tables.sql. measure_growth.py times them.
--- A query whose name ends in _rewritten is the hand-tuned equivalent of those since the previous one.
+-- A query whose name ends in _rewritten is the tuned equivalent of those since the previous one.
 
 -- name: join_on_maximum
 SELECT count(DISTINCT s.shipment_id), max(s.shipped_at - p.shipped_at) FROM shipments s JOIN shipments p ON p.customer_id = s.customer_id

@@ -1,7 +1,7 @@
 # Differential testing against PostgreSQL
 
 **Problem.** The recorded cases cover the traps that we knew of. The optimizer combines its rules in far more ways, and
-its authors share its blind spots, so the generator has another author.
+cases derived from its rules share their omissions, so the generator was written independently of them.
 
 ## Design
 
@@ -69,7 +69,7 @@ Moving a subquery below a join without equalities helps 5007078, but would evalu
 selective range against one row of parameters, which dashboards do write. Evaluating a subquery that skips a level for all outer rows
 (5002428) could raise an overflow for a row that PostgreSQL never reaches. After the fix, 15,000 further random queries had no mismatch.
 
-## Cases written by hand
+## Cases outside the generator
 
 The generator produces only integers and exact numerics. 217 queries correlated every type, and pairs of types, at their boundary values
 (`-0`, NaN, `1 month` against `30 days`, `char` against `text`, 2^53 + 1), and 123 put subqueries in unusual clauses, each under four plan variants.

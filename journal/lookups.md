@@ -11,7 +11,7 @@ executions on a busy machine, where passes differed by up to 2 times.
 
 No operator was added. A rewrite that always wins is in the rewriter; one that needs statistics or can lose is a memo rule.
 
-| Form | Options, with their times | Hand-tuned |
+| Form | Options, with their times | Tuned rewrite |
 |---|---|---|
 | Join on a maximum, and `NOT EXISTS` | The subquery moves to one input and becomes a key: 2,894; for exchange rates 543 and 426. One as-of join would save the second scan, but must return all tied rows, which the operator cannot. | 1,822; 194 |
 | Bands and validity ranges | A bucket as a further hash key: 158 and 201. It works for outer, semi and mark joins, and spreads a frequent key. An interval-tree operator was not built. | 212 |

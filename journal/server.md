@@ -11,7 +11,7 @@ built. The cost of blocking: nobody reads the socket during a query, so a client
 does that for long commands: see [session_limits.md](session_limits.md).
 
 Measured: `SELECT 1` 0.28 ms, including its snapshot; a primary-key lookup in 4.5 million rows 0.9 ms, planned anew each time.
-That met the 2 ms target, so there is no plan cache in the session. `-M prepared` gained nothing (0.92 against 0.89 ms), which
+That met the 2 ms target, so the plans of such short statements are not cached. `-M prepared` gained nothing (0.92 against 0.89 ms), which
 says that parsing is not the cost.
 
 ## Looking at the next message

@@ -30,8 +30,8 @@ after a restart, again on a loaded machine. Figures are core-seconds.
 | `PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0` (no deoptimization on a new branch) | 33 | 2.60 |
 | The second and the fourth together | 20 | 2.75 |
 
-Less inlining halves the compiler's time. Of ten hash kernels in isolation, one got clearly slower (2.9 to 5 ns a row; its helper
-is now inlined by hand) and the others stayed within the noise. The launcher uses the second variant on nodes with one or two
+Less inlining halves the compiler's time. Of ten hash kernels in isolation, one got clearly slower (2.9 to 5 ns a row; its callee
+is now inlined in the source) and the others stayed within the noise. The launcher uses the second variant on nodes with one or two
 cores. Compiling all branches in advance saved little and slowed the kernels.
 
 The workload runs on a scratch cluster of two nodes inside the process, not on the real one: it needs no privileges or data,
