@@ -267,7 +267,8 @@ class TransferTest {
           CREATE VIEW z_counts AS SELECT (SELECT count(*) FROM credits) c, (SELECT count(*) FROM debits) d; CREATE VIEW a_balance AS SELECT c - d FROM z_counts;
           CREATE USER analyst PASSWORD 'secret'; ALTER ROLE analyst SET statement_timeout = '1min';
           CREATE ROLE z_team; GRANT z_team TO analyst; ALTER ROLE analyst CONNECTION LIMIT 5 VALID UNTIL '2099-01-01'; GRANT SELECT, INSERT ON credits TO z_team, PUBLIC;
-          ALTER VIEW a_balance OWNER TO analyst; GRANT CREATE ON SCHEMA public TO z_team; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO z_team;
+          ALTER VIEW a_balance OWNER TO analyst; GRANT SELECT ON z_counts TO z_team;
+          GRANT CREATE ON SCHEMA public TO z_team; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO z_team;
           ALTER ROLE ALL SET lock_timeout = '1min'; CREATE TEMP TABLE scratch (id integer)""");
       AtomicBoolean isDone = new AtomicBoolean();
       Future<?> writes =
