@@ -102,9 +102,6 @@ final class GroupJoinProbe {
     RectangleAggregator.Rectangles rectangles =
         new RectangleAggregator.Rectangles(
             Arrays.copyOf(starts, rowCount), Arrays.copyOf(ends, rowCount), lows, highs);
-    for (int i = 0; i < results.length; i++) {
-      RectangleAggregator.appendResults(
-          node.aggregates().get(i), payload, rows, ranks.ranks(), rectangles, results[i], context);
-    }
+    RectangleAggregator.appendResults(node.aggregates(), payload, rows, ranks.ranks(), rectangles, results, context);
   }
 }

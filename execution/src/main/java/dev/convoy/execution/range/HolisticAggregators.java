@@ -66,7 +66,7 @@ final class HolisticAggregators {
             call.output(), call.name(), call.arguments(), false, call.filter(), List.of());
     return (starts, ends, from, to, output) ->
         RectangleAggregator.appendResults(
-            plainCall,
+            List.of(plainCall),
             layout,
             rows,
             ranks,
@@ -75,7 +75,7 @@ final class HolisticAggregators {
                 Arrays.copyOfRange(ends, from, to),
                 new int[to - from],
                 Arrays.stream(starts, from, to).map(start -> start + 1).toArray()),
-            output,
+            new FlatVector[] {output},
             context);
   }
 

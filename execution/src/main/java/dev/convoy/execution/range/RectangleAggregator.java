@@ -28,10 +28,20 @@ final class RectangleAggregator {
   record Rectangles(int[] starts, int[] ends, int[] lows, int[] highs) {}
 
   /**
-   * Appends one result per rectangle. The partial results of {@code call} must be mergeable by an
+   * Appends one result per rectangle to the output of each call. Their partial results must be mergeable by an
    * aggregate.
    */
-  static void appendResults(
+  static void appendResults(List<AggregateCall> calls, List<Column> layout, Batch rows, int[] ranks, Rectangles rectangles, FlatVector[] outputs, OperatorContext context) {
+    if (ShortRangeAggregator.isApplicable(rectangles, rows.getRowCount())) {
+      new ShortRangeAggregator(calls, layout, rows).appendResults(ranks, rectangles, outputs, context);
+      return;
+    }
+    for (int i = 0; i < outputs.length; i++) {
+      aggregateByLevels(calls.get(i), layout, rows, ranks, rectangles, outputs[i], context);
+    }
+  }
+
+  private static void aggregateByLevels(
       AggregateCall call,
       List<Column> layout,
       Batch rows,
