@@ -116,6 +116,21 @@ class RangeJoinTest {
   }
 
   @Test
+  void aggregatesTwoRanges() throws IOException, SQLException {
+    String plans =
+        compareQueries(
+            "unnest",
+            random ->
+                "SELECT s.id, (SELECT %s FROM range_events p WHERE %s AND %s) FROM range_events s WHERE %s"
+                    .formatted(
+                        pick(random, "count(*)", "avg(p.amount)", "sum(p.position)", "max(p.stamp)", "min(p.kind)", "count(p.day) FILTER (WHERE p.id > 200)"),
+                        createCorrelation(random, pick(random, "position", "stamp")),
+                        pick(random, "p.amount > s.amount", "p.amount <= s.amount", "p.day BETWEEN s.day - 2 AND s.day", "p.id < s.id", "p.k >= s.position"),
+                        createOuterFilter(random)));
+    assertThat(plans).containsPattern("RangeCollapse \\[[^]]*] [^\\[]* amount <");
+  }
+
+  @Test
   void comparesWithAverageByItsLimits() throws IOException, SQLException {
     String plans =
         compareQueries(

@@ -1,5 +1,6 @@
 package dev.convoy.execution.range;
 
+import dev.convoy.plan.node.RangeCondition;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -74,9 +75,12 @@ public final class CollapseOperator {
               buffer.getRowCount() < node.rangeLimit()
                   && reservation.tryResize(
                       buffer.getRetainedBytes() + (long) BYTES_PER_RANGE * buffer.getRowCount());
-          return collapses
+          if (!collapses) {
+            return passRows(node, rows);
+          }
+          return node.secondRange() == null
               ? new CollapseOperator(node, buffer.removeRows(), context).collapseRows(rows, context)
-              : passRows(node, rows);
+              : PositionRounder.collapseRows(node, buffer.removeRows(), rows, context);
         },
         () -> {
           rows.close();
@@ -134,23 +138,10 @@ public final class CollapseOperator {
     Column position = node.range().position();
     LongVector unsortedCuts = new LongVector(position.type());
     int[] cutGroupIds = new int[2 * rangeGroupIds.length];
-    for (boolean isLower : new boolean[] {true, false}) {
-      RangeBound bound = isLower ? node.range().lower() : node.range().upper();
-      if (bound == null) {
-        continue;
-      }
-      LongVector values =
-          (LongVector)
-              ranges.getVector(ColumnLayout.getIndex(rangeLayout, bound.column())).flatten();
-      long offset = isLower == bound.isInclusive() ? 0 : 1;
-      for (int row = 0; row < rangeGroupIds.length; row++) {
-        // No position lies above the greatest long.
-        if (!values.isNull(row) && values.getValues()[row] <= Long.MAX_VALUE - offset) {
+    listCuts(node.range(), ranges, rangeLayout, (row, cut) -> {
           cutGroupIds[unsortedCuts.getRowCount()] = rangeGroupIds[row];
-          unsortedCuts.appendLong(values.getValues()[row] + offset);
-        }
-      }
-    }
+          unsortedCuts.appendLong(cut);
+    });
     RowSorter.SortedGroups sorted =
         RowSorter.sortGroups(
             new Batch(unsortedCuts.getRowCount(), unsortedCuts),
@@ -167,6 +158,28 @@ public final class CollapseOperator {
     }
     accumulators = createAccumulators(node);
     representatives = new BatchBuilder(ColumnLayout.getTypes(node.getRowColumns()));
+  }
+
+  interface CutConsumer {
+    void acceptCut(int row, long cut);
+  }
+
+  /** Passes the cuts of each row of {@code ranges} to {@code consumer}. */
+  static void listCuts(RangeCondition range, Batch ranges, List<Column> rangeLayout, CutConsumer consumer) {
+    for (boolean isLower : new boolean[] {true, false}) {
+      RangeBound bound = isLower ? range.lower() : range.upper();
+      if (bound == null) {
+        continue;
+      }
+      LongVector values = (LongVector) ranges.getVector(ColumnLayout.getIndex(rangeLayout, bound.column())).flatten();
+      long offset = isLower == bound.isInclusive() ? 0 : 1;
+      for (int row = 0; row < ranges.getRowCount(); row++) {
+        // No position lies above the greatest long.
+        if (!values.isNull(row) && values.getValues()[row] <= Long.MAX_VALUE - offset) {
+          consumer.acceptCut(row, values.getValues()[row] + offset);
+        }
+      }
+    }
   }
 
   private BatchSource collapseRows(BatchSource input, OperatorContext context) {

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.cost;
 
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -128,7 +130,7 @@ public final class CardinalityEstimator {
         RelationEstimate rows = inputs.getFirst();
         double rowCount =
             Math.min(
-                rows.rowCount(), inputs.getLast().rowCount() * workerCount * INTERVAL_OCCUPANCY);
+                rows.rowCount(), workerCount * countIntervals(collapse, rows, inputs.getLast()));
         yield appendColumns(
             rows.withRowCount(rowCount).selectColumns(collapse.getRowColumns()::contains),
             collapse.aggregates().stream().map(AggregateCall::output).toList());
@@ -351,5 +353,17 @@ public final class CardinalityEstimator {
       added.add(expand.ordinality());
     }
     return appendColumns(input.withRowCount(input.rowCount() * setSize), added);
+  }
+
+  /** Returns the most rows that {@code collapse} is expected to return on one worker. */
+  private static double countIntervals(RangeCollapse collapse, RelationEstimate rows, RelationEstimate ranges) {
+    if (collapse.secondRange() == null) {
+      return ranges.rowCount() * INTERVAL_OCCUPANCY;
+    }
+    double count = rows.getDistinctCount(collapse.keys().stream().map(JoinKey::right).toList());
+    for (RangeCondition range : List.of(collapse.range(), collapse.secondRange())) {
+      count *= 1 + range.listBoundColumns().stream().mapToDouble(bound -> ranges.getColumn(bound).distinctCount()).sum();
+    }
+    return count;
   }
 }

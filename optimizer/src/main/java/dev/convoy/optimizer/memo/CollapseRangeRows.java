@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.memo;
 
+import dev.convoy.plan.expression.Column;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.physical.AggregateSplit;
@@ -38,8 +39,7 @@ final class CollapseRangeRows implements ExplorationRule {
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     if (!(expression instanceof RangeGroupJoin join)
         || join.right() instanceof RangeCollapse
-        || join.secondRange() != null
-        || join.position().type().getPhysicalType() != PhysicalType.LONG
+        || !hasSupportedPositions(join)
         || !join.aggregates().stream()
             .allMatch(
                 call ->
@@ -71,12 +71,14 @@ final class CollapseRangeRows implements ExplorationRule {
     RangeCondition range =
         new RangeCondition(
             join.position(), copyBound.apply(join.lower()), copyBound.apply(join.upper()));
+    RangeCondition secondRange = join.secondRange() instanceof RangeCondition second
+        ? new RangeCondition(second.position(), copyBound.apply(second.lower()), copyBound.apply(second.upper())) : null;
     List<Assignment> rangeColumns =
         Stream.concat(
                 keys.stream().map(JoinKey::left),
-                Stream.of(range.lower(), range.upper())
+                Stream.of(range, secondRange)
                     .filter(Objects::nonNull)
-                    .map(RangeBound::column))
+                    .flatMap(condition -> condition.listBoundColumns().stream()))
             .distinct()
             .map(column -> new Assignment(column, column))
             .toList();
@@ -95,7 +97,7 @@ final class CollapseRangeRows implements ExplorationRule {
             new Constant(SqlType.BIGINT, 0L),
             false);
     PlanNode collapsed =
-        new RangeCollapse(join.right(), ranges, keys, range, split.partialCalls(), rangeLimit);
+        new RangeCollapse(join.right(), ranges, keys, range, secondRange, split.partialCalls(), rangeLimit);
     return List.of(
         left.defineFor(
             new RangeGroupJoin(
@@ -105,6 +107,21 @@ final class CollapseRangeRows implements ExplorationRule {
                 join.position(),
                 join.lower(),
                 join.upper(),
+                join.secondRange(),
                 split.mergingCalls())));
+  }
+
+  private static boolean hasSupportedPositions(RangeGroupJoin join) {
+    Column first = join.position();
+    if (first.type().getPhysicalType() != PhysicalType.LONG) {
+      return false;
+    }
+    if (join.secondRange() == null) {
+      return true;
+    }
+    Column second = join.secondRange().position();
+    return second.type().getPhysicalType() == PhysicalType.LONG
+        && !second.equals(first)
+        && join.keys().stream().map(JoinKey::right).noneMatch(List.of(first, second)::contains);
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.plan.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.types.ImmutableLists;
 import java.util.List;
@@ -13,6 +15,9 @@ import java.util.stream.Stream;
  * outside all ranges where that is evident. {@code keys} and {@code range} are those of the join;
  * the position is stored as a long.
  *
+ * <p>With {@code secondRange}, a result row stands for a pair of intervals, and has some position in
+ * each. The two positions are different columns, and neither is a key.
+ *
  * <p>{@code ranges} is cut off at {@code rangeLimit} rows, which bounds the broadcast if there are
  * far more than estimated. If it has that many, every row is an interval of its own.
  */
@@ -21,12 +26,13 @@ public record RangeCollapse(
     PlanNode ranges,
     List<JoinKey> keys,
     RangeCondition range,
+    @Nullable RangeCondition secondRange,
     List<AggregateCall> aggregates,
     long rangeLimit)
     implements PlanNode {
   /** Returns the columns of {@code rows} that are returned. */
   public List<Column> getRowColumns() {
-    return Stream.concat(keys.stream().map(JoinKey::right), Stream.of(range.position()))
+    return Stream.concat(keys.stream().map(JoinKey::right), Stream.of(range, secondRange).filter(Objects::nonNull).map(RangeCondition::position))
         .distinct()
         .toList();
   }
@@ -45,6 +51,6 @@ public record RangeCollapse(
   @Override
   public PlanNode withInputs(List<PlanNode> newInputs) {
     return new RangeCollapse(
-        newInputs.get(0), newInputs.get(1), keys, range, aggregates, rangeLimit);
+        newInputs.get(0), newInputs.get(1), keys, range, secondRange, aggregates, rangeLimit);
   }
 }

@@ -1,5 +1,8 @@
 package dev.convoy.plan.node;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.List;
 import dev.convoy.plan.expression.Column;
 import org.jspecify.annotations.Nullable;
 
@@ -8,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * is open; a NULL bound matches nothing.
  */
 public record RangeCondition(
-    Column position, @Nullable RangeBound lower, @Nullable RangeBound upper) {}
+    Column position, @Nullable RangeBound lower, @Nullable RangeBound upper) {
+  /** Returns the left columns that hold the bounds. */
+  public List<Column> listBoundColumns() {
+    return Stream.of(lower, upper).filter(Objects::nonNull).map(RangeBound::column).toList();
+  }
+}
