@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The index adapts to the data. While all key columns together fit 63 bits, a {@link KeyPacker}
  * turns each key into one long, which addresses an array if the range is dense and a hash table
- * otherwise. Wider keys are hashed and compared with the stored keys.
+ * otherwise, or a {@link ClusteredKeyIndex} if the keys arrive in order. Wider keys are hashed and compared with the stored keys.
  */
 public final class GroupIdTable {
   public static final int NOT_FOUND = -1;
@@ -25,6 +25,8 @@ public final class GroupIdTable {
   private static final int MAX_DENSE_BITS = 26;
   // At this many array elements per group, the array is as large as a sparsely filled hash table.
   private static final int MAX_DENSE_ELEMENTS_PER_GROUP = 32;
+  // With fewer, the chains of a clustered index become long.
+  private static final int MAX_ELEMENTS_PER_CLUSTERED_GROUP = 8;
 
   // Smaller tables are in the cache anyway. The states of a direct range take at most this many
   // times the memory.
@@ -37,6 +39,7 @@ public final class GroupIdTable {
   private @Nullable KeyPacker packer;
   private PackedKeyIndex packedIndex = new DenseKeyIndex(0);
   private @Nullable WideKeyIndex wideIndex;
+  private boolean hasAscendingKeys;
   private int[] newRows = new int[0];
 
   /** Without key types, every row belongs to group 0. */
@@ -64,7 +67,12 @@ public final class GroupIdTable {
             scratch.getWords(rowCount), rowCount, getGroupCount(), groupIds, newRows);
     if (newCount > 0) {
       groupKeys.appendSelected(keys, newRows, 0, newCount);
-      if (packedIndex instanceof SparseKeyIndex && isDense(packer.getBitCount(), getGroupCount())) {
+      boolean becomesClustered =
+          packedIndex instanceof SparseKeyIndex
+              && ClusteredKeyIndex.isApplicable(packer.getBitCount(), getGroupCount())
+              && ClusteredKeyIndex.isAscending(scratch.getWords(rowCount), rowCount);
+      hasAscendingKeys |= becomesClustered;
+      if (becomesClustered || (!(packedIndex instanceof DenseKeyIndex) && isDense(packer.getBitCount(), getGroupCount()))) {
         rebuildPackedIndex(packer);
       }
     }
@@ -88,10 +96,13 @@ public final class GroupIdTable {
   private void rebuildPackedIndex(KeyPacker currentPacker) {
     int bitCount = currentPacker.getBitCount();
     int groupCount = getGroupCount();
-    packedIndex =
-        isDense(bitCount, groupCount)
-            ? new DenseKeyIndex(bitCount)
-            : new SparseKeyIndex(bitCount, groupCount);
+    if (isDense(bitCount, groupCount)) {
+      packedIndex = new DenseKeyIndex(bitCount);
+    } else if (hasAscendingKeys && ClusteredKeyIndex.isApplicable(bitCount, groupCount)) {
+      packedIndex = new ClusteredKeyIndex(bitCount);
+    } else {
+      packedIndex = new SparseKeyIndex(bitCount, groupCount);
+    }
     if (groupCount > 0) {
       KeyScratch stored = new KeyScratch();
       currentPacker.packKeys(groupKeys.toBatch(), stored, false);
@@ -99,10 +110,11 @@ public final class GroupIdTable {
     }
   }
 
-  private static boolean isDense(int bitCount, int groupCount) {
+  private boolean isDense(int bitCount, int groupCount) {
+    long elementsPerGroup = packedIndex instanceof ClusteredKeyIndex ? MAX_ELEMENTS_PER_CLUSTERED_GROUP : MAX_DENSE_ELEMENTS_PER_GROUP;
     return bitCount <= ALWAYS_DENSE_BITS
         || (bitCount <= MAX_DENSE_BITS
-            && (1L << bitCount) <= (long) MAX_DENSE_ELEMENTS_PER_GROUP * groupCount);
+            && (1L << bitCount) <= elementsPerGroup * groupCount);
   }
 
   /** Writes the group id of each row of {@code keys} (any row count), or {@link #NOT_FOUND}. */

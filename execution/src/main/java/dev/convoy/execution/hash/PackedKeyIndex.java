@@ -1,7 +1,7 @@
 package dev.convoy.execution.hash;
 
 /** Maps packed keys to group ids. */
-sealed interface PackedKeyIndex permits DenseKeyIndex, SparseKeyIndex {
+sealed interface PackedKeyIndex permits ClusteredKeyIndex, DenseKeyIndex, SparseKeyIndex {
   /**
    * Writes the group ids, numbering new keys from {@code groupCount}. Writes the rows that added a
    * group to {@code newRows}, and returns their count.

@@ -18,6 +18,14 @@ final class SparseKeyIndex implements PackedKeyIndex {
   private static final long ID_MASK = (1L << ID_BITS) - 1;
   private static final int MIN_ENTRY_COUNT = 128;
 
+  // The home slots of this many rows stay in the cache until the second pass needs them.
+  private static final int CHUNK_SIZE = 512;
+
+  // A table for up to this many entries stays emptier, because a collision costs a mispredicted
+  // branch.
+  private static final int MAX_PADDED_ENTRY_COUNT = 1 << 14;
+  private static final int PADDING_FACTOR = 4;
+
   private static final int UNRESOLVED = -2;
 
   private final boolean hasLongKeys;
@@ -36,11 +44,12 @@ final class SparseKeyIndex implements PackedKeyIndex {
   }
 
   private void ensureCapacity(int groupCount) {
-    if (slots.length > 0 && 2L * groupCount <= slots.length) {
+    int entryCount = Math.max(groupCount, Math.clamp((long) PADDING_FACTOR * groupCount, MIN_ENTRY_COUNT, MAX_PADDED_ENTRY_COUNT));
+    if (2L * entryCount <= slots.length) {
       return;
     }
     long[] previous = slots;
-    slots = new long[HashTables.getSlotCount(Math.max(MIN_ENTRY_COUNT, groupCount))];
+    slots = new long[HashTables.getSlotCount(entryCount)];
     shift = Long.numberOfLeadingZeros(slots.length - 1);
     longKeys = hasLongKeys ? Arrays.copyOf(longKeys, slots.length / 2) : longKeys;
     HashTables.moveSlots(previous, slots);
@@ -69,18 +78,18 @@ final class SparseKeyIndex implements PackedKeyIndex {
    * Resolves the rows whose home slot is empty or holds their key, and sets the others to
    * UNRESOLVED.
    */
-  private void readHomeSlots(long[] keys, int rowCount, int[] groupIds) {
+  private void readHomeSlots(long[] keys, int start, int end, int[] groupIds) {
     long[] slots = this.slots;
     int shift = this.shift;
     boolean isLong = hasLongKeys;
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = start; row < end; row++) {
       long tag = computeTag(keys[row], isLong);
       long slot = slots[(int) (tag >>> shift)];
       int entry = (int) (slot & ID_MASK);
       int collisionMask = (int) (-((slot ^ tag) >>> ID_BITS) >> 63) & (-entry >> 31);
       groupIds[row] = (entry | collisionMask) - 1;
     }
-    for (int row = 0; isLong && row < rowCount; row++) {
+    for (int row = start; isLong && row < end; row++) {
       if (groupIds[row] >= 0 && longKeys[groupIds[row]] != keys[row]) {
         groupIds[row] = UNRESOLVED;
       }
@@ -89,22 +98,23 @@ final class SparseKeyIndex implements PackedKeyIndex {
 
   @Override
   public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
-    readHomeSlots(keys, rowCount, groupIds);
-    int pendingCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      newRows[pendingCount] = row;
-      pendingCount += groupIds[row] >>> 31;
-    }
     int newCount = 0;
-    for (int i = 0; i < pendingCount; i++) {
-      if (i % Batch.MAX_ROW_COUNT == 0) {
-        ensureCapacity(groupCount + newCount + Math.min(pendingCount - i, Batch.MAX_ROW_COUNT));
+    for (int start = 0; start < rowCount; start += CHUNK_SIZE) {
+      int end = Math.min(rowCount, start + CHUNK_SIZE);
+      readHomeSlots(keys, start, end, groupIds);
+      int pendingEnd = newCount;
+      for (int row = start; row < end; row++) {
+        newRows[pendingEnd] = row;
+        pendingEnd += groupIds[row] >>> 31;
       }
-      int row = newRows[i];
-      int groupId = putKey(keys[row], groupCount + newCount);
-      groupIds[row] = groupId;
-      if (groupId == groupCount + newCount) {
-        newRows[newCount++] = row;
+      ensureCapacity(groupCount + pendingEnd);
+      for (int i = newCount; i < pendingEnd; i++) {
+        int row = newRows[i];
+        int groupId = putKey(keys[row], groupCount + newCount);
+        groupIds[row] = groupId;
+        if (groupId == groupCount + newCount) {
+          newRows[newCount++] = row;
+        }
       }
     }
     return newCount;
@@ -125,17 +135,25 @@ final class SparseKeyIndex implements PackedKeyIndex {
 
   @Override
   public void addDistinctKeys(long[] keys, int groupCount) {
+    // Only the loads matter here: they overlap, whereas those of putKey wait for each other.
+    int[] homeIds = new int[groupCount];
     for (int groupId = 0; groupId < groupCount; groupId++) {
+      if (groupId % CHUNK_SIZE == 0) {
+        readHomeSlots(keys, groupId, Math.min(groupCount, groupId + CHUNK_SIZE), homeIds);
+      }
       putKey(keys[groupId], groupId);
     }
   }
 
   @Override
   public void findKeys(long[] keys, int rowCount, int[] groupIds) {
-    readHomeSlots(keys, rowCount, groupIds);
-    for (int row = 0; row < rowCount; row++) {
-      if (groupIds[row] == UNRESOLVED) {
-        groupIds[row] = getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
+    for (int start = 0; start < rowCount; start += CHUNK_SIZE) {
+      int end = Math.min(rowCount, start + CHUNK_SIZE);
+      readHomeSlots(keys, start, end, groupIds);
+      for (int row = start; row < end; row++) {
+        if (groupIds[row] == UNRESOLVED) {
+          groupIds[row] = getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
+        }
       }
     }
   }

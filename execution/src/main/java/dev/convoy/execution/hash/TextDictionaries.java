@@ -12,8 +12,11 @@ import java.util.List;
  * Dictionary-encodes text with few distinct values, so that later operators hash and copy indexes.
  */
 public final class TextDictionaries {
-  private static final int MAX_ENTRY_COUNT = 256;
-  private static final int MIN_ROW_COUNT = 512;
+  // A dictionary may always have the smaller size, and the larger one if its entries repeat.
+  private static final int SMALL_ENTRY_COUNT = 256;
+  private static final int MAX_ENTRY_COUNT = Batch.MAX_ROW_COUNT;
+  private static final int MIN_ROWS_PER_ENTRY = 4;
+  private static final int MIN_ROW_COUNT = 256;
 
   private TextDictionaries() {}
 
@@ -37,12 +40,13 @@ public final class TextDictionaries {
     int[] codes = new int[MIN_ROW_COUNT];
     int[] newRows = new int[MIN_ROW_COUNT];
     int[] indexes = new int[0];
+    int maxEntryCount = Math.clamp(text.getRowCount() / MIN_ROWS_PER_ENTRY, SMALL_ENTRY_COUNT, MAX_ENTRY_COUNT);
     for (int start = 0; start < text.getRowCount(); start += MIN_ROW_COUNT) {
       int count = Math.min(MIN_ROW_COUNT, text.getRowCount() - start);
       slice.clear();
       slice.appendRange(text, start, count);
       index.insertKeys(new Batch(count, slice), scratch, codes, newRows);
-      if (entries.getRowCount() > MAX_ENTRY_COUNT) {
+      if (entries.getRowCount() > maxEntryCount) {
         return text;
       }
       indexes = start == 0 ? new int[text.getRowCount()] : indexes;

@@ -1,5 +1,6 @@
 package dev.convoy.execution.hash;
 
+import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
@@ -60,14 +61,27 @@ final class ValueCodes {
     } else if (vector instanceof ConstantVector constant) {
       lookUpEntries(constant.getSingleRow(), cache, isInsert);
       Arrays.fill(rowCodes, 0, rowCount, cache.entryCodes[0]);
-    } else {
-      lookUpEntries(vector, cache, isInsert);
-      int[] entryCodes = cache.entryCodes;
-      for (int row = 0; row < rowCount; row++) {
-        rowCodes[row] = entryCodes[row];
+    } else if (vector instanceof NumericVector numerics && numerics.isCompact() && !numerics.mayHaveNulls()) {
+      if (cache.numerics == null) {
+        cache.numerics = new NumericCodeCache();
       }
+      if (!cache.numerics.tryFindCodes(numerics, rowCodes)) {
+        lookUpRows(vector, cache, isInsert);
+        cache.numerics.storeCodes(numerics, rowCodes);
+      }
+    } else {
+      lookUpRows(vector, cache, isInsert);
     }
     return rowCodes;
+  }
+
+  private void lookUpRows(Vector vector, Cache cache, boolean isInsert) {
+    lookUpEntries(vector, cache, isInsert);
+    int[] entryCodes = cache.entryCodes;
+    long[] rowCodes = cache.rowCodes;
+    for (int row = 0, rowCount = vector.getRowCount(); row < rowCount; row++) {
+      rowCodes[row] = entryCodes[row];
+    }
   }
 
   /** Returns the values of {@code rowCodes[0, rowCount)}. No value may be inserted afterwards. */
@@ -113,6 +127,7 @@ final class ValueCodes {
     private final KeyScratch scratch = new KeyScratch();
     private @Nullable FlatVector dictionary;
     private @Nullable FlatVector lastSeenDictionary;
+    private @Nullable NumericCodeCache numerics;
     private boolean isComplete;
     private int codeCount;
     private int[] entryCodes = new int[0];

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class GroupIdTableTest {
   private static final List<SqlType> TYPES =
-      List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT, SqlType.DOUBLE);
+      List.of(SqlType.BIGINT, SqlType.BIGINT, SqlType.TEXT, SqlType.DOUBLE, SqlType.NUMERIC);
 
   @Test
   void agreesWithAHashMapWhileTheLayoutChanges() {
@@ -67,6 +67,30 @@ class GroupIdTableTest {
   }
 
   @Test
+  void numbersAscendingRunsOfSparseKeys() {
+    Random random = new Random(1);
+    GroupIdTable table = new GroupIdTable(List.of(SqlType.BIGINT));
+    Map<Long, Integer> expectedIds = new HashMap<>();
+    int[] ids = new int[Batch.MAX_ROW_COUNT];
+    // The runs overlap. The last one widens the range until only a hash table fits.
+    for (int maxGap : new int[] {200, 3, 60, 20_000}) {
+      long key = -1000;
+      for (int batchIndex = 0; batchIndex < 30; batchIndex++) {
+        List<Long> keys = new ArrayList<>();
+        while (keys.size() < ids.length) {
+          key += random.nextInt(maxGap);
+          keys.add(batchIndex == 25 && keys.isEmpty() ? null : key);
+        }
+        Batch batch = new Batch(ids.length, FlatVector.of(SqlType.BIGINT, keys));
+        table.findGroups(batch, ids);
+        assertThat(ids).isEqualTo(keys.stream().mapToInt(value -> expectedIds.getOrDefault(value, GroupIdTable.NOT_FOUND)).toArray());
+        table.insertGroups(batch, ids);
+        assertThat(ids).isEqualTo(keys.stream().mapToInt(value -> expectedIds.computeIfAbsent(value, _ -> expectedIds.size())).toArray());
+      }
+    }
+  }
+
+  @Test
   void groupsBySqlEquality() {
     int[] ids = new int[4];
     new GroupIdTable(List.of(SqlType.DOUBLE))
@@ -84,6 +108,10 @@ class GroupIdTableTest {
   private static Object createValue(SqlType type, long number) {
     if (type.equals(SqlType.TEXT)) {
       return "key " + number;
+    }
+    if (type.equals(SqlType.NUMERIC)) {
+      // Neighbors differ only in their scale. The digits are odd, so different numbers stay unequal.
+      return BigDecimal.valueOf(number | 1, (int) (number & 1));
     }
     return type.equals(SqlType.DOUBLE) ? (Object) (double) (int) number : (Object) number;
   }

@@ -15,8 +15,8 @@ class TextDictionariesTest {
   @Test
   void encodesOnlyColumnsWithFewValues() {
     List<String> few =
-        IntStream.range(0, 3000).mapToObj(row -> row % 7 == 0 ? null : "v" + row / 100).toList();
-    List<String> many = IntStream.range(0, 3000).mapToObj(row -> "v" + row / 10).toList();
+        IntStream.range(0, 3000).mapToObj(row -> row % 7 == 0 ? null : "v" + row / 5).toList();
+    List<String> many = IntStream.range(0, 3000).mapToObj(row -> "v" + row / 3).toList();
     Batch encoded =
         TextDictionaries.encodeColumns(
             new Batch(3000, FlatVector.of(SqlType.TEXT, few), FlatVector.of(SqlType.TEXT, many)));

@@ -35,6 +35,14 @@ public final class BatchSizes {
     if (vector instanceof ConstantVector constant) {
       return (end - start) * measureRows(constant.getSingleRow(), 0, 1);
     }
+    if (vector instanceof DictionaryVector encoded && encoded.getDictionary() instanceof TextVector entries) {
+      int[] offsets = entries.getOffsets();
+      int[] indexes = encoded.getIndexes();
+      for (int row = start; row < end; row++) {
+        byteCount += offsets[indexes[row] + 1] - offsets[indexes[row]];
+      }
+      return byteCount;
+    }
     for (int row = start; row < end; row++) {
       byteCount +=
           vector instanceof DictionaryVector encoded
