@@ -123,9 +123,22 @@ class RangeJoinTest {
             random ->
                 "SELECT s.id, (SELECT %s FROM range_events p WHERE %s AND %s) FROM range_events s WHERE %s"
                     .formatted(
-                        pick(random, "count(*)", "avg(p.amount)", "sum(p.position)", "max(p.stamp)", "min(p.kind)", "count(p.day) FILTER (WHERE p.id > 200)"),
+                        pick(
+                            random,
+                            "count(*)",
+                            "avg(p.amount)",
+                            "sum(p.position)",
+                            "max(p.stamp)",
+                            "min(p.kind)",
+                            "count(p.day) FILTER (WHERE p.id > 200)"),
                         createCorrelation(random, pick(random, "position", "stamp")),
-                        pick(random, "p.amount > s.amount", "p.amount <= s.amount", "p.day BETWEEN s.day - 2 AND s.day", "p.id < s.id", "p.k >= s.position"),
+                        pick(
+                            random,
+                            "p.amount > s.amount",
+                            "p.amount <= s.amount",
+                            "p.day BETWEEN s.day - 2 AND s.day",
+                            "p.id < s.id",
+                            "p.k >= s.position"),
                         createOuterFilter(random)));
     assertThat(plans).containsPattern("RangeCollapse \\[[^]]*] [^\\[]* amount <");
   }

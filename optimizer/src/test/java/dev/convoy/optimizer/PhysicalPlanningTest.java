@@ -1,6 +1,5 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.plan.node.RangeCollapse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.plan.node.RangeSelfJoin;
@@ -216,11 +215,14 @@ class PhysicalPlanningTest {
 
   @Test
   void collapsesTwoRangesOfFewOuterRows() {
-    assertThat(planner.explainQuery("""
+    assertThat(
+            planner.explainQuery(
+                """
         SELECT d.day, (SELECT count(*) FROM shipments p
                        WHERE p.ship_date BETWEEN d.day - 7 AND d.day AND p.delivered_at >= d.day + 1)
         FROM (VALUES (DATE '2026-12-20'), (DATE '2026-12-26')) d(day)
-        """)).containsPattern("RangeCollapse .*ship_date.*delivered_at");
+        """))
+        .containsPattern("RangeCollapse .*ship_date.*delivered_at");
   }
 
   private static String createTrailingAverageQuery(String length) {

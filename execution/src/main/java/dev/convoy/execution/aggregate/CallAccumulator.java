@@ -9,11 +9,13 @@ import dev.convoy.types.aggregate.AggregateOrder;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.AggregateSignature;
 import dev.convoy.types.aggregate.GroupRuns;
+import dev.convoy.types.kernel.FlatOperand;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class CallAccumulator implements Accumulator {
   private final int[] argumentIndexes;
   private final int filterIndex;
   private final BatchBuilder filteredArguments;
+  private final FlatOperand filterReader = new FlatOperand();
   private int[] filteredRows = new int[0];
   private int[] filteredGroupIds = new int[0];
 
@@ -96,13 +99,22 @@ public final class CallAccumulator implements Accumulator {
       return;
     }
     int rowCount = input.getRowCount();
+    LongVector filter = (LongVector) filterReader.flatten(input.getVector(filterIndex));
+    long[] flags = filter.getValues();
+    boolean[] nulls = filter.getNulls();
+    // A condition on the column by which the rows are stored has one value in most batches.
+    if (nulls == null
+        && rowCount > 0
+        && Arrays.equals(flags, 0, rowCount - 1, flags, 1, rowCount)) {
+      if (flags[0] != 0) {
+        accumulator.addRows(arguments, groupIds);
+      }
+      return;
+    }
     if (filteredRows.length < rowCount) {
       filteredRows = new int[rowCount];
       filteredGroupIds = new int[rowCount];
     }
-    LongVector filter = (LongVector) input.getVector(filterIndex).flatten();
-    long[] flags = filter.getValues();
-    boolean[] nulls = filter.getNulls();
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       filteredRows[count] = row;

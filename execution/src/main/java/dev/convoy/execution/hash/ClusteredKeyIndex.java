@@ -1,9 +1,10 @@
 package dev.convoy.execution.hash;
 
 import java.util.Arrays;
+
 /**
- * An array with one chain of groups for every 16 consecutive packed keys. Ascending keys visit it in
- * order, where each would miss the cache in a hash table. No chain is longer than 16.
+ * An array with one chain of groups for every 16 consecutive packed keys. Ascending keys visit it
+ * in order, where each would miss the cache in a hash table. No chain is longer than 16.
  */
 final class ClusteredKeyIndex implements PackedKeyIndex {
   private static final int CHAIN_BITS = 4;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The index adapts to the data. While all key columns together fit 63 bits, a {@link KeyPacker}
  * turns each key into one long, which addresses an array if the range is dense and a hash table
- * otherwise, or a {@link ClusteredKeyIndex} if the keys arrive in order. Wider keys are hashed and compared with the stored keys.
+ * otherwise, or a {@link ClusteredKeyIndex} if the keys arrive in order. Wider keys are hashed and
+ * compared with the stored keys.
  */
 public final class GroupIdTable {
   public static final int NOT_FOUND = -1;
@@ -72,7 +73,9 @@ public final class GroupIdTable {
               && ClusteredKeyIndex.isApplicable(packer.getBitCount(), getGroupCount())
               && ClusteredKeyIndex.isAscending(scratch.getWords(rowCount), rowCount);
       hasAscendingKeys |= becomesClustered;
-      if (becomesClustered || (!(packedIndex instanceof DenseKeyIndex) && isDense(packer.getBitCount(), getGroupCount()))) {
+      if (becomesClustered
+          || (!(packedIndex instanceof DenseKeyIndex)
+              && isDense(packer.getBitCount(), getGroupCount()))) {
         rebuildPackedIndex(packer);
       }
     }
@@ -111,10 +114,12 @@ public final class GroupIdTable {
   }
 
   private boolean isDense(int bitCount, int groupCount) {
-    long elementsPerGroup = packedIndex instanceof ClusteredKeyIndex ? MAX_ELEMENTS_PER_CLUSTERED_GROUP : MAX_DENSE_ELEMENTS_PER_GROUP;
+    long elementsPerGroup =
+        packedIndex instanceof ClusteredKeyIndex
+            ? MAX_ELEMENTS_PER_CLUSTERED_GROUP
+            : MAX_DENSE_ELEMENTS_PER_GROUP;
     return bitCount <= ALWAYS_DENSE_BITS
-        || (bitCount <= MAX_DENSE_BITS
-            && (1L << bitCount) <= elementsPerGroup * groupCount);
+        || (bitCount <= MAX_DENSE_BITS && (1L << bitCount) <= elementsPerGroup * groupCount);
   }
 
   /** Writes the group id of each row of {@code keys} (any row count), or {@link #NOT_FOUND}. */

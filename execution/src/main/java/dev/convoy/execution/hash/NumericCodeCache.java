@@ -2,6 +2,7 @@ package dev.convoy.execution.hash;
 
 import dev.convoy.types.vector.NumericVector;
 import java.util.Arrays;
+
 /**
  * A direct-mapped cache of the codes of compact numerics. Keys such as an extracted hour or a
  * rounded quotient have few, small values, which then need no hashing.
@@ -17,7 +18,10 @@ final class NumericCodeCache {
     Arrays.fill(scales, NumericVector.WIDE);
   }
 
-  /** Writes the code of each row of a compact vector without NULLs. Returns false if one is not cached. */
+  /**
+   * Writes the code of each row of a compact vector without NULLs. Returns false if one is not
+   * cached.
+   */
   boolean tryFindCodes(NumericVector vector, long[] rowCodes) {
     long[] rowValues = vector.getUnscaled();
     byte[] rowScales = vector.getScales();

@@ -1,6 +1,5 @@
 package dev.convoy.execution.hash;
 
-import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 
 /**
@@ -44,7 +43,11 @@ final class SparseKeyIndex implements PackedKeyIndex {
   }
 
   private void ensureCapacity(int groupCount) {
-    int entryCount = Math.max(groupCount, Math.clamp((long) PADDING_FACTOR * groupCount, MIN_ENTRY_COUNT, MAX_PADDED_ENTRY_COUNT));
+    int entryCount =
+        Math.max(
+            groupCount,
+            Math.clamp(
+                (long) PADDING_FACTOR * groupCount, MIN_ENTRY_COUNT, MAX_PADDED_ENTRY_COUNT));
     if (2L * entryCount <= slots.length) {
       return;
     }
@@ -152,7 +155,8 @@ final class SparseKeyIndex implements PackedKeyIndex {
       readHomeSlots(keys, start, end, groupIds);
       for (int row = start; row < end; row++) {
         if (groupIds[row] == UNRESOLVED) {
-          groupIds[row] = getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
+          groupIds[row] =
+              getGroupId(slots[findIndex(keys[row], computeTag(keys[row], hasLongKeys))]);
         }
       }
     }

@@ -40,7 +40,8 @@ public final class TextDictionaries {
     int[] codes = new int[MIN_ROW_COUNT];
     int[] newRows = new int[MIN_ROW_COUNT];
     int[] indexes = new int[0];
-    int maxEntryCount = Math.clamp(text.getRowCount() / MIN_ROWS_PER_ENTRY, SMALL_ENTRY_COUNT, MAX_ENTRY_COUNT);
+    int maxEntryCount =
+        Math.clamp(text.getRowCount() / MIN_ROWS_PER_ENTRY, SMALL_ENTRY_COUNT, MAX_ENTRY_COUNT);
     for (int start = 0; start < text.getRowCount(); start += MIN_ROW_COUNT) {
       int count = Math.min(MIN_ROW_COUNT, text.getRowCount() - start);
       slice.clear();

@@ -1,12 +1,12 @@
 package dev.convoy.execution.hash;
 
-import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +61,9 @@ final class ValueCodes {
     } else if (vector instanceof ConstantVector constant) {
       lookUpEntries(constant.getSingleRow(), cache, isInsert);
       Arrays.fill(rowCodes, 0, rowCount, cache.entryCodes[0]);
-    } else if (vector instanceof NumericVector numerics && numerics.isCompact() && !numerics.mayHaveNulls()) {
+    } else if (vector instanceof NumericVector numerics
+        && numerics.isCompact()
+        && !numerics.mayHaveNulls()) {
       if (cache.numerics == null) {
         cache.numerics = new NumericCodeCache();
       }

@@ -1,6 +1,5 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.plan.node.RangeCondition;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -17,6 +16,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.vector.Batch;
@@ -138,10 +138,14 @@ public final class CollapseOperator {
     Column position = node.range().position();
     LongVector unsortedCuts = new LongVector(position.type());
     int[] cutGroupIds = new int[2 * rangeGroupIds.length];
-    listCuts(node.range(), ranges, rangeLayout, (row, cut) -> {
+    listCuts(
+        node.range(),
+        ranges,
+        rangeLayout,
+        (row, cut) -> {
           cutGroupIds[unsortedCuts.getRowCount()] = rangeGroupIds[row];
           unsortedCuts.appendLong(cut);
-    });
+        });
     RowSorter.SortedGroups sorted =
         RowSorter.sortGroups(
             new Batch(unsortedCuts.getRowCount(), unsortedCuts),
@@ -165,13 +169,16 @@ public final class CollapseOperator {
   }
 
   /** Passes the cuts of each row of {@code ranges} to {@code consumer}. */
-  static void listCuts(RangeCondition range, Batch ranges, List<Column> rangeLayout, CutConsumer consumer) {
+  static void listCuts(
+      RangeCondition range, Batch ranges, List<Column> rangeLayout, CutConsumer consumer) {
     for (boolean isLower : new boolean[] {true, false}) {
       RangeBound bound = isLower ? range.lower() : range.upper();
       if (bound == null) {
         continue;
       }
-      LongVector values = (LongVector) ranges.getVector(ColumnLayout.getIndex(rangeLayout, bound.column())).flatten();
+      LongVector values =
+          (LongVector)
+              ranges.getVector(ColumnLayout.getIndex(rangeLayout, bound.column())).flatten();
       long offset = isLower == bound.isInclusive() ? 0 : 1;
       for (int row = 0; row < ranges.getRowCount(); row++) {
         // No position lies above the greatest long.

@@ -102,6 +102,7 @@ final class GroupJoinProbe {
     RectangleAggregator.Rectangles rectangles =
         new RectangleAggregator.Rectangles(
             Arrays.copyOf(starts, rowCount), Arrays.copyOf(ends, rowCount), lows, highs);
-    RectangleAggregator.appendResults(node.aggregates(), payload, rows, ranks.ranks(), rectangles, results, context);
+    RectangleAggregator.appendResults(
+        node.aggregates(), payload, rows, ranks.ranks(), rectangles, results, context);
   }
 }

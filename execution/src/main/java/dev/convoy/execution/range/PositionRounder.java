@@ -1,23 +1,25 @@
 package dev.convoy.execution.range;
 
-import java.util.stream.LongStream;
-import dev.convoy.types.kernel.LongPaths;
-import dev.convoy.types.vector.BatchSource;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
-import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.execution.aggregate.AggregateOperator;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.JoinKey;
-import dev.convoy.execution.operator.MapOperator;
-import dev.convoy.execution.ColumnLayout;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Values;
-import dev.convoy.execution.aggregate.AggregateOperator;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.LongVector;
+import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.kernel.LongPaths;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.LongVector;
 import java.util.List;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.LongStream;
+
 /**
  * Maps the positions between two neighboring bounds to one value, which a range contains exactly if
  * it contains them. The bounds of all keys are taken together.
@@ -30,7 +32,8 @@ final class PositionRounder {
   private PositionRounder(RangeCollapse node, RangeCondition range, Batch ranges) {
     positionIndex = ColumnLayout.getIndex(node.rows().getOutputColumns(), range.position());
     LongStream.Builder values = LongStream.builder();
-    CollapseOperator.listCuts(range, ranges, node.ranges().getOutputColumns(), (_, cut) -> values.add(cut));
+    CollapseOperator.listCuts(
+        range, ranges, node.ranges().getOutputColumns(), (_, cut) -> values.add(cut));
     long[] sorted = values.build().sorted().distinct().toArray();
     // Without a bound, any cut is valid.
     cuts = sorted.length == 0 ? new long[1] : sorted;
@@ -38,12 +41,15 @@ final class PositionRounder {
   }
 
   /** Evaluates a {@code node} with two ranges: groups {@code rows} by both rounded positions. */
-  static BatchSource collapseRows(RangeCollapse node, Batch ranges, BatchSource rows, OperatorContext context) {
+  static BatchSource collapseRows(
+      RangeCollapse node, Batch ranges, BatchSource rows, OperatorContext context) {
     PositionRounder first = new PositionRounder(node, node.range(), ranges);
     PositionRounder second = new PositionRounder(node, requireNonNull(node.secondRange()), ranges);
     // These are additional columns, because the aggregates may read the original positions.
     List<Column> positions =
-        List.of(new Column(-1, "first", first.rounded.getType()), new Column(-2, "second", second.rounded.getType()));
+        List.of(
+            new Column(-1, "first", first.rounded.getType()),
+            new Column(-2, "second", second.rounded.getType()));
     List<Column> keys = node.keys().stream().map(JoinKey::right).distinct().toList();
     return AggregateOperator.create(
         new Aggregate(
@@ -53,7 +59,12 @@ final class PositionRounder {
             true),
         new MapOperator(
             rows,
-            batch -> batch.appendColumns(new Batch(batch.getRowCount(), first.roundPositions(batch), second.roundPositions(batch)))),
+            batch ->
+                batch.appendColumns(
+                    new Batch(
+                        batch.getRowCount(),
+                        first.roundPositions(batch),
+                        second.roundPositions(batch)))),
         context);
   }
 

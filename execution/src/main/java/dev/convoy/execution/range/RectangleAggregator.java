@@ -28,12 +28,20 @@ final class RectangleAggregator {
   record Rectangles(int[] starts, int[] ends, int[] lows, int[] highs) {}
 
   /**
-   * Appends one result per rectangle to the output of each call. Their partial results must be mergeable by an
-   * aggregate.
+   * Appends one result per rectangle to the output of each call. Their partial results must be
+   * mergeable by an aggregate.
    */
-  static void appendResults(List<AggregateCall> calls, List<Column> layout, Batch rows, int[] ranks, Rectangles rectangles, FlatVector[] outputs, OperatorContext context) {
+  static void appendResults(
+      List<AggregateCall> calls,
+      List<Column> layout,
+      Batch rows,
+      int[] ranks,
+      Rectangles rectangles,
+      FlatVector[] outputs,
+      OperatorContext context) {
     if (ShortRangeAggregator.isApplicable(rectangles, rows.getRowCount())) {
-      new ShortRangeAggregator(calls, layout, rows).appendResults(ranks, rectangles, outputs, context);
+      new ShortRangeAggregator(calls, layout, rows)
+          .appendResults(ranks, rectangles, outputs, context);
       return;
     }
     for (int i = 0; i < outputs.length; i++) {

@@ -1,18 +1,19 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.aggregate.CallAccumulator;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.vector.Batch;
-import java.util.Arrays;
 import dev.convoy.types.vector.FlatVector;
-import java.util.List;
 import dev.convoy.types.vector.RowSelector;
+import java.util.Arrays;
+import java.util.List;
+
 /**
- * Aggregates rectangles by testing the rank of every row in their index ranges. For short or few ranges
- * that is faster than the levels of a {@link RectangleAggregator}.
+ * Aggregates rectangles by testing the rank of every row in their index ranges. For short or few
+ * ranges that is faster than the levels of a {@link RectangleAggregator}.
  */
 final class ShortRangeAggregator {
   /** The levels cost at least this many tests for each row and each rectangle. */
@@ -32,7 +33,9 @@ final class ShortRangeAggregator {
     accumulators = calls.stream().map(call -> CallAccumulator.create(call, used)).toList();
   }
 
-  /** Returns whether the tests for {@code rectangles} over {@code rowCount} rows take linear time. */
+  /**
+   * Returns whether the tests for {@code rectangles} over {@code rowCount} rows take linear time.
+   */
   static boolean isApplicable(RectangleAggregator.Rectangles rectangles, int rowCount) {
     long testCount = 0;
     for (int i = 0; i < rectangles.starts().length; i++) {
@@ -43,7 +46,10 @@ final class ShortRangeAggregator {
 
   /** Appends one result per rectangle to the output of each call. May be called once. */
   void appendResults(
-      int[] ranks, RectangleAggregator.Rectangles rectangles, FlatVector[] outputs, OperatorContext context) {
+      int[] ranks,
+      RectangleAggregator.Rectangles rectangles,
+      FlatVector[] outputs,
+      OperatorContext context) {
     int count = rectangles.starts().length;
     accumulators.forEach(accumulator -> accumulator.ensureGroupCount(count));
     int testCount = 0;

@@ -83,9 +83,17 @@ class GroupIdTableTest {
         }
         Batch batch = new Batch(ids.length, FlatVector.of(SqlType.BIGINT, keys));
         table.findGroups(batch, ids);
-        assertThat(ids).isEqualTo(keys.stream().mapToInt(value -> expectedIds.getOrDefault(value, GroupIdTable.NOT_FOUND)).toArray());
+        assertThat(ids)
+            .isEqualTo(
+                keys.stream()
+                    .mapToInt(value -> expectedIds.getOrDefault(value, GroupIdTable.NOT_FOUND))
+                    .toArray());
         table.insertGroups(batch, ids);
-        assertThat(ids).isEqualTo(keys.stream().mapToInt(value -> expectedIds.computeIfAbsent(value, _ -> expectedIds.size())).toArray());
+        assertThat(ids)
+            .isEqualTo(
+                keys.stream()
+                    .mapToInt(value -> expectedIds.computeIfAbsent(value, _ -> expectedIds.size()))
+                    .toArray());
       }
     }
   }
@@ -110,7 +118,8 @@ class GroupIdTableTest {
       return "key " + number;
     }
     if (type.equals(SqlType.NUMERIC)) {
-      // Neighbors differ only in their scale. The digits are odd, so different numbers stay unequal.
+      // Neighbors differ only in their scale. The digits are odd, so different numbers stay
+      // unequal.
       return BigDecimal.valueOf(number | 1, (int) (number & 1));
     }
     return type.equals(SqlType.DOUBLE) ? (Object) (double) (int) number : (Object) number;

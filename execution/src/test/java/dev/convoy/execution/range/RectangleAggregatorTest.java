@@ -1,20 +1,22 @@
 package dev.convoy.execution.range;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.node.AggregateCall;
-import java.util.Arrays;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.Batch;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.execution.OperatorContext;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.convoy.plan.expression.Column;
-import java.util.Random;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.LongSummaryStatistics;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class RectangleAggregatorTest {
   private static final int ROW_COUNT = 5000;
   private static final Column VALUE = new Column(1, "value", SqlType.INTEGER);
@@ -26,12 +28,17 @@ class RectangleAggregatorTest {
   void aggregatesRowsOfEachRectangle(int count, int maxLength, boolean testsEachRow) {
     Random random = new Random(count);
     int[] ranks = random.ints(ROW_COUNT, 0, 100).toArray();
-    List<Long> values = random.longs(ROW_COUNT, -50, 50).mapToObj(value -> value % 7 == 0 ? null : value).toList();
+    List<Long> values =
+        random.longs(ROW_COUNT, -50, 50).mapToObj(value -> value % 7 == 0 ? null : value).toList();
     int[] starts = random.ints(count, 0, ROW_COUNT).toArray();
-    int[] ends = Arrays.stream(starts).map(start -> Math.min(ROW_COUNT, start + random.nextInt(maxLength))).toArray();
+    int[] ends =
+        Arrays.stream(starts)
+            .map(start -> Math.min(ROW_COUNT, start + random.nextInt(maxLength)))
+            .toArray();
     int[] lows = random.ints(count, 0, 100).toArray();
     int[] highs = Arrays.stream(lows).map(low -> random.nextInt(low, 101)).toArray();
-    RectangleAggregator.Rectangles rectangles = new RectangleAggregator.Rectangles(starts, ends, lows, highs);
+    RectangleAggregator.Rectangles rectangles =
+        new RectangleAggregator.Rectangles(starts, ends, lows, highs);
     assertThat(ShortRangeAggregator.isApplicable(rectangles, ROW_COUNT)).isEqualTo(testsEachRow);
 
     FlatVector[] results = {FlatVector.create(SqlType.BIGINT), FlatVector.create(SqlType.INTEGER)};
@@ -41,7 +48,9 @@ class RectangleAggregatorTest {
             new AggregateCall(new Column(3, "max", SqlType.INTEGER), "max", List.of(VALUE))),
         List.of(VALUE),
         new Batch(ROW_COUNT, FlatVector.of(SqlType.INTEGER, values)),
-        ranks, rectangles, results,
+        ranks,
+        rectangles,
+        results,
         OperatorContext.createStandalone(100_000_000, spillDirectory));
 
     for (int i = 0; i < count; i++) {
@@ -52,7 +61,8 @@ class RectangleAggregatorTest {
         }
       }
       assertThat(results[0].getValue(i)).isEqualTo(expected.getCount());
-      assertThat(results[1].getValue(i)).isEqualTo(expected.getCount() == 0 ? null : expected.getMax());
+      assertThat(results[1].getValue(i))
+          .isEqualTo(expected.getCount() == 0 ? null : expected.getMax());
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.cost;
 
-import dev.convoy.plan.node.JoinKey;
-import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableStatistics;
@@ -20,10 +18,12 @@ import dev.convoy.plan.node.Expand;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeCollapse;
+import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
@@ -356,13 +356,18 @@ public final class CardinalityEstimator {
   }
 
   /** Returns the most rows that {@code collapse} is expected to return on one worker. */
-  private static double countIntervals(RangeCollapse collapse, RelationEstimate rows, RelationEstimate ranges) {
+  private static double countIntervals(
+      RangeCollapse collapse, RelationEstimate rows, RelationEstimate ranges) {
     if (collapse.secondRange() == null) {
       return ranges.rowCount() * INTERVAL_OCCUPANCY;
     }
     double count = rows.getDistinctCount(collapse.keys().stream().map(JoinKey::right).toList());
     for (RangeCondition range : List.of(collapse.range(), collapse.secondRange())) {
-      count *= 1 + range.listBoundColumns().stream().mapToDouble(bound -> ranges.getColumn(bound).distinctCount()).sum();
+      count *=
+          1
+              + range.listBoundColumns().stream()
+                  .mapToDouble(bound -> ranges.getColumn(bound).distinctCount())
+                  .sum();
     }
     return count;
   }

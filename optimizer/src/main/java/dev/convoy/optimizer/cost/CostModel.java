@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.cost;
 
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -36,6 +37,7 @@ public final class CostModel {
   private static final double DECODE_WORK_PER_BYTE = 0.25;
   private static final double EXPRESSION_WORK = 1;
   private static final double NUMERIC_DIVISION_WORK = 1_200;
+  private static final double NARROW_DIVISION_WORK = 40;
   private static final double COPY_WORK_PER_BYTE = 0.5;
 
   /**
@@ -213,15 +215,30 @@ public final class CostModel {
    * cannot be approximated.
    */
   public static double getExactExpressionWork(Expression expression, double rowCount) {
-    boolean dividesNumerics =
-        Expressions.containsMatch(
-            expression,
-            part ->
-                part instanceof Call call
-                    && call.type().getPhysicalType() == PhysicalType.NUMERIC
-                    && call.function().name().equals("/"));
-    return getExpressionWork(expression, rowCount)
-        + (dividesNumerics ? rowCount * NUMERIC_DIVISION_WORK : 0);
+    double divisionWork = 0;
+    if (Expressions.containsMatch(expression, CostModel::isNumericDivision)) {
+      divisionWork =
+          Expressions.containsMatch(
+                  expression,
+                  part ->
+                      isNumericDivision(part)
+                          && !part.getOperands().stream().allMatch(CostModel::isNarrow))
+              ? NUMERIC_DIVISION_WORK
+              : NARROW_DIVISION_WORK;
+    }
+    return getExpressionWork(expression, rowCount) + rowCount * divisionWork;
+  }
+
+  private static boolean isNumericDivision(Expression expression) {
+    return expression instanceof Call call
+        && call.type().getPhysicalType() == PhysicalType.NUMERIC
+        && call.function().name().equals("/");
+  }
+
+  /** Returns whether {@code operand} is a constant, or has a type of at most 18 digits. */
+  private static boolean isNarrow(Expression operand) {
+    Expression source = operand instanceof Cast cast ? cast.operand() : operand;
+    return source instanceof Constant || source.type().getPhysicalType() == PhysicalType.LONG;
   }
 
   public static double getExpressionWork(Expression expression, double rowCount) {

@@ -1,9 +1,9 @@
 package dev.convoy.optimizer.memo;
 
-import dev.convoy.plan.expression.Column;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.physical.AggregateSplit;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKey;
@@ -71,8 +71,11 @@ final class CollapseRangeRows implements ExplorationRule {
     RangeCondition range =
         new RangeCondition(
             join.position(), copyBound.apply(join.lower()), copyBound.apply(join.upper()));
-    RangeCondition secondRange = join.secondRange() instanceof RangeCondition second
-        ? new RangeCondition(second.position(), copyBound.apply(second.lower()), copyBound.apply(second.upper())) : null;
+    RangeCondition secondRange =
+        join.secondRange() instanceof RangeCondition second
+            ? new RangeCondition(
+                second.position(), copyBound.apply(second.lower()), copyBound.apply(second.upper()))
+            : null;
     List<Assignment> rangeColumns =
         Stream.concat(
                 keys.stream().map(JoinKey::left),
@@ -97,7 +100,8 @@ final class CollapseRangeRows implements ExplorationRule {
             new Constant(SqlType.BIGINT, 0L),
             false);
     PlanNode collapsed =
-        new RangeCollapse(join.right(), ranges, keys, range, secondRange, split.partialCalls(), rangeLimit);
+        new RangeCollapse(
+            join.right(), ranges, keys, range, secondRange, split.partialCalls(), rangeLimit);
     return List.of(
         left.defineFor(
             new RangeGroupJoin(

@@ -101,6 +101,8 @@ public final class ExpressionCompiler {
           ApproximateComparison.isApplicable(comparison)
               ? new ApproximateComparison(comparison, this)
               : new ComparisonEvaluator(comparison, this);
+      case And _, Or _ when NonNullJunctionEvaluator.isApplicable(expression) ->
+          new NonNullJunctionEvaluator(expression, this);
       case And and -> new JunctionEvaluator(and.operands(), false, this);
       case Or or -> new JunctionEvaluator(or.operands(), true, this);
       case Not not -> compileNot(compileValue(not.operand()));

@@ -90,6 +90,12 @@ final class PredicateFlags {
     }
   }
 
+  /** Returns whether the flags of an AND or OR are computed from those of all its operands. */
+  static boolean evaluatesAllOperands(Expression junction) {
+    List<Expression> operands = junction.getOperands();
+    return !operands.isEmpty() && operands.stream().skip(1).allMatch(PredicateFlags::isCheap);
+  }
+
   private static boolean hasPrimitiveType(Expression expression) {
     PhysicalType type = expression.type().getPhysicalType();
     return expression instanceof Constant
@@ -106,8 +112,7 @@ final class PredicateFlags {
     List<Expression> operands = predicate.getOperands();
     return switch (predicate) {
       case Not not -> compile(not.operand(), !isNegated, compiler);
-      case And _, Or _
-          when !operands.isEmpty() && operands.stream().skip(1).allMatch(PredicateFlags::isCheap) ->
+      case And _, Or _ when evaluatesAllOperands(predicate) ->
           compileJunction(operands, (predicate instanceof Or) != isNegated, isNegated, compiler);
       case IsNull isNull -> {
         CompiledExpression operand = compiler.compileValue(isNull.operand());

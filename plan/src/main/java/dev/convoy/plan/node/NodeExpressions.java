@@ -291,7 +291,7 @@ public final class NodeExpressions {
               collapse.ranges(),
               mapKeys(collapse.keys(), read),
               requireNonNull(mapRange(collapse.range(), read)),
-mapRange(collapse.secondRange(), read),
+              mapRange(collapse.secondRange(), read),
               mapCalls(collapse.aggregates(), read, define),
               collapse.rangeLimit());
       case RangeDeviations(

@@ -164,7 +164,9 @@ public final class PlanPrinter {
               + " "
               + formatRange(
                   collapse.range().position(), collapse.range().lower(), collapse.range().upper())
- + (collapse.secondRange() instanceof RangeCondition second ? " " + formatRange(second.position(), second.lower(), second.upper()) : "")
+              + (collapse.secondRange() instanceof RangeCondition second
+                  ? " " + formatRange(second.position(), second.lower(), second.upper())
+                  : "")
               + " "
               + formatCalls(collapse.aggregates());
       case RangeDeviations deviations ->

@@ -1,11 +1,11 @@
 package dev.convoy.plan.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.types.ImmutableLists;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the right input of a range group join, {@code rows}, where it is stored. The bounds of
@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * outside all ranges where that is evident. {@code keys} and {@code range} are those of the join;
  * the position is stored as a long.
  *
- * <p>With {@code secondRange}, a result row stands for a pair of intervals, and has some position in
- * each. The two positions are different columns, and neither is a key.
+ * <p>With {@code secondRange}, a result row stands for a pair of intervals, and has some position
+ * in each. The two positions are different columns, and neither is a key.
  *
  * <p>{@code ranges} is cut off at {@code rangeLimit} rows, which bounds the broadcast if there are
  * far more than estimated. If it has that many, every row is an interval of its own.
@@ -32,7 +32,9 @@ public record RangeCollapse(
     implements PlanNode {
   /** Returns the columns of {@code rows} that are returned. */
   public List<Column> getRowColumns() {
-    return Stream.concat(keys.stream().map(JoinKey::right), Stream.of(range, secondRange).filter(Objects::nonNull).map(RangeCondition::position))
+    return Stream.concat(
+            keys.stream().map(JoinKey::right),
+            Stream.of(range, secondRange).filter(Objects::nonNull).map(RangeCondition::position))
         .distinct()
         .toList();
   }

@@ -1,9 +1,9 @@
 package dev.convoy.plan.node;
 
+import dev.convoy.plan.expression.Column;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.List;
-import dev.convoy.plan.expression.Column;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -264,14 +264,22 @@ public final class ExactSumAccumulator implements Accumulator {
     }
     long[] values = vector.getUnscaled();
     byte[] rowScales = vector.getScales();
+    long[] states = this.states;
+    byte[] scales = this.scales;
     boolean[] nulls = vector.getNulls();
     for (int row = 0; row < rowCount; row++) {
       if (nulls != null && nulls[row]) {
         continue;
       }
       int groupId = groupIds[row];
-      if (rowScales[row] == NumericVector.WIDE) {
-        addRemainder(groupId, vector, row);
+      // The common cases of addRunSum. An empty group has the scale 0.
+      long value = values[row];
+      long state = states[2 * groupId];
+      long sum = state + value;
+      int missingScale = scales[groupId] - rowScales[row];
+      if ((((state ^ sum) & (value ^ sum)) | missingScale | (-missingScale & (value | -value)))
+          >= 0) {
+        states[2 * groupId] = sum;
         states[2 * groupId + 1]++;
       } else {
         addRunSum(groupId, values[row], 1, rowScales[row]);

@@ -165,6 +165,7 @@ public final class NumericPaths {
 
   /** Converts integers and numerics to the nearest doubles. */
   public static FastPath createDoubleConversion() {
+    Decimal128 wide = new Decimal128();
     NumericOperand source = new NumericOperand();
     return (arguments, result) -> {
       source.load(arguments[0]);
@@ -173,7 +174,10 @@ public final class NumericPaths {
         if (source.getScales()[row] != NumericVector.WIDE) {
           values[row] = ScaledLongs.toDouble(source.getUnscaled()[row], source.getScales()[row]);
         } else if (!result.isNull(row)) {
-          values[row] = ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
+          values[row] =
+              source.tryLoadRow(row, wide)
+                  ? wide.toDouble()
+                  : ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
         }
       }
       return true;

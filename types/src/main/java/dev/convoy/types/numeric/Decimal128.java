@@ -83,6 +83,25 @@ public final class Decimal128 {
         scale);
   }
 
+  /** Returns the nearest double. */
+  public double toDouble() {
+    if (scale <= ScaledLongs.MAX_EXACT_DOUBLE_POWER && high >> 36 == high >> 63) {
+      // Both parts, the rounding error of their sum and the remainder of the division are exact.
+      double upper = (double) ((high << 16) | (low >>> 48)) * 0x1p48;
+      double lower = (double) (low & ((1L << 48) - 1));
+      double sum = upper + lower;
+      double power = ScaledLongs.getDoublePowerOfTen(scale);
+      double quotient = sum / power;
+      double correction = (Math.fma(-quotient, power, sum) + (lower - (sum - upper))) / power;
+      // The correction has two rounding errors, which matter only next to a tie.
+      double result = quotient + correction * (1 + 0x1p-40);
+      if (result == quotient + correction * (1 - 0x1p-40)) {
+        return result;
+      }
+    }
+    return toBigDecimal().doubleValue();
+  }
+
   /** Returns the value after at most five roundings of a double. */
   public double toApproximateDouble() {
     return ((high - (low >> 63)) * 0x1p64 + low) / ScaledLongs.getDoublePowerOfTen(scale);

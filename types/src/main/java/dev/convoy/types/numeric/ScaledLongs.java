@@ -1,7 +1,6 @@
 package dev.convoy.types.numeric;
 
 import dev.convoy.types.SqlType;
-import java.math.BigDecimal;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -16,7 +15,7 @@ public final class ScaledLongs {
       IntStream.rangeClosed(0, Byte.MAX_VALUE)
           .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
           .toArray();
-  private static final int MAX_EXACT_DOUBLE_POWER = 22;
+  static final int MAX_EXACT_DOUBLE_POWER = 22;
 
   private ScaledLongs() {}
 
@@ -32,9 +31,12 @@ public final class ScaledLongs {
 
   /** Returns the nearest double. */
   public static double toDouble(long unscaled, int scale) {
-    return unscaled > -(1L << 53) && unscaled < 1L << 53 && scale <= MAX_EXACT_DOUBLE_POWER
-        ? unscaled / DOUBLE_POWERS[scale]
-        : BigDecimal.valueOf(unscaled, scale).doubleValue();
+    if (unscaled > -(1L << 53) && unscaled < 1L << 53 && scale <= MAX_EXACT_DOUBLE_POWER) {
+      return unscaled / DOUBLE_POWERS[scale];
+    }
+    Decimal128 value = new Decimal128();
+    value.setValue(unscaled, scale);
+    return value.toDouble();
   }
 
   /** Returns {@code left * right}, or {@link #MAGNITUDE_LIMIT} if that has more than 18 digits. */

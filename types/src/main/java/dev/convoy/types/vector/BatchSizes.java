@@ -35,7 +35,8 @@ public final class BatchSizes {
     if (vector instanceof ConstantVector constant) {
       return (end - start) * measureRows(constant.getSingleRow(), 0, 1);
     }
-    if (vector instanceof DictionaryVector encoded && encoded.getDictionary() instanceof TextVector entries) {
+    if (vector instanceof DictionaryVector encoded
+        && encoded.getDictionary() instanceof TextVector entries) {
       int[] offsets = entries.getOffsets();
       int[] indexes = encoded.getIndexes();
       for (int row = start; row < end; row++) {

@@ -44,6 +44,23 @@ final class Decimal128Test {
     }
   }
 
+  @Test
+  void convertsToNearestDouble() {
+    Decimal128 value = new Decimal128();
+    for (int i = 0; i < 200_000; i++) {
+      // Halfway between two doubles, or one unit in the last digit beside that.
+      BigDecimal tie =
+          BigDecimal.valueOf(random.nextLong(1L << 53, 1L << 54) | 1)
+              .multiply(new BigDecimal(Math.scalb(1.0, random.nextInt(-20, 20))));
+      BigDecimal nearTie = tie.add(tie.ulp().multiply(BigDecimal.valueOf(random.nextInt(-1, 2))));
+      for (BigDecimal decimal : List.of(createValue(), nearTie, nearTie.negate())) {
+        if (value.trySetValue(decimal)) {
+          assertThat(value.toDouble()).as("%s", decimal).isEqualTo(decimal.doubleValue());
+        }
+      }
+    }
+  }
+
   private void compareOperations(
       BiPredicate<Decimal128, Decimal128> operation, BinaryOperator<BigDecimal> expected) {
     Decimal128 result = new Decimal128();
