@@ -9,10 +9,10 @@ import dev.convoy.execution.operator.MapOperator;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.JoinKey;
-import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeCollapse;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -53,8 +53,9 @@ final class PositionRounder {
     List<Column> keys = node.keys().stream().map(JoinKey::right).distinct().toList();
     return AggregateOperator.create(
         new Aggregate(
-            new Values(PlanNode.concatenate(node.rows().getOutputColumns(), positions), List.of()),
-            PlanNode.concatenate(keys, positions),
+            new Values(
+                ImmutableLists.concatenate(node.rows().getOutputColumns(), positions), List.of()),
+            ImmutableLists.concatenate(keys, positions),
             node.aggregates(),
             true),
         new MapOperator(

@@ -2,7 +2,7 @@ package dev.convoy.execution.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.TestContexts;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.SqlType;
@@ -51,7 +51,7 @@ class RectangleAggregatorTest {
         ranks,
         rectangles,
         results,
-        OperatorContext.createStandalone(100_000_000, spillDirectory));
+        TestContexts.createStandalone(100_000_000, spillDirectory));
 
     for (int i = 0; i < count; i++) {
       LongSummaryStatistics expected = new LongSummaryStatistics();

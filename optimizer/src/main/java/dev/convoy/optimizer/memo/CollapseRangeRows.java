@@ -71,8 +71,9 @@ final class CollapseRangeRows implements ExplorationRule {
     RangeCondition range =
         new RangeCondition(
             join.position(), copyBound.apply(join.lower()), copyBound.apply(join.upper()));
+    RangeCondition second = join.secondRange();
     RangeCondition secondRange =
-        join.secondRange() instanceof RangeCondition second
+        second != null
             ? new RangeCondition(
                 second.position(), copyBound.apply(second.lower()), copyBound.apply(second.upper()))
             : null;

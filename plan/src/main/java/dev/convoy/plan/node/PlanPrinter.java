@@ -164,8 +164,12 @@ public final class PlanPrinter {
               + " "
               + formatRange(
                   collapse.range().position(), collapse.range().lower(), collapse.range().upper())
-              + (collapse.secondRange() instanceof RangeCondition second
-                  ? " " + formatRange(second.position(), second.lower(), second.upper())
+              + (collapse.secondRange() != null
+                  ? " "
+                      + formatRange(
+                          collapse.secondRange().position(),
+                          collapse.secondRange().lower(),
+                          collapse.secondRange().upper())
                   : "")
               + " "
               + formatCalls(collapse.aggregates());
