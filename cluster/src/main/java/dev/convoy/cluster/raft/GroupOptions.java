@@ -13,13 +13,19 @@ final class GroupOptions extends NodeOptions {
     // JRaft reads these once, and by default sizes each of its pools by the core count.
     Map.of(
             // Each append request allocates this much, and a file chunk grows in such steps.
-"jraft.byte_buf.size", 64 << 10,
-            "jraft.available_processors", 2,
-// Any other value leaves unbounded the buffers that other threads return to a pool.
-"jraft.recyclers.maxCapacityPerThread", 0,
-            "jraft.append.entries.threads.send", 1,
-            "jraft.internal.closure.threadpool.size.max", 1024,
-            "jraft.rpc.closure.threadpool.size.max", 1024)
+            "jraft.byte_buf.size",
+            64 << 10,
+            "jraft.available_processors",
+            2,
+            // Any other value leaves unbounded the buffers that other threads return to a pool.
+            "jraft.recyclers.maxCapacityPerThread",
+            0,
+            "jraft.append.entries.threads.send",
+            1,
+            "jraft.internal.closure.threadpool.size.max",
+            1024,
+            "jraft.rpc.closure.threadpool.size.max",
+            1024)
         .forEach((name, value) -> System.getProperties().putIfAbsent(name, value.toString()));
   }
 

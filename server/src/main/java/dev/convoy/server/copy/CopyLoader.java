@@ -1,7 +1,9 @@
 package dev.convoy.server.copy;
 
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryPriority;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs one COPY FROM. Its memory is bounded by one chunk and one batch per parallel task. */
 public final class CopyLoader {
   private static final int MAX_PARALLELISM = 12;
+  // COPY needs no admission, so a later query may wait this long for each of a burst.
+  private static final long FOREGROUND_CPU_NANOS = 10_000_000;
 
   private record ChunkTask(ChunkParser parser, CompletableFuture<Integer> rowCount) {}
 
@@ -55,7 +59,9 @@ public final class CopyLoader {
    * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
    */
   public long loadRows(InputStream input) throws IOException {
-    try (QueryResources query = resources.openQuery(0)) {
+    QueryPriority priority =
+        new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS);
+    try (QueryResources query = resources.openQuery(0, priority)) {
       CopyMemory memory = new CopyMemory(query.createReservation());
       return isBinary()
           ? new BinaryCopyReader(copy, context, input, query.createTask(), memory).readRows(sink)
