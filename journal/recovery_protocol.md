@@ -90,3 +90,7 @@ A passing run proved less than it seemed. We removed nine rules, one at a time, 
 - A new node cannot find a cluster if none of its `--peers` runs. An erased member can, because the leader greets silent nodes.
 - At 2 TB, a replaced node's first snapshot copy had failed. By reading: the source dropped the snapshot within 100 ms while it counted the
   receiver as unreachable, which it does until its own connection is back. It now waits 30 s. The failure was not reproduced, so this cause is a guess.
+- `waitsForTheReceiverOfAnInterruptedMove` failed once at a load average above 100. The test was wrong: it committed rows just after the leader
+  had logged "Moving", and assumed that the receiver had them. The receiver counts only from the joint configuration on, so the two nodes that
+  the test then erased held the only copies. The floor was entry 5, the receiver's log ended at entry 3, and every replica reported that loss.
+  Three tests now fix the state at the crash: rows from before an unfinished move, rows from during a finished one, and a receiver without the rows.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class RecoveryScenarioTest {
   private static final String THREE_NODES = "all all all";
+  private static final String THREE_DATA_NODES = "metadata data data data";
   private static final String SEPARATE_ROLES = "metadata metadata metadata data data data";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -86,23 +88,73 @@ class RecoveryScenarioTest {
     }
   }
 
+  /** Erases nodes 2 and 4, and requires that the shard waits until the receiver is started. */
+  private static void eraseSourceAndLeader(Scenario scenario, int receiverId) throws Exception {
+    scenario.killNodes(2, 4, receiverId);
+    scenario.getCluster().getProxy().healLinks();
+    scenario.eraseNodes(2, 4);
+    scenario.startNodes(2, 3, 4);
+    scenario.assertRefuses(1, "57P03", "");
+    scenario.startNodes(receiverId);
+  }
+
   /** The source and the leader of a shard lose their disks before the move is in the topology. */
   @Test
   void waitsForTheReceiverOfAnInterruptedMove() throws Exception {
-    try (Scenario scenario = new Scenario(directory, "metadata data data data", 1)) {
+    try (Scenario scenario = new Scenario(directory, THREE_DATA_NODES, 1)) {
+      scenario.killNodes(3);
+      int receiverId = scenario.addNode("data");
+      // The receiver copies these rows in its recovery gate, before the change of members begins.
+      scenario.insertRows(1);
+      // From then on, no request to complete the move reaches the metadata node.
+      scenario
+          .getCluster()
+          .getProxy()
+          .blockLinks((_, destination) -> destination == 1 && hasMemberChangeBegun());
+      scenario.execute(1, "SELECT convoy_remove_node(4)");
+      Scenario.waitUntil("the change of members has begun", this::hasMemberChangeBegun);
+      eraseSourceAndLeader(scenario, receiverId);
+      scenario.assertServes(1, 2, 3, receiverId);
+    }
+  }
+
+  @Test
+  void keepsTheRowsThatWereCommittedDuringACompletedMove() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_DATA_NODES, 1)) {
       scenario.killNodes(3);
       int receiverId = scenario.addNode("data");
       scenario.execute(1, "SELECT convoy_remove_node(4)");
-      Scenario.waitUntil(
-          "the move has begun",
-          () -> hasLogged(2, "Moving shard-0") || hasLogged(4, "Moving shard-0"));
+      Scenario.waitUntil("the change of members has begun", this::hasMemberChangeBegun);
       scenario.insertRows(1);
-      scenario.killNodes(2, 4, receiverId);
-      scenario.eraseNodes(2, 4);
-      scenario.startNodes(2, 3, 4);
-      scenario.assertRefuses(1, "57P03", "");
-      scenario.startNodes(receiverId);
+      scenario.waitUntilRemoved(1, 4);
+      eraseSourceAndLeader(scenario, receiverId);
       scenario.assertServes(1, 2, 3, receiverId);
+    }
+  }
+
+  /** Until the receiver is a voter, nodes 2 and 4 are a quorum and can hold the only copies. */
+  @Test
+  void reportsTheLossOfRowsThatTheReceiverOfAMoveLacks() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_DATA_NODES, 1)) {
+      FaultyCluster cluster = scenario.getCluster();
+      scenario.killNodes(3);
+      int receiverId = scenario.addNode("data");
+      cluster
+          .getProxy()
+          .blockLinks((source, destination) -> source != 1 && destination == receiverId);
+      scenario.execute(1, "SELECT convoy_remove_node(4)");
+      Path replica = directory.resolve("node-" + receiverId + "/replicas/shard-0");
+      Scenario.waitUntil("the receiver has opened its replica", () -> Files.exists(replica));
+      scenario.insertRows(1);
+      eraseSourceAndLeader(scenario, receiverId);
+      for (int nodeId : List.of(1, 2, 3, receiverId)) {
+        scenario.assertRefuses(nodeId, "XX001", "accept-data-loss");
+      }
+      cluster.runAdminCommand(1, "accept-data-loss").getCheckedOutput();
+      scenario.waitUntilUp(1, 2, 3, receiverId);
+      scenario.insertRows(1);
+      assertThat(scenario.queryLong(receiverId, "SELECT count(*) FROM t WHERE id > 100"))
+          .isEqualTo(100);
     }
   }
 
@@ -195,7 +247,15 @@ class RecoveryScenarioTest {
     }
   }
 
-  private boolean hasLogged(int nodeId, String text) throws IOException {
-    return Files.readString(directory.resolve("node-" + nodeId + ".log")).contains(text);
+  private boolean hasMemberChangeBegun() {
+    return hasLogged(2, "Moving shard-0") || hasLogged(4, "Moving shard-0");
+  }
+
+  private boolean hasLogged(int nodeId, String text) {
+    try {
+      return Files.readString(directory.resolve("node-" + nodeId + ".log")).contains(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

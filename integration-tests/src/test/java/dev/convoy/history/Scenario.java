@@ -73,6 +73,10 @@ final class Scenario implements AutoCloseable {
   /** Removes {@code nodeId} through {@code gatewayId}, and waits until it holds nothing. */
   void removeNode(int gatewayId, int nodeId) throws Exception {
     execute(gatewayId, "SELECT convoy_remove_node(" + nodeId + ")");
+    waitUntilRemoved(gatewayId, nodeId);
+  }
+
+  void waitUntilRemoved(int gatewayId, int nodeId) throws Exception {
     waitUntil(
         "node " + nodeId + " is removed",
         () ->
