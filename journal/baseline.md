@@ -28,7 +28,7 @@ both sizes.
 One node on 8 cores of an otherwise idle machine, 45 days of 1,000,000 shipments, by
 `bench/compare_duckdb.py --nodes 1 --warm-ups 4 --runs 5` (copied into the baseline's checkout). The two commits ran alternately,
 three times each. A time is the median of the three runs' medians, with their range. Two other clusters ran on other cores during
-the runs of `7855e39` only, which can understate the ratio. `docs/performance.md` has the hardware and the current figures.
+the runs of `7855e39` only, which can understate the ratio. [The record of release 0.1.0](release_0_1_0_figures.md) has the hardware and later figures.
 
 | Template | `f7dba46`, ms | CPU ms | `7855e39`, ms | CPU ms | Ratio of the times |
 |---|---|---|---|---|---|

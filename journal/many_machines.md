@@ -1,7 +1,7 @@
 # Running 2 TB on 197 one-core nodes
 
 The target is a dashboard p99 of 2 s at 2,000 queries a minute. The first attempt (ba9a3e3) missed it and the second (b5bc052) meets
-it; [the manual](../docs/performance.md#many-machines) has the final figures. Most changes below were deployed together, so their
+it; [the record of release 0.1.0](release_0_1_0_figures.md#many-machines) has the final figures. Most changes below were deployed together, so their
 individual gains are not isolated.
 
 ## Rehearsals

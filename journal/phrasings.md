@@ -2,7 +2,7 @@
 
 The benchmark's templates compare a `date` column with literals. Analysts do not, and on a long history a predicate that does not
 prune reads every segment. `bench/compare_phrasings.py` rewrites each template in eleven ways. Times here are from a busy machine;
-[the manual](../docs/performance.md#other-phrasings) has the current ratios.
+[the record of release 0.1.0](release_0_1_0_figures.md#other-phrasings) has the later ratios.
 
 | Phrasing | Before | Cause | Change |
 |---|---|---|---|

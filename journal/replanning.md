@@ -30,7 +30,7 @@ Three nodes with two cores each on a busy machine, 5 million shipments a day; th
 | q11 with 128 MB | 1,269 and 1,215 ms | | 1,310 and 1,308 ms |
 | A key shipment estimated at 689 rows, with 14 million | 596 ms | 4,176 ms, 652 MB spilled | 577 ms |
 
-[The manual](../docs/performance.md#frequent-keys) has the figures for frequent keys.
+[The record of release 0.1.0](release_0_1_0_figures.md#frequent-keys) has the figures for frequent keys.
 
 | Change | Before | After |
 |---|---|---|

@@ -1,0 +1,39 @@
+# Comparison with release 0.1.0 on one machine
+
+Indexes, new kernels and a new scheduler must not slow the 14 freight templates on tables without an index.
+[The manual](../docs/performance.md#one-machine) has the hardware and the commands.
+
+## Templates
+
+`319dbab` (old) and `cb68788` (new) ran alternately, three times each, on one node with 8 cores, with no index and the cache off.
+Every answer equals DuckDB's. Times are in milliseconds: the median of the three runs, and their range.
+
+| Template | Old | New | New / old | CPU, old | CPU, new | DuckDB 1.5.1, beside old | Beside new |
+|---|---|---|---|---|---|---|---|
+| q01 | 38.6 (38.4-44.2) | 21.7 (19.3-22.1) | 0.56 | 159 (154-180) | 70 (69-76) | 318 | 300 |
+| q02 | 58.8 (55.4-72.2) | 47.1 (45.0-53.0) | 0.80 | 321 (309-407) | 263 (234-267) | 325 | 320 |
+| q03 | 45.3 (44.7-53.4) | 33.8 (31.8-34.5) | 0.75 | 227 (224-251) | 139 (137-164) | 93 | 103 |
+| q04 | 10.5 (9.9-12.4) | 10.5 (10.1-11.6) | 1.00 | 34 (29-39) | 31 (27-43) | 112 | 96 |
+| q05 | 14.1 (11.4-14.8) | 12.1 (11.2-14.7) | 0.86 | 40 (39-43) | 37 (37-44) | 34 | 34 |
+| q06 | 30.3 (23.3-31.1) | 30.7 (30.1-30.8) | 1.01 | 149 (120-153) | 181 (179-189) | 74 | 68 |
+| q07 | 14.7 (13.9-16.0) | 15.8 (14.9-15.9) | 1.07 | 61 (50-63) | 59 (59-63) | 3,186 | 3,269 |
+| q08 | 8.9 (7.8-9.0) | 10.2 (8.2-11.8) | 1.15 | 27 (17-31) | 36 (34-39) | 20 | 18 |
+| q09 | 10.9 (10.2-11.0) | 10.8 (10.4-12.3) | 0.99 | 44 (30-51) | 31 (29-39) | 23 | 28 |
+| q10 | 17.5 (17.3-18.3) | 18.8 (18.3-19.0) | 1.07 | 83 (69-89) | 77 (76-101) | 78 | 74 |
+| q11 | 185.3 (167.2-192.6) | 207.0 (190.7-218.0) | 1.12 | 1,141 (1,073-1,146) | 1,309 (1,171-1,443) | 816 | 925 |
+| q12 | 13.5 (11.6-14.1) | 11.2 (10.9-12.5) | 0.83 | 63 (54-64) | 59 (57-64) | 35 | 33 |
+| q13 | 86.8 (85.3-97.0) | 100.4 (99.2-105.6) | 1.16 | 510 (491-613) | 643 (617-657) | 385 | 452 |
+| q14 | 36.8 (32.6-43.7) | 40.3 (34.0-40.8) | 1.10 | 160 (139-209) | 164 (160-186) | 41 | 51 |
+
+| Per run | Old | New |
+|---|---|---|
+| Speedup over DuckDB, geometric mean | 4.55, 4.49, 4.47 | 4.85, 4.87, 5.04 |
+| The same without q07 | 3.40, 3.35, 3.30 | 3.65, 3.63, 3.79 |
+| Lowest speedup (q14) | 1.12, 1.21, 1.10 | 1.53, 1.26, 1.15 |
+| Core-seconds per query of the weighted mix | 0.125, 0.119, 0.140 | 0.095, 0.102, 0.093 |
+
+The geometric mean of new / old is 0.94, and q01, q02 and q03 are faster in every run. **The runs do not show that no template is slower.**
+
+- q11 and q13 took 12% and 16% longer, but DuckDB took 13% and 17% longer in the same runs, which suggests noise from the host.
+- q08 and q10 took 1.3 ms longer, which is above the old range.
+- q06 and q08 used more CPU time in every run. The cause was not investigated.
