@@ -72,4 +72,42 @@ is the likely cause, but those gaps were not analysed. At load averages up to 15
 The benchmark at 2,000 queries a minute ran twice through a pause and a kill of the metadata leader and of another node, without an error.
 The first time, at a load average of 110 to 155, dashboard p99 was 1,422, 403, 4,062 and 1,779 ms. The second time, at 55 to 75, it was 1,001, 206, 1,257 and 187 ms.
 
-Power loss was checked at 60be93b, on 66 virtual machines. Not covered: overlapping faults beyond the listed combinations.
+Power loss was checked at 60be93b, on 66 virtual machines.
+
+## The review of the recovery protocol and of indexes
+
+The check passed 66 faults, but comparing it with the manual showed what it could not see:
+
+| Gap | Change |
+|---|---|
+| An index lived for 3 s and had no time column, and only its rows were compared. A row on the wrong shard would pass. | Two permanent indexes, time columns, and a grouping query with indexes on and off |
+| A build that failed while its client was disconnected went unnoticed, and so would a write that a build fails with 40001. | Both are violations |
+| A node that did not come up while another was down was only printed. | A violation after 30 s, unless a wait is documented |
+| Every node had all roles, and no column changed. | `--metadata-nodes`; a third of the indexes come with a column of their own |
+
+The first query for the comparison was a correlated one. On these small tables the optimizer chose an index for 2 of 12 shapes of it, and
+for 4 of 12 of the grouping query. It chose no partial index, so only their rows are checked under faults.
+
+None of the four faults was a violation of the check as it was:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| After an upgrade from 0.1.0, a replica that had once moved away and back never recovered. The record in its `successors` file had been renamed, which changes the tag. The fixture of `StoredFormatTest` has one node, and so no move. | Adding and removing a node before the upgrade | Both names are read. `StoredLayoutTest` lists every stored layout; a comparison with 0.1.0 showed no other break. |
+| **Wrong answers** after `accept-data-loss`: `count(*)` of a replicated table gave 0 or 7, depending on the shard, and `UPDATE` changed no row. | Erasing a node with `--replicas 1` | The table is rewritten from an undamaged copy, and gives 57P03 until then. |
+| 9 index builds in 108 faults ended with 72000, and their indexes were dropped. One had read a closed replica; the others read below the horizon, most likely after a lost lease. | Counting the warnings in the logs of passing runs | The build resumes, and a closed replica gives 57P03. |
+| After SIGTERM just after a peer fell silent, the restarted node waited for that peer. | SIGSTOP directly before SIGTERM | Witnesses must answer a poll. |
+
+These directed scenarios ran once each on real processes, and gave all acknowledged rows or an explicit error:
+
+- Eight builds on 1.5 million rows beside `UPDATE`, `DELETE`, `INSERT` and `MERGE`, with a paused leader or worker, a killed client node, an erased or
+  unwritable disk. The two builds meant for a restart of all nodes and for SIGTERM had finished first.
+- Two, three and all of five nodes restored from an old copy, with and without a dead node.
+- A fence under an open transaction with a savepoint; then two of three replicas abandoned, a restart, two additions and an erased survivor.
+- A backup resumed after `DROP TABLE`, `TRUNCATE`, column changes, a crash of all nodes and an erased disk.
+- A 300 MB volume with 60 MB, 25 MB and nothing free.
+- An upgrade with a dead data node, and then two disks from before the upgrade.
+- Directories of 0.1.0 and 4b7d926 after moves and `kill -9`: 129 and 143 checked benchmark answers, none wrong. A backup of 0.1.0 with 16 tables restored
+  byte for byte, except that zero bytes became U+FFFD.
+
+One wait remains. With one of three metadata members dead, stopping the other two one after the other leaves the last without a witness, so
+it needs `confirm-disks`. Stopping both at once worked.
