@@ -76,7 +76,7 @@ public final class GroupIdTable {
       if (becomesClustered
           || (!(packedIndex instanceof DenseKeyIndex)
               && isDense(packer.getBitCount(), getGroupCount()))) {
-        rebuildPackedIndex(packer);
+        rebuildPackedIndex(packer, 0);
       }
     }
   }
@@ -92,14 +92,16 @@ public final class GroupIdTable {
       wideIndex = new WideKeyIndex(groupKeys);
       return;
     }
-    rebuildPackedIndex(currentPacker);
+    rebuildPackedIndex(currentPacker, keys.getRowCount());
     currentPacker.packKeys(keys, scratch, true);
   }
 
-  private void rebuildPackedIndex(KeyPacker currentPacker) {
+  private void rebuildPackedIndex(KeyPacker currentPacker, int pendingRowCount) {
     int bitCount = currentPacker.getBitCount();
     int groupCount = getGroupCount();
-    if (isDense(bitCount, groupCount)) {
+    // The array is then no larger than the group ids of the pending rows.
+    boolean isFilledByBatch = bitCount <= MAX_DENSE_BITS && 1 << bitCount <= pendingRowCount;
+    if (isFilledByBatch || isDense(bitCount, groupCount)) {
       packedIndex = new DenseKeyIndex(bitCount);
     } else if (hasAscendingKeys && ClusteredKeyIndex.isApplicable(bitCount, groupCount)) {
       packedIndex = new ClusteredKeyIndex(bitCount);
