@@ -4,6 +4,11 @@
 Requires the packages duckdb and psycopg. Generates and loads the data if --directory has no freight.duckdb.
 Both engines get the same text and run alternately, each run with another day. The cluster's cache is off.
 A question that DuckDB does not finish is left out of the means. Exits with 1 if the cluster fails or an answer differs.
+
+    bin/convoy cluster start --directory /tmp/freight/cluster --nodes 1 --replicas 1 --port 5544 --memory 13000m
+    bench/compare_questions.py --directory /tmp/freight bench/analyst_questions_*.sql
+
+On a machine with more than 8 cores, run both commands under taskset -c 0-7.
 """
 
 import argparse
@@ -158,7 +163,13 @@ def main() -> None:
     is_loaded = database_path.exists()
     if not is_loaded:
         generate_data(arguments.directory, arguments.shipments_per_day)
-    config = {"threads": arguments.duckdb_threads, "memory_limit": arguments.duckdb_memory, "max_temp_directory_size": arguments.duckdb_memory}
+    config = {
+        "threads": arguments.duckdb_threads,
+        "memory_limit": arguments.duckdb_memory,
+        "max_temp_directory_size": arguments.duckdb_memory,
+        # As in PostgreSQL.
+        "default_null_order": "nulls_last_on_asc_first_on_desc",
+    }
     with (
         duckdb.connect(database_path, read_only=True, config=config) as reference,
         psycopg.connect(host="127.0.0.1", port=arguments.port, user="convoy", dbname="convoy", autocommit=True) as server,

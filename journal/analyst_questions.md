@@ -1,0 +1,66 @@
+# Questions that the engine was not tuned for
+
+The target: of 40 new correlated questions, none fails or is over 1.5 times slower than DuckDB, and the geometric mean is 3 times faster.
+A model wrote two sets, `bench/analyst_questions_{1,2}.sql`, from the schema, before it read any of the engine's code. Set 2 was first
+timed after the fixes for set 1. `bench/compare_questions.py --help` gives the commands.
+
+One node with 8 cores and DuckDB 1.5.1 with 8 threads ran alternately on 45 days of 1,000,000 shipments, without index or cache. A time
+is the median of three runs. The 32-vCPU machine also ran other work, most of all during the two first runs (load average 85 to 145).
+
+## Results
+
+The *first pass* follows the node's start and warm-up, with one untimed run of each question. The *second pass* repeats all 80.
+Figures are speedups in wall time: the geometric mean (the same in CPU time), the worst, and how many are over 1.5 times slower.
+
+| Run | Set 1 | Set 2 |
+|---|---|---|
+| **First run of the set** | 2.31 (2.58), 0.35, 2 | 2.50 (2.81), 0.35, 2 |
+| With the fixes for set 1, equally busy machine | 2.46 (2.84), 0.49, 1 | |
+| Without fixes, quieter machine, first pass | 2.42 (2.17), 0.33, 1 | 3.11 (3.48), 0.14, 1 |
+| The same, second pass | 3.17 (3.21), 0.35, 2 | 3.62 (3.82), 0.17, 1 |
+| All fixes but the last, first pass | 2.76 (2.53), 0.45, 1 | 3.26 (3.71), 0.80, 0 |
+| The same after another start | 2.92 (2.57), 1.10, 0 | 3.37 (3.84), 0.59, 1 |
+| The same, second pass | 3.78 (3.88), 1.15, 0 | 3.81 (4.15), 0.75, 0 |
+| **All fixes, first pass**, partly beside a test run | 2.60 (2.59), 0.99, 0 | 3.23 (3.70), 0.93, 0 |
+| **All fixes, second pass** | 3.74 (3.81), 1.44, 0 | 3.86 (4.12), 0.78, 0 |
+
+Both sets missed the target when they were new. From the third row on, set 2 ran after set 1, on a warmer JVM. One of its questions,
+`late_in_busy_hours`, is 84 times faster; without it the mean of 3.23 is 2.96.
+
+DuckDB did not finish `above_weight_class_average` and `depot_throughput` in 20 s, so the means are over 39 questions. Convoy took
+928 and 357 ms at first, and 354 and 191 ms later. Their answers equal those of DuckDB for rewrites as joins.
+
+No question failed and no answer differed, also with covering indexes on `lane_id` and `customer_id`, which 56 of the 80 plans use.
+One difference at 5,000 shipments a day was DuckDB's order of NULLs under `DESC`; the script now sets PostgreSQL's.
+
+## Changes
+
+CPU milliseconds in the second pass, without and with the fixes. They were measured together; profiles attribute each question to a change.
+Unaffected questions differed by up to 38% between these two runs.
+
+| Change | Question | Before | After |
+|---|---|---|---|
+| `RangeCollapse` for two ranges; 7 million rows went to one worker | `daily_backlog` | 2,163 | 560 |
+| Short or few rectangles are scanned, without wavelet levels | `cheaper_carrier_available` | 617 | 113 |
+| The same for distinct counts | `rolling_active_customers` | 1,080 | 340 |
+| `ClusteredKeyIndex` for ascending, sparse keys | `surcharge_per_customer` | 617 | 317 |
+| Numeric to double without `BigDecimal` | `transit_percentile_per_carrier` | 717 | 440 |
+| Dictionaries of up to 2,048 entries for a join's text; a cache of numeric keys | `peak_hour_per_depot` | 423 | 210 |
+| Sums of mixed scales | `carriers_later_than_their_mode` | 433 | 273 |
+| `AND` and `OR` as flags; `FILTER` with one value in a batch | `growing_lanes` | 213 | 137 |
+| The last fix: a large batch starts with an array index (first pass, wall time) | `rolling_active_customers` | 187, 221 | 132 |
+
+The 14 templates keep their plans. The geometric mean of their CPU times, alternately and without the last fix, was 242, 191 and 245 ms
+before, and 215, 204 and 203 ms after.
+
+## What failed or remains
+
+- Reading the home slots of `SparseKeyIndex` in chunks, and keeping small tables emptier, should have saved a fifth of four questions. Their
+  CPU time did not change beyond the noise.
+- The cost of a numeric division, 1,200 ns, predates the 128-bit kernel. A cost of 40 ns for every division changes q14's plan on 64 nodes,
+  which could not be measured. It applies only where both operands have at most 18 digits or are constants.
+- The JIT compiler matters more to the mean than all the fixes. A new question runs loops that the warm-up has not compiled:
+  `consecutive_late_deliveries` took 181 ms in one first pass, and 24 ms in the second. A wider warm-up was not tried.
+- Millions of groups run at DuckDB's speed (`largest_customer_per_carrier`, `daily_spend_spikes`). In the first, the partial aggregate keeps 57% of
+  the rows, which are hashed again after the exchange.
+- A distinct count over a range without a key still runs on one worker. Two subqueries that group the same rows by different keys scan them twice.
