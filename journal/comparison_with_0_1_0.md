@@ -32,8 +32,36 @@ Every answer equals DuckDB's. Times are in milliseconds: the median of the three
 | Lowest speedup (q14) | 1.12, 1.21, 1.10 | 1.53, 1.26, 1.15 |
 | Core-seconds per query of the weighted mix | 0.125, 0.119, 0.140 | 0.095, 0.102, 0.093 |
 
-The geometric mean of new / old is 0.94, and q01, q02 and q03 are faster in every run. **The runs do not show that no template is slower.**
+The geometric mean of new / old is 0.94, and q01, q02 and q03 are faster in every run.
 
-- q11 and q13 took 12% and 16% longer, but DuckDB took 13% and 17% longer in the same runs, which suggests noise from the host.
-- q08 and q10 took 1.3 ms longer, which is above the old range.
-- q06 and q08 used more CPU time in every run. The cause was not investigated.
+One further run measured `319dbab` and `6b5cd1b` simultaneously on disjoint cores, with `--runs 9`, while the two question sets used the
+other 16 cores. The speedups over DuckDB were 4.58 and 4.95.
+
+| ms | q01 | q02 | q03 | q04 | q05 | q06 | q07 | q08 | q09 | q10 | q11 | q12 | q13 | q14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Old | 44.0 | 61.7 | 59.3 | 10.3 | 11.3 | 29.7 | 16.9 | 9.2 | 11.3 | 15.5 | 195.3 | 12.9 | 96.4 | 31.0 |
+| CPU, old | 166 | 306 | 237 | 32 | 38 | 146 | 58 | 32 | 42 | 71 | 1,249 | 59 | 584 | 158 |
+| New | 20.2 | 51.8 | 37.1 | 11.3 | 13.1 | 36.9 | 16.7 | 10.6 | 12.8 | 17.1 | 182.2 | 11.5 | 80.1 | 31.8 |
+| CPU, new | 76 | 271 | 148 | 34 | 39 | 196 | 58 | 28 | 53 | 71 | 1,049 | 58 | 493 | 112 |
+
+**The mean improved, but not every template is as fast as before.**
+
+- q06 used more CPU time in all four runs: 21% by the medians, and 34% in the further run. It was not profiled.
+- q08 and q10 took 1.3 to 1.6 ms longer in both comparisons, with no consistent increase in CPU time. The cause is unknown.
+- q11 and q13 first seemed 12% and 16% slower. That was probably noise from the host: DuckDB took 13% and 17% longer in the same runs,
+  and both were faster than before in the further run.
+
+## Other statements
+
+The two builds ran the shortened `bench/measure-load.sh` alternately on 9 million shipments, with `-- --warm-up-rounds 0` added to its
+`cluster start`. Lookups and commits ran for only 5 s each. `COPY FROM` is the median of five loads of a million rows.
+
+| Per run | `319dbab` | `6b5cd1b` |
+|---|---|---|
+| Primary-key lookup, mean ms | 1.37, 1.54, 1.44 | 1.37, 1.81, 1.79 |
+| Single-row commits a second | 21,797, 27,613, 26,686 | 24,581, 24,110, 22,420 |
+| `COPY TO`, million rows a second | 5.9, 6.2, 8.5 | 7.2, 8.6, 8.1 |
+| `COPY FROM`, MB/s | 247, 357, 286 | 346, 330, 330 |
+| `COPY FROM`, MB per core-second over three replicas (target: 100) | 42, 59, 34 | 56, 54, 59 |
+
+By the medians, a lookup takes 24% longer, which is above the old range, for an unknown reason. The other medians are inside the old ranges.
