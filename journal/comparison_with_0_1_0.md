@@ -46,7 +46,10 @@ other 16 cores. The speedups over DuckDB were 4.58 and 4.95.
 
 **The mean improved, but not every template is as fast as before.**
 
-- q06 used more CPU time in all four runs: 21% by the medians, and 34% in the further run. It was not profiled.
+- q06 used more CPU time in all four runs: 21% by the medians, and 34% in the further run. Its plan changed. The old one first removed the keys
+  with a NULL cost, by anti joins, and aggregated 350,000 rows; the new one aggregates all 7 million. On 12 days of the same volume, on a busy
+  machine, each build estimated its plan at 54 and 37 ms, but the plans took 152 to 173 and 211 to 213 ms of CPU time once warm. At 200,000
+  shipments a day both builds choose the old plan. The change of costs or rules that causes this was not identified.
 - q08 and q10 took 1.3 to 1.6 ms longer in both comparisons, with no consistent increase in CPU time. The cause is unknown.
 - q11 and q13 first seemed 12% and 16% slower. That was probably noise from the host: DuckDB took 13% and 17% longer in the same runs,
   and both were faster than before in the further run.
