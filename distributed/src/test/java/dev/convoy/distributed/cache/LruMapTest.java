@@ -16,6 +16,8 @@ class LruMapTest {
     assertThat(map.find("second")).isNull();
     assertThat(map.getUsedBytes()).isEqualTo(80);
     map.put("oversized", 5, 101);
-    assertThat(map.getUsedBytes()).isZero();
+    assertThat(map.find("oversized")).isNull();
+    assertThat(map.find("first")).isEqualTo(1);
+    assertThat(map.getUsedBytes()).isEqualTo(80);
   }
 }
