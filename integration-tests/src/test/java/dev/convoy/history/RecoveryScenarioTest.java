@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -210,6 +211,22 @@ class RecoveryScenarioTest {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
       scenario.getCluster().signalNode(1, "STOP");
       scenario.getCluster().stopNodes(List.of(2));
+      scenario.startNodes(2);
+      scenario.assertServes(2, 3);
+    }
+  }
+
+  @Test
+  void restartsCleanlyWithAWitnessThatStillSeemedUnreachable() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      FaultyCluster cluster = scenario.getCluster();
+      cluster.signalNode(3, "STOP");
+      Thread.sleep(Duration.ofSeconds(4));
+      cluster.signalNode(1, "STOP");
+      cluster.signalNode(2, "TERM");
+      Thread.sleep(Duration.ofMillis(300));
+      cluster.signalNode(3, "CONT");
+      cluster.stopNodes(List.of(2));
       scenario.startNodes(2);
       scenario.assertServes(2, 3);
     }

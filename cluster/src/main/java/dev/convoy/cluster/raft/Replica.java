@@ -37,6 +37,7 @@ public final class Replica<S extends ReplicatedState> {
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
   private static final long MAX_RESTART_MILLIS = 4000;
+  private static final long WITNESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final RaftHost host;
@@ -114,13 +115,28 @@ public final class Replica<S extends ReplicatedState> {
     Optional.ofNullable(session).ifPresent(current -> current.recovery().confirmDisk());
   }
 
-  /** Blocks for a poll, because a member that has just fallen silent still seems reachable. */
+  /** Blocks. */
   void chooseWitnesses() {
-    witnessIds =
-        findRunning()
-            .map(running -> host.pollReplicas(groupId, running.listReachablePeerIds()))
-            .map(replies -> List.copyOf(replies.keySet()))
-            .orElse(null);
+    witnessIds = findRunning().map(this::pollUntilQuorum).orElse(null);
+  }
+
+  /**
+   * Returns the peers that answer. One that has just fallen silent still seems reachable, and one
+   * that has just returned does not yet.
+   */
+  private List<Integer> pollUntilQuorum(RunningReplica<S> running) {
+    long deadlineNanos = System.nanoTime() + WITNESS_TIMEOUT_NANOS;
+    while (true) {
+      Set<Integer> peerIds = host.pollReplicas(groupId, running.listReachablePeerIds()).keySet();
+      if (running
+              .getNode()
+              .getVoters()
+              .hasQuorum(id -> id == host.getLocalNodeId() || peerIds.contains(id))
+          || System.nanoTime() - deadlineNanos > 0) {
+        return List.copyOf(peerIds);
+      }
+      waitBeforeRetry(MIN_RETRY_MILLIS);
+    }
   }
 
   CompletableFuture<RaftProtocol.Reply> handleCall(int senderId, RaftProtocol.Call call) {
