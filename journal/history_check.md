@@ -111,3 +111,28 @@ These directed scenarios ran once each on real processes, and gave all acknowled
 
 One wait remains. With one of three metadata members dead, stopping the other two one after the other leaves the last without a witness, so
 it needs `confirm-disks`. Stopping both at once worked.
+
+## 1,046 faults with overlaps and indexes
+
+Every seed ran once. Up to ten checks shared 15 cores, about a third of a core per node.
+
+| Code | Clusters | Faults | Reads | Commits | Violations |
+|---|---|---|---|---|---|
+| Builds during the review, not pinned to cores | 15 | 214 | 14,575 | 21,212 | 0 |
+| 63bab5c; seeds 9010 to 9091 | 25 | 1,046 | 49,358 | 68,522 | 8 |
+| 00890a0e and f6278b53, without JRaft's buffer pools; seeds 9210 and 9211 | 2 | 63 | 2,946 | 3,939 | 0 |
+| 3f19b01c; seed 9310 | 1 | 21 | 1,041 | 2,040 | 0 |
+
+The long run had 199 overlapping faults, 7,989 index comparisons and 927 answers from indexes. No write was lost, and no answer was wrong.
+A fault costs about 70 core-seconds with default nodes, so only seeds 9010 and 9011 had them. The others ran without warm-up and with the first
+compiler tier (about 45 core-seconds), and the last eight also with a class data archive.
+
+| Violations | Seed | Cause |
+|---|---|---|
+| 1: after SIGTERM with one of three nodes isolated, the restarted node waited until that node returned | 9011 | **A fault of the product.** The third node had resumed from a pause about half a second earlier and still seemed unreachable, so the shutdown had no witness. A directed scenario reproduced the wait. 3f19b01c polls until the witnesses are a quorum. |
+| 2: no service for 30 s after a crash while another node was absent | 9040 | The process took 19.7 and 20.9 s to listen, and its shards 11 and 20 s more to get lasting leaders. In the second case, starved leaders stepped down, and two replicas passed their gate and a fence twice, which cost 9 s. That repetition is not fixed. |
+| 4: `CREATE INDEX` on a healthy node exceeded 20 s | 9011 | Likely starvation: a build runs in the background, and each time another node was starting or catching up. Not proven. |
+| 1: a read exceeded 20 s on a node that had started listening 4 s earlier | 9061 | Likely starvation: the first such read takes 1.5 core-seconds, against 0.2 later, and that node's replicas took 9 to 12 s to become current. Not proven. |
+
+The longest time without a commit after a kill was 4.2 s in the median cluster and 8.6 s at worst; in the unpinned runs, 1.4 and 2.2 s. Fitting the run into so few cores
+was a mistake: it tests safety under extreme delays, but cannot confirm the time limits. That needs about 5 cores per cluster.
