@@ -2,8 +2,8 @@ package dev.convoy.plan.evaluation;
 
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.Nullability;
 import dev.convoy.plan.expression.Or;
-import dev.convoy.plan.property.Nullability;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.LongVector;

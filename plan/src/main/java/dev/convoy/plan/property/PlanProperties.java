@@ -63,7 +63,7 @@ public final class PlanProperties {
 
   /** Returns output columns that are never NULL. */
   public Set<Column> getNonNullColumns(PlanNode node) {
-    return getCached(nonNullColumns, node, _ -> Nullability.deriveNonNullColumns(node, this));
+    return getCached(nonNullColumns, node, _ -> NonNullColumns.deriveNonNullColumns(node, this));
   }
 
   /** Returns sets of output columns on which no two rows agree (NULLs are equal). */
