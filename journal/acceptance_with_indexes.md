@@ -55,3 +55,6 @@ operators on the nodes, so the code was partly uncompiled. Both answers to each 
 | Transit interval | **12.5** | 14.1 |
 | Median | **12.2** | 13.0 |
 | Carriers with disputes | 1.0 | 0.9 |
+
+Three consecutive runs with indexes on `f6278b5` took 92, 42 and 32 core-seconds for the cost per kilogram, 13, 9.5 and 6.0 for the interval,
+and 13, 9.6 and 7.2 for the median. For the cost per kilogram, the round trips are the same with and without indexes, so its plan probably uses none.
