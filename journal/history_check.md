@@ -136,3 +136,12 @@ compiler tier (about 45 core-seconds), and the last eight also with a class data
 
 The longest time without a commit after a kill was 4.2 s in the median cluster and 8.6 s at worst; in the unpinned runs, 1.4 and 2.2 s. Fitting the run into so few cores
 was a mistake: it tests safety under extreme delays, but cannot confirm the time limits. That needs about 5 cores per cluster.
+
+## One machine per cluster
+
+On 28b3cbde, seeds 10209 to 10258 ran on 50 machines with 4 cores each, without warm-up. When the run was stopped, 51 clusters had ended, with
+705 faults, no lost write and no wrong answer. 22 of them violated recovery:
+
+- In 21, a restarted node logged "Address already in use". Those machines' ephemeral ports, 16384 to 32767, overlap the ports that the check assigns.
+- **With seed 10252 and five nodes, node 5 did not recover from `CORRUPT_DISK`.** Its metadata log, the metadata snapshot's `__raft_snapshot_meta`
+  and one shard's log were corrupted together. This is not fixed.
