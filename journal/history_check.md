@@ -144,4 +144,7 @@ On 28b3cbde, seeds 10209 to 10258 ran on 50 machines with 4 cores each, without 
 
 - In 21, a restarted node logged "Address already in use". Those machines' ephemeral ports, 16384 to 32767, overlap the ports that the check assigns.
 - **With seed 10252 and five nodes, node 5 did not recover from `CORRUPT_DISK`.** Its metadata log, the metadata snapshot's `__raft_snapshot_meta`
-  and one shard's log were corrupted together. This is not fixed.
+  and one shard's log were corrupted together. The metadata replica then failed to start with "Invalid peer str", so the damaged snapshot file
+  apparently went undetected. This is not fixed.
+
+With the ports reserved, the same 50 seeds ran 10 faults each without a violation. That does not show that the corruption case is gone.
