@@ -48,7 +48,12 @@ final class History {
   /**
    * A fault, until all nodes had recovered. The clients of {@code affectedNodeIds} may get errors.
    */
-  record Fault(String description, long startTime, long endTime, Set<Integer> affectedNodeIds) {}
+  record Fault(String description, long startTime, long endTime, Set<Integer> affectedNodeIds) {
+    /** A description starts with the kind of the fault. */
+    String getKindName() {
+      return description.split(" ", 2)[0];
+    }
+  }
 
   final Queue<Write> writes = new ConcurrentLinkedQueue<>();
   final Queue<Read> reads = new ConcurrentLinkedQueue<>();
@@ -62,6 +67,8 @@ final class History {
 
   /** The compared answers whose plan read an index. */
   final AtomicInteger indexPlanCount = new AtomicInteger();
+
+  final AtomicInteger partialIndexPlanCount = new AtomicInteger();
 
   private final Instant originInstant = Instant.now();
   private final long originTime = System.nanoTime();

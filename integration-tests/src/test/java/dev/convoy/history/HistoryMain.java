@@ -1,5 +1,10 @@
 package dev.convoy.history;
 
+import dev.convoy.testing.CommandResult;
+import java.nio.file.DirectoryStream;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.bench.client.ConnectionOptions;
@@ -74,6 +79,11 @@ public final class HistoryMain implements Callable<Integer> {
           "Gives local clusters credentials. It omits clock jumps, which would invalidate new certificates.")
   private boolean usesTls;
 
+  @Option(
+      names = "--max-write-gap-ms",
+      description = "The longest time without a commit that the kill of one node may cause.")
+  private int maxWriteGapMillis = 3000;
+
   @Option(names = "--seed", description = "The first seed.")
   private long firstSeed = 1;
 
@@ -84,7 +94,7 @@ public final class HistoryMain implements Callable<Integer> {
 
   @Option(
       names = "--directory",
-      description = "Keeps the logs of each local cluster, and its disks after a violation.")
+      description = "Keeps the logs of each local cluster. After a violation, also its disks, and the logs as a .tar.gz file.")
   private Path directory = Path.of("target", "history");
 
   @Parameters(
@@ -121,9 +131,12 @@ public final class HistoryMain implements Callable<Integer> {
                   : kinds,
               Math.min(faultsPerCluster, faultCount - injectedCount),
               nodeOptions);
+      history.violations.addAll(HistorySummary.findSlowResumptions(history, Duration.ofMillis(maxWriteGapMillis)));
       int newViolationCount = reportViolations(clusterDirectory.toString(), history);
       if (newViolationCount == 0) {
         FaultyCluster.deleteDisks(clusterDirectory);
+      } else {
+        archiveLogs(clusterDirectory, history);
       }
       injectedCount += history.faults.size();
       violationCount += newViolationCount;
@@ -165,6 +178,23 @@ public final class HistoryMain implements Callable<Integer> {
     List<Violation> violations = HistoryChecker.findViolations(history);
     System.out.println(label + ": " + HistorySummary.formatSummary(history, violations));
     return violations.size();
+  }
+
+  /** Writes the faults, the violations and the nodes' logs to a file beside the directory. */
+  private static void archiveLogs(Path clusterDirectory, History history) throws IOException {
+    Files.write(
+        clusterDirectory.resolve("check.log"),
+        Stream.concat(
+                history.faults.stream().map(History.Fault::description),
+                HistoryChecker.findViolations(history).stream().map(Violation::toString))
+            .toList());
+    String archive = clusterDirectory.toAbsolutePath() + ".tar.gz";
+    List<String> command = new ArrayList<>(List.of("tar", "-czf", archive, "-C", clusterDirectory.toString()));
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(clusterDirectory, "*.log")) {
+      logs.forEach(log -> command.add(log.getFileName().toString()));
+    }
+    CommandResult.run(Map.of(), command).getCheckedOutput();
+    System.out.println("the logs are in " + archive);
   }
 
   /** Call after the clients have stopped. */

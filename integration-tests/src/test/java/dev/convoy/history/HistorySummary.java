@@ -28,19 +28,18 @@ final class HistorySummary {
             + history.indexComparisonCount
             + " index comparisons, "
             + history.indexPlanCount
-            + " answers from indexes, writes "
+            + " answers from indexes (" + history.partialIndexPlanCount + " partial), writes "
             + countBy(history.writes, History.Write::outcome)
             + ", errors "
             + countBy(history.failures, History.Failure::sqlState)
             + ", violations "
             + countBy(violations, Violation::promise));
-    // A description starts with the kind of the fault.
     Map<String, Long> writeGaps =
         history.faults.stream()
             .filter(fault -> fault.affectedNodeIds().size() == 1)
             .collect(
                 Collectors.toMap(
-                    fault -> fault.description().split(" ", 2)[0],
+                    History.Fault::getKindName,
                     fault -> findLongestWriteGap(history, fault).toMillis(),
                     Math::max,
                     TreeMap::new));
@@ -61,6 +60,18 @@ final class HistorySummary {
                   .forEach(index -> lines.add("  " + group.get(index).evidence()));
             });
     return String.join("\n", lines);
+  }
+
+  /** Returns the kills of one node during which no write committed for over {@code maxGap}. */
+  static List<Violation> findSlowResumptions(History history, Duration maxGap) {
+    List<Violation> violations = new ArrayList<>();
+    for (History.Fault fault : history.faults) {
+      Duration gap = findLongestWriteGap(history, fault);
+      if (fault.getKindName().equals(FaultKind.KILL.name()) && gap.compareTo(maxGap) > 0) {
+        violations.add(new Violation(Promise.WRITES_RESUME, "no commit for " + gap.toMillis() + " ms during " + fault.description()));
+      }
+    }
+    return violations;
   }
 
   /**

@@ -22,6 +22,7 @@ enum Promise {
   EXPLICIT_ERRORS("A fault never surfaces as an internal error."),
   AVAILABILITY(
       "While every group has a majority, the clients of the other nodes get no error except 40001."),
+  WRITES_RESUME("After one node is killed, writes resume within 3 s."),
   RESTART_WITHOUT_PEER(
       "With one node dead, reads and writes resume within 30 s of another's restart, unless it crashed and both are among three metadata members."),
   RECOVERY(

@@ -1,5 +1,7 @@
 package dev.convoy.testsupport;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +25,14 @@ class PortRangeTest {
       range.close();
       assertThat(PortRange.tryReserve(range.getFirstPort())).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32768, 60999", "16384, 32767", "15000, 65000"})
+  void avoidsTheEphemeralPorts(int firstPort, int lastPort) {
+    assertThat(PortRange.listFirstPorts(new PortRange.Range(firstPort, lastPort)))
+        .hasSizeGreaterThan(100)
+        .noneMatch(port -> port + PortRange.PORT_COUNT >= firstPort && port <= lastPort);
   }
 
   @Test
