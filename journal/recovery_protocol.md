@@ -38,6 +38,29 @@ store shards, because otherwise one dead data node would block the restart. Dedi
 Two erased disks of three look the same whether or not the third was current. The first design continued, which was right only by luck.
 That case is now XX001 until an operator accepts the loss.
 
+## Several restored disks
+
+Two of five all-role disks were restored while a third node was down, and the other two had missed the last commit. The cluster served without it.
+The gate assumed "at most one restarted member is old" everywhere, although only a restart of the whole cluster needs that.
+
+| State | Differs from a crash? | Now |
+|---|---|---|
+| Two members restarted while two kept running | Yes | They wait. The bound applies only if all answering members have been in their gates together. |
+| All four restarted; a peer had heard from a restored node after its backup | Yes | They wait. Members announce their synced position, and peers save it. |
+| A majority restored, all members answer, and a peer has such evidence | Yes | XX001 until the loss is accepted, as for empty disks |
+| The backups date from when the other nodes stopped, or from the last 2 s before | No: the four disks are those of a crash at that moment, after which service is required | It serves, and stops when the fifth node returns. |
+| An operator abandons a majority, or confirms a restored disk | Yes | Unchanged: the command is the decision. Refusing the confirmation left only `abandon-node`, which risks the same entries. |
+
+Incarnations alone would have been simpler evidence, but they miss a snapshot of a running node's disk, and a log that corruption has shortened.
+Closing the last 2 s would put a second fsync on every commit.
+
+## Corrupt files
+
+A flipped byte in JRaft's snapshot manifest stopped a replica for good with "Invalid peer str". Position and members already had a checksummed
+copy, but the peers were parsed outside the handler for corruption. Three more gaps were of the same kind: the list of files had no checksum, the
+manifest was checked only at a start although a leader reads it for every install, and a source sent corrupt files to its peers. Flipping every bit
+of a manifest found one more that the first fix accepted, a harmless unknown field.
+
 ## Measurements
 
 One shared 32-core machine at a load average of 50 to 70; 8 shards; one client inserts into all shards through a gateway node. Three runs each.

@@ -1,24 +1,24 @@
 package dev.convoy.history;
 
-import dev.convoy.testing.CommandResult;
-import java.nio.file.DirectoryStream;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.bench.client.ConnectionOptions;
+import dev.convoy.testing.CommandResult;
 import dev.convoy.testsupport.PortRange;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -94,7 +94,8 @@ public final class HistoryMain implements Callable<Integer> {
 
   @Option(
       names = "--directory",
-      description = "Keeps the logs of each local cluster. After a violation, also its disks, and the logs as a .tar.gz file.")
+      description =
+          "Keeps the logs of each local cluster. After a violation, also its disks, and the logs as a .tar.gz file.")
   private Path directory = Path.of("target", "history");
 
   @Parameters(
@@ -131,7 +132,8 @@ public final class HistoryMain implements Callable<Integer> {
                   : kinds,
               Math.min(faultsPerCluster, faultCount - injectedCount),
               nodeOptions);
-      history.violations.addAll(HistorySummary.findSlowResumptions(history, Duration.ofMillis(maxWriteGapMillis)));
+      history.violations.addAll(
+          HistorySummary.findSlowResumptions(history, Duration.ofMillis(maxWriteGapMillis)));
       int newViolationCount = reportViolations(clusterDirectory.toString(), history);
       if (newViolationCount == 0) {
         FaultyCluster.deleteDisks(clusterDirectory);
@@ -189,7 +191,8 @@ public final class HistoryMain implements Callable<Integer> {
                 HistoryChecker.findViolations(history).stream().map(Violation::toString))
             .toList());
     String archive = clusterDirectory.toAbsolutePath() + ".tar.gz";
-    List<String> command = new ArrayList<>(List.of("tar", "-czf", archive, "-C", clusterDirectory.toString()));
+    List<String> command =
+        new ArrayList<>(List.of("tar", "-czf", archive, "-C", clusterDirectory.toString()));
     try (DirectoryStream<Path> logs = Files.newDirectoryStream(clusterDirectory, "*.log")) {
       logs.forEach(log -> command.add(log.getFileName().toString()));
     }

@@ -28,7 +28,9 @@ final class HistorySummary {
             + history.indexComparisonCount
             + " index comparisons, "
             + history.indexPlanCount
-            + " answers from indexes (" + history.partialIndexPlanCount + " partial), writes "
+            + " answers from indexes ("
+            + history.partialIndexPlanCount
+            + " partial), writes "
             + countBy(history.writes, History.Write::outcome)
             + ", errors "
             + countBy(history.failures, History.Failure::sqlState)
@@ -68,7 +70,10 @@ final class HistorySummary {
     for (History.Fault fault : history.faults) {
       Duration gap = findLongestWriteGap(history, fault);
       if (fault.getKindName().equals(FaultKind.KILL.name()) && gap.compareTo(maxGap) > 0) {
-        violations.add(new Violation(Promise.WRITES_RESUME, "no commit for " + gap.toMillis() + " ms during " + fault.description()));
+        violations.add(
+            new Violation(
+                Promise.WRITES_RESUME,
+                "no commit for " + gap.toMillis() + " ms during " + fault.description()));
       }
     }
     return violations;

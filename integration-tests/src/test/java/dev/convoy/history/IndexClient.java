@@ -88,7 +88,8 @@ record IndexClient(WorkloadClient client, History history) {
           if (answers.getLast().contains("Scan history_index_")) {
             history.indexPlanCount.incrementAndGet();
           }
-          if (!index.predicate().isEmpty() && answers.getLast().contains("Scan " + index.name() + " ")) {
+          if (!index.predicate().isEmpty()
+              && answers.getLast().contains("Scan " + index.name() + " ")) {
             history.partialIndexPlanCount.incrementAndGet();
           }
           if (!answers.get(0).equals(answers.get(1))) {

@@ -30,7 +30,7 @@ class StoredLayoutTest {
           "cluster.metadata.MetadataState$Image",
           "cluster.node.NodeDirectory$Identity",
           "cluster.raft.CleanShutdown",
-          "cluster.raft.SnapshotDirectory$Identity",
+          "cluster.raft.SnapshotIdentity$Identity",
           "cluster.raft.StoredSuccessors",
           "cluster.schema.RetainedSnapshot",
           "cluster.shard.ShardEntry",

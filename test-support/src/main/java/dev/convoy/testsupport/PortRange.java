@@ -1,11 +1,5 @@
 package dev.convoy.testsupport;
 
-import java.util.Scanner;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
@@ -13,11 +7,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +35,8 @@ public final class PortRange implements AutoCloseable {
   private static final int MIN_UNPRIVILEGED_PORT = 1024;
   private static final int MAX_PORT = 65_535;
   private static final int MIN_RANGE_COUNT = 100;
-  private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
 
   /** The garbage collector would close a lock that is unreachable. */
@@ -64,7 +64,8 @@ public final class PortRange implements AutoCloseable {
             () ->
                 new IllegalStateException(
                     "all %d port ranges outside the ephemeral ports %d to %d are in use"
-                        .formatted(firstPorts.size(), ephemeral.firstPort(), ephemeral.lastPort())));
+                        .formatted(
+                            firstPorts.size(), ephemeral.firstPort(), ephemeral.lastPort())));
   }
 
   /** Leaves the low ports to clusters that are started manually, unless too few others remain. */
@@ -72,7 +73,8 @@ public final class PortRange implements AutoCloseable {
     List<Integer> firstPorts =
         IntStream.rangeClosed(MIN_UNPRIVILEGED_PORT, MAX_PORT - PORT_COUNT)
             .filter(port -> (port - MIN_PORT) % ALIGNMENT == 0)
-            .filter(port -> port + PORT_COUNT < ephemeral.firstPort() || port > ephemeral.lastPort())
+            .filter(
+                port -> port + PORT_COUNT < ephemeral.firstPort() || port > ephemeral.lastPort())
             .boxed()
             .toList();
     List<Integer> highPorts = firstPorts.stream().filter(port -> port >= MIN_PORT).toList();

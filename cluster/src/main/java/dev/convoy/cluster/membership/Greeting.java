@@ -1,7 +1,9 @@
 package dev.convoy.cluster.membership;
 
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LogPosition;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation the random id of the sender's process
  * @param receiverIncarnations the last processes of the receiver that the sender has met, oldest
  *     first
+ * @param storedPositions see {@link Witness#getStoredPositions}
  * @param topology null if the receiver had that version at its last greeting
  */
 public record Greeting(
     long incarnation,
     List<Long> receiverIncarnations,
     ClusterKnowledge knowledge,
+    Map<Integer, LogPosition> storedPositions,
     long topologyVersion,
     @Nullable Topology topology) {}

@@ -4,11 +4,14 @@ import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.Appended;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One node's evidence about the cluster's history and its peers' processes. Thread-safe. */
 public final class Witness {
@@ -25,6 +28,8 @@ public final class Witness {
   /** The topology version in the last greeting of each node that has greeted this process. */
   private final Map<Integer, Long> peerVersions = new HashMap<>();
 
+  private final Map<Integer, LogPosition> storedPositions;
+
   private volatile ClusterKnowledge knowledge;
   private volatile HistoryMark mark;
   private volatile boolean isMarkVerified;
@@ -36,9 +41,12 @@ public final class Witness {
    * @param incarnations the last processes of each peer, oldest first, by node id
    */
   public record Evidence(
-      ClusterKnowledge knowledge, HistoryMark mark, Map<Integer, List<Long>> incarnations) {
+      ClusterKnowledge knowledge,
+      HistoryMark mark,
+      Map<Integer, List<Long>> incarnations,
+      @Appended @Nullable Map<Integer, LogPosition> storedPositions) {
     public static final Evidence NONE =
-        new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of());
+        new Evidence(ClusterKnowledge.NONE, HistoryMark.NONE, Map.of(), Map.of());
   }
 
   public Witness(long incarnation, Evidence saved, TopologyHolder topology) {
@@ -47,6 +55,7 @@ public final class Witness {
     knowledge = saved.knowledge();
     mark = saved.mark();
     incarnations = new HashMap<>(saved.incarnations());
+    storedPositions = new HashMap<>(Objects.requireNonNullElse(saved.storedPositions(), Map.of()));
   }
 
   public long getIncarnation() {
@@ -88,7 +97,7 @@ public final class Witness {
   }
 
   public synchronized Evidence captureEvidence() {
-    return new Evidence(getKnowledge(), mark, Map.copyOf(incarnations));
+    return new Evidence(getKnowledge(), mark, Map.copyOf(incarnations), getStoredPositions());
   }
 
   /** Records the mark in a reply of a leader that has checked this node's own mark. */
@@ -103,12 +112,25 @@ public final class Witness {
     isMarkVerified = true;
   }
 
+  /**
+   * Returns, by node id, a committed entry that each metadata member is known to have synced. A log
+   * that ends before its entry was restored from a backup or damaged.
+   */
+  synchronized Map<Integer, LogPosition> getStoredPositions() {
+    return Map.copyOf(storedPositions);
+  }
+
+  public synchronized void recordStoredPosition(int nodeId, LogPosition position) {
+    storedPositions.merge(nodeId, position, LogPosition::max);
+  }
+
   public synchronized Greeting createGreeting(int receiverId) {
     Topology current = topology.getTopology();
     return new Greeting(
         incarnation,
         incarnations.getOrDefault(receiverId, List.of()),
         getKnowledge(),
+        getStoredPositions(),
         current.version(),
         current.version() > peerVersions.getOrDefault(receiverId, 0L) ? current : null);
   }
@@ -116,6 +138,7 @@ public final class Witness {
   /** Throws XX001, and learns nothing, if the sender belongs to another cluster. */
   public synchronized void acceptGreeting(int senderId, Greeting greeting) {
     learn(greeting.knowledge());
+    greeting.storedPositions().forEach(this::recordStoredPosition);
     topology.offer(greeting.topology());
     peerVersions.put(senderId, greeting.topologyVersion());
     List<Long> met = greeting.receiverIncarnations();

@@ -4,9 +4,11 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.ReplicaSet;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Membership;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -69,6 +71,11 @@ public abstract class WitnessedMembership implements Membership {
   @Override
   public Set<Integer> getRetiredIds() {
     return witness.getKnowledge().retiredIds();
+  }
+
+  @Override
+  public Map<Integer, LogPosition> getStoredPositions(int groupId) {
+    return groupId == Topology.METADATA_GROUP_ID ? witness.getStoredPositions() : Map.of();
   }
 
   /**

@@ -60,7 +60,6 @@ import java.util.stream.IntStream;
 public final class ClusterNode implements Cluster {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final Duration RECONCILE_INTERVAL = Duration.ofMillis(250);
-  private static final Duration EVIDENCE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(500);
 
@@ -191,7 +190,8 @@ public final class ClusterNode implements Cluster {
         "discovery",
         Discovery.INTERVAL,
         new Discovery(transport, witness, peers, heartbeats, metadataService)::tick);
-    threads.repeat("evidence", EVIDENCE_INTERVAL, () -> directory.saveEvidence(witness));
+    threads.repeat(
+        "evidence", TICK, new EvidenceRecorder(witness, directory, peers, replicas)::tick);
     threads.repeat(
         "heartbeat",
         TICK,

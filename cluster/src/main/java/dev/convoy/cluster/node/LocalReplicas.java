@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.Replica;
@@ -130,6 +131,10 @@ final class LocalReplicas {
         .mapToLong(replica -> replica.getState().getStore().getResolvedVersion())
         .max()
         .orElse(0);
+  }
+
+  Optional<LogPosition> findStoredMetadataPosition() {
+    return findRunning(Topology.METADATA_GROUP_ID).map(RunningReplica::getStoredPosition);
   }
 
   void confirmDisk() {

@@ -81,6 +81,10 @@ final class NodeDirectory implements AutoCloseable {
     return savedEvidence.incarnations().getOrDefault(peerId, List.of()).contains(incarnation);
   }
 
+  boolean hasSavedEvidence(Witness witness) {
+    return savedEvidence.equals(witness.captureEvidence());
+  }
+
   long getSavedTopologyVersion() {
     return savedTopologyVersion;
   }

@@ -16,9 +16,13 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Small checksummed files that are replaced atomically and survive a power loss. */
 public final class DurableFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableFiles.class);
+
   private DurableFiles() {}
 
   public static void writeFile(Path file, byte[] content) throws IOException {
@@ -46,6 +50,7 @@ public final class DurableFiles {
     int length = bytes.length - Integer.BYTES;
     if (length <= 0
         || ByteBuffer.wrap(bytes).getInt() != computeChecksum(bytes, Integer.BYTES, length)) {
+      LOG.warn("The file {} has a wrong checksum", file);
       return Optional.empty();
     }
     return Optional.of(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length));

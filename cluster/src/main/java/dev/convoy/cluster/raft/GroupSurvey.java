@@ -20,6 +20,7 @@ final class GroupSurvey {
   private final Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
 
   private final Set<Integer> retiredIds;
+  private final Map<Integer, LogPosition> storedPositions;
 
   /**
    * The configuration of the most current log that any node has, or saw before it deleted its own.
@@ -57,6 +58,7 @@ final class GroupSurvey {
               new Poll(groupId, poll.barrierTerm(), List.copyOf(namedIds)), nodeIds));
     }
     retiredIds = membership.getRetiredIds();
+    storedPositions = membership.getStoredPositions(groupId);
     statuses.keySet().removeAll(retiredIds);
     voters = findNewestVoters().orElse(new Voters(List.of(placed.sets().getFirst())));
     possibleVoters =
@@ -123,8 +125,7 @@ final class GroupSurvey {
    * Returns whether a running quorum does not count this node, whose promises then do not matter.
    */
   boolean isJoining() {
-    return !voters.listIds().contains(localNodeId)
-        && voters.hasQuorum(nodeId -> matches(nodeId, ReplicaStatus::isRunning));
+    return !voters.listIds().contains(localNodeId) && voters.hasQuorum(this::isRunning);
   }
 
   /** Returns whether all of {@code nodeIds} have answered, and are a quorum with this node. */
@@ -134,22 +135,22 @@ final class GroupSurvey {
   }
 
   /**
-   * Returns whether a majority has lost its logs, so that an entry may have been committed on those
+   * Returns whether a majority has lost entries, so that an entry may have been committed on those
    * alone. If all of them are retired, an operator has declared that loss.
    */
   boolean hasLostMajority() {
     return voters.sets().stream()
         .anyMatch(
             nodeIds ->
-                nodeIds.stream().anyMatch(this::isEmpty)
-                    && Voters.isMajority(nodeIds, id -> isEmpty(id) || retiredIds.contains(id)));
+                nodeIds.stream().anyMatch(this::hasLostEntries)
+                    && Voters.isMajority(
+                        nodeIds, id -> hasLostEntries(id) || retiredIds.contains(id)));
   }
 
   /** Returns whether some majority has no running replica. */
   boolean hasRestartedMajority() {
     return voters.sets().stream()
-        .anyMatch(
-            nodeIds -> Voters.isMajority(nodeIds, id -> !matches(id, ReplicaStatus::isRunning)));
+        .anyMatch(nodeIds -> Voters.isMajority(nodeIds, id -> !isRunning(id)));
   }
 
   /**
@@ -163,17 +164,37 @@ final class GroupSurvey {
           nodeIds.stream()
               .filter(
                   id ->
-                      !isEmpty(id)
+                      !hasLostEntries(id)
                           && (id == localNodeId || matches(id, status -> status.term() >= term)))
               .toList();
-      long runningCount =
-          answeringIds.stream().filter(id -> matches(id, ReplicaStatus::isRunning)).count();
+      long runningCount = answeringIds.stream().filter(this::isRunning).count();
       long intactCount = Math.max(runningCount, answeringIds.size() - oldDiskCount);
       if (nodeIds.size() - intactCount > nodeIds.size() / 2) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Returns the possible voters that have answered. */
+  List<Integer> listAnsweringIds() {
+    return possibleVoters.listIds().stream().filter(statuses::containsKey).toList();
+  }
+
+  boolean isRunning(int nodeId) {
+    return matches(nodeId, ReplicaStatus::isRunning);
+  }
+
+  boolean hasVoterWithLostEntries() {
+    return voters.listIds().stream().anyMatch(this::hasLostEntries);
+  }
+
+  /** Returns whether the log of {@code nodeId} is empty, or lacks an entry that it once had. */
+  private boolean hasLostEntries(int nodeId) {
+    LogPosition stored = storedPositions.getOrDefault(nodeId, LogPosition.START);
+    // A running replica may have synced that entry since its reply.
+    return isEmpty(nodeId)
+        || matches(nodeId, status -> !status.isRunning() && status.lastPosition().isBefore(stored));
   }
 
   boolean isEmpty(int nodeId) {

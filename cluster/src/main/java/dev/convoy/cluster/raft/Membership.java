@@ -27,7 +27,10 @@ public interface Membership {
   /** Returns the nodes that will never take part in a group again. */
   Set<Integer> getRetiredIds();
 
-  /** Returns how many metadata members may have been restored from backups at the same time. */
+  /** Returns, by node id, a committed entry that the node's replica is known to have synced. */
+  Map<Integer, LogPosition> getStoredPositions(int groupId);
+
+  /** Returns how many metadata members may have been restored from backups when all restart. */
   int getOldDiskTolerance();
 
   /**

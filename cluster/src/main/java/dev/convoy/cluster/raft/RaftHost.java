@@ -1,5 +1,6 @@
 package dev.convoy.cluster.raft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
@@ -235,6 +236,10 @@ public final class RaftHost implements AutoCloseable {
   }
 
   private RaftProtocol.Reply readFile(RaftProtocol.Call call) {
+    if (call.parseRequest() instanceof RpcRequests.GetFileRequest request
+        && request.getOffset() == 0) {
+      getReplica(call.groupId()).requireIntactFile(request.getFilename());
+    }
     RaftProtocol.Reply reply = RequestDispatcher.readFile(call);
     copyLimiter.acquire(Math.max(1, reply.body().length));
     return reply;

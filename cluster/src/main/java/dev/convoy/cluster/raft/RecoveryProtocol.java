@@ -37,6 +37,10 @@ public final class RecoveryProtocol {
   private final Membership membership;
   private final @Nullable CleanShutdown shutdown;
   private final Set<Integer> namedIds = new ConcurrentSkipListSet<>();
+
+  /** The nodes whose replicas have been in their gates at the same time as this one. */
+  private final Set<Integer> restartedIds = new ConcurrentSkipListSet<>();
+
   private volatile boolean isDiskConfirmed;
   private long barrierTerm;
 
@@ -52,6 +56,15 @@ public final class RecoveryProtocol {
   /** Makes later attempts poll {@code nodeIds}, which an inbound request has named. Thread-safe. */
   public void addNamedIds(Collection<Integer> nodeIds) {
     namedIds.addAll(nodeIds);
+  }
+
+  /** Learns from an inbound poll. Thread-safe. */
+  public void recordPoll(int senderId, Poll poll) {
+    namedIds.add(senderId);
+    namedIds.addAll(poll.knownIds());
+    if (poll.isFromGate()) {
+      restartedIds.add(senderId);
+    }
   }
 
   /** Records an operator's statement that the disk was not restored from a backup. Thread-safe. */
@@ -109,8 +122,23 @@ public final class RecoveryProtocol {
   }
 
   private GroupSurvey surveyGroup(ReplicaStatus local) {
-    return new GroupSurvey(
-        membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+    GroupSurvey survey =
+        new GroupSurvey(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
+    survey.listAnsweringIds().stream()
+        .filter(id -> !survey.isRunning(id))
+        .forEach(restartedIds::add);
+    return survey;
+  }
+
+  /**
+   * Returns how many restarted members may have forgotten promises. A restart of the whole group
+   * leaves no running member, so it has to assume a bound. Nothing else does, and neither does a
+   * restart in which some disk is known to be old.
+   */
+  private int getOldDiskBound(GroupSurvey survey) {
+    return restartedIds.containsAll(survey.listAnsweringIds()) && !survey.hasVoterWithLostEntries()
+        ? membership.getOldDiskTolerance()
+        : survey.listAnsweringIds().size();
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
@@ -132,8 +160,7 @@ public final class RecoveryProtocol {
     if (isMetadataGroup()) {
       // Abandoning a member has started a new era.
       return isComplete
-          || (barrierTerm > 0
-              && survey.coversEveryMajority(membership.getOldDiskTolerance(), barrierTerm));
+          || (barrierTerm > 0 && survey.coversEveryMajority(getOldDiskBound(survey), barrierTerm));
     }
     // A majority that has restarted may have forgotten the prepare of a transaction that is open.
     return survey.getRetiredIds().equals(fencedRetiredIds)
@@ -169,7 +196,7 @@ public final class RecoveryProtocol {
         lastPosition.isBefore(floor.position())
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
-            : "a majority of the members have lost their logs";
+            : "a majority of the members have lost their logs or were restored from backups";
     List<Integer> missingIds = survey.listMissingIds();
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
@@ -190,7 +217,7 @@ public final class RecoveryProtocol {
 
   /** Returns whether the next survey has a new barrier. */
   private boolean raiseBarrier(GroupSurvey survey) {
-    if (barrierTerm > 0 || !survey.coversEveryMajority(membership.getOldDiskTolerance(), 0)) {
+    if (barrierTerm > 0 || !survey.coversEveryMajority(getOldDiskBound(survey), 0)) {
       return false;
     }
     // A candidate is at most one term ahead of the majority that granted its pre-vote.

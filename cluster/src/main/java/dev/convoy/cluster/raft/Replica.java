@@ -59,6 +59,9 @@ public final class Replica<S extends ReplicatedState> {
   private final AtomicBoolean isTicking = new AtomicBoolean();
   private volatile RecoveryDecision.@Nullable Wait lastWait;
 
+  /** Why the last session failed; null once the replica runs again. */
+  private volatile @Nullable String sessionFailure;
+
   /** The members that answered when a clean shutdown began; null before that. */
   private volatile @Nullable List<Integer> witnessIds;
 
@@ -148,9 +151,7 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   ReplicaStatus answerPoll(int senderId, Poll poll) {
-    RecoveryProtocol recovery = getSession().recovery();
-    recovery.addNamedIds(poll.knownIds());
-    recovery.addNamedIds(List.of(senderId));
+    getSession().recovery().recordPoll(senderId, poll);
     if (poll.barrierTerm() > 0) {
       raiseTerm(poll.barrierTerm());
     }
@@ -206,6 +207,19 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
+  /** Keeps a corrupt file from spreading to a peer, which then copies from another replica. */
+  void requireIntactFile(String name) {
+    try {
+      if (hasPeers() && getSession().disk().getSnapshots().isFileCorrupt(factory, name)) {
+        reportCorruption();
+        throw new IOException("it is corrupt");
+      }
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR, "cannot send " + name + " of " + directory + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Runs on the host's executor, so that a group whose lock is held delays no other group. */
   void tick(long maxLogBytes) {
     if (isTicking.compareAndSet(false, true)) {
@@ -228,6 +242,7 @@ public final class Replica<S extends ReplicatedState> {
 
   private SqlException createUnavailable() {
     RecoveryDecision.Wait wait = lastWait;
+    String reason = wait == null ? sessionFailure : wait.reason();
     return new SqlException(
         wait != null && wait.severity() == RecoveryDecision.Severity.LOST
             ? SqlState.DATA_CORRUPTED
@@ -236,7 +251,7 @@ public final class Replica<S extends ReplicatedState> {
             + host.getLocalNodeId()
             + RECOVERING_PHRASE
             + RaftHost.getGroupName(groupId)
-            + (wait == null ? "" : ": " + wait.reason()));
+            + (reason == null ? "" : ": " + reason));
   }
 
   private void supervise() {
@@ -247,6 +262,7 @@ public final class Replica<S extends ReplicatedState> {
         runSession(delayMillis > 0);
       } catch (IOException | RuntimeException | InterruptedException e) {
         LOG.error("The replica of {} cannot run: {}", RaftHost.getGroupName(groupId), e.toString());
+        sessionFailure = e.getMessage();
       }
       boolean isRepeated =
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) < MAX_RESTART_MILLIS;
@@ -258,7 +274,7 @@ public final class Replica<S extends ReplicatedState> {
 
   private void runSession(boolean hasFailed) throws IOException, InterruptedException {
     GroupOptions options = new GroupOptions(host, groupId);
-    ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers());
+    ReplicaDisk disk = new ReplicaDisk(directory, options, hasPeers(), this::reportCorruption);
     try {
       corruptFiles.clear();
       long snapshotBytes = host.measureSnapshotBytes(groupId);
@@ -343,6 +359,7 @@ public final class Replica<S extends ReplicatedState> {
       try {
         running.start();
         session = new Session<>(disk, recovered.recovery(), running);
+        sessionFailure = null;
       } finally {
         startLock.unlock();
       }

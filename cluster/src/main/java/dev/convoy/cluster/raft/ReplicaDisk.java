@@ -36,6 +36,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   private final Path shutdownFile;
   private final GroupOptions options;
   private final boolean hasPeers;
+  private final Runnable corruptionListener;
   private final VoteFile votes;
   private final RaftLog log;
   private volatile SnapshotDirectory snapshots;
@@ -46,12 +47,14 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
   /**
    * Opens the files. With {@code hasPeers}, unreadable parts are dropped: an older disk remains.
    */
-  ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers) throws IOException {
+  ReplicaDisk(Path directory, GroupOptions options, boolean hasPeers, Runnable corruptionListener)
+      throws IOException {
+    this.corruptionListener = corruptionListener;
     this.snapshotPath = directory.resolve(SNAPSHOT_DIRECTORY);
     shutdownFile = directory.resolve("shutdown");
     this.options = options;
     this.hasPeers = hasPeers;
-    snapshots = new SnapshotDirectory(snapshotPath, options);
+    snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     votes = new VoteFile(directory.resolve("vote"));
     log = new RaftLog(directory.resolve("log"), hasPeers);
     try {
@@ -99,7 +102,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     if (getSnapshotIndex() > 0) {
       snapshots.discardSnapshot(corruptFiles);
     }
-    snapshots = new SnapshotDirectory(snapshotPath, options);
+    snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     snapshotConfiguration = new ConfigurationEntry();
     log.clear(1);
   }
@@ -110,7 +113,7 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     if (manifest.isEmpty()) {
       requirePeers("the manifest in " + snapshotPath + " is corrupt");
       DurableFiles.deleteDirectory(snapshotPath);
-      snapshots = new SnapshotDirectory(snapshotPath, options);
+      snapshots = new SnapshotDirectory(snapshotPath, options, corruptionListener);
     }
     ConfigurationEntry configuration = manifest.orElseGet(ConfigurationEntry::new);
     long index = configuration.getId().getIndex();

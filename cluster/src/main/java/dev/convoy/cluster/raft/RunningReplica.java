@@ -74,7 +74,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     List<Integer> memberIds = host.getMembership().listMemberIds(options.getGroupId());
     options.setInitialConf(PeerIds.toConfiguration(memberIds));
     if (!node.start(options)) {
-      throw new IOException("cannot load the snapshot");
+      throw new IOException("the snapshot is corrupt or unreadable");
     }
     applier.markStarted();
     // The preferred leader campaigns at once. Members that have a leader refuse the pre-vote.
@@ -138,6 +138,16 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   public LogPosition getLastPosition() {
     return node.getLastPosition();
+  }
+
+  /** Returns a recent entry that is both committed and synced here, or the start of the log. */
+  public LogPosition getStoredPosition() {
+    long index = Math.min(node.getAppliedIndex(), disk.getLog().getLastLogIndex());
+    long term = disk.getLog().getTerm(index);
+    // The file may still have an entry that a later leader has replaced.
+    return term != 0 && term == node.getTerm(index)
+        ? new LogPosition(term, index)
+        : LogPosition.START;
   }
 
   /**

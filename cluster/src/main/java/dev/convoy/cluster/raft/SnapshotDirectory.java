@@ -1,13 +1,10 @@
 package dev.convoy.cluster.raft;
 
-import com.alipay.sofa.jraft.JRaftUtils;
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
@@ -15,7 +12,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotCopier;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,29 +22,29 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica's Raft snapshot, which the recovery gate also reads, copies and discards. */
 final class SnapshotDirectory extends LocalSnapshotStorage {
-  /** A checksummed copy of the position and members: JRaft's own manifest has no checksum. */
-  private static final String IDENTITY_FILE = "identity";
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotDirectory.class);
 
   /** JRaft reuses the files that it finds in this subdirectory when it copies a snapshot. */
   private static final String STAGING_DIRECTORY = "temp";
 
   private final Path directory;
   private final GroupOptions options;
+  private final Runnable corruptionListener;
+  private volatile Checksums cachedChecksums = new Checksums(0, Map.of());
 
-  private record Identity(LogPosition position, List<Integer> memberIds) {
-    static Identity create(ConfigurationEntry configuration, LogId id) {
-      return new Identity(
-          new LogPosition(id.getTerm(), id.getIndex()), PeerIds.listMembers(configuration));
-    }
-  }
+  private record Checksums(long snapshotIndex, Map<String, String> byName) {}
 
-  SnapshotDirectory(Path directory, GroupOptions options) throws IOException {
+  SnapshotDirectory(Path directory, GroupOptions options, Runnable corruptionListener)
+      throws IOException {
     super(directory.toString(), null, options.getRaftOptions());
     this.directory = directory;
     this.options = options;
+    this.corruptionListener = corruptionListener;
     DurableFiles.createDirectory(directory);
     setFilterBeforeCopyRemote();
     setServerAddr(PeerIds.toPeerId(options.getHost().getLocalNodeId()).getEndpoint());
@@ -63,18 +59,45 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     return true;
   }
 
+  /** Returns null if there is no snapshot, or if its manifest is corrupt or unreadable. */
+  @Override
+  public @Nullable SnapshotReader open() {
+    try {
+      return openVerified();
+    } catch (IOException e) {
+      LOG.warn("Cannot read the manifest in {}: {}", directory, e.toString());
+      return null;
+    }
+  }
+
+  private @Nullable SnapshotReader openVerified() throws IOException {
+    while (getLastSnapshotIndex() != 0) {
+      Path current = getCurrentDirectory();
+      if (SnapshotIdentity.isManifestIntact(current)) {
+        return super.open();
+      }
+      // Otherwise a newer snapshot has replaced it meanwhile.
+      if (current.equals(getCurrentDirectory())) {
+        corruptionListener.run();
+        break;
+      }
+    }
+    return null;
+  }
+
   /** Only a copy starts from the staged files, and not {@code isEmpty}. */
   @Override
   public @Nullable SnapshotWriter create(boolean isEmpty) {
     if (isEmpty) {
       return super.create(true);
     }
-    SnapshotWriter writer =
-        new StagingWriter(directory.resolve(STAGING_DIRECTORY), this, options.getRaftOptions());
+    Path staging = directory.resolve(STAGING_DIRECTORY);
+    SnapshotWriter writer = new StagingWriter(staging, this, options.getRaftOptions());
     try {
+      var _ = SnapshotIdentity.parseManifest(staging);
       return writer.init(null) ? writer : super.create(true);
-    } catch (RuntimeException e) {
-      // The staged manifest is corrupt.
+    } catch (IOException | RuntimeException e) {
+      // The staged manifest is missing or corrupt.
       return super.create(true);
     }
   }
@@ -100,10 +123,11 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
       ConfigurationEntry configuration,
       LogId id)
       throws IOException {
-    DurableFiles.writeFile(
-        Path.of(writer.getPath(), IDENTITY_FILE),
-        RecordCodec.encode(Identity.create(configuration, id)));
-    writer.addFile(IDENTITY_FILE);
+    SnapshotIdentity.writeFile(
+        Path.of(writer.getPath()),
+        new ConfigurationEntry(id, configuration.getConf(), configuration.getOldConf()),
+        checksumsByName);
+    writer.addFile(SnapshotIdentity.FILE_NAME);
     checksumsByName.forEach(
         (name, checksum) ->
             writer.addFile(name, LocalFileMeta.newBuilder().setChecksum(checksum).build()));
@@ -117,36 +141,20 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     if (getLastSnapshotIndex() == 0) {
       return Optional.of(new ConfigurationEntry());
     }
-    SnapshotMeta meta;
-    try (SnapshotReader reader = open()) {
-      meta = reader == null ? null : reader.load();
-    } catch (RuntimeException | OutOfMemoryError e) {
-      // JRaft allocates whatever length a corrupt manifest states.
-      return Optional.empty();
+    try (SnapshotReader reader = openVerified()) {
+      return Optional.ofNullable(reader)
+          .map(SnapshotReader::load)
+          .map(SnapshotIdentity::toConfiguration);
     }
-    if (meta == null) {
-      return Optional.empty();
-    }
-    ConfigurationEntry entry =
-        new ConfigurationEntry(
-            new LogId(meta.getLastIncludedIndex(), meta.getLastIncludedTerm()),
-            parsePeers(meta.getPeersList()),
-            parsePeers(meta.getOldPeersList()));
-    return DurableFiles.readFile(getCurrentDirectory().resolve(IDENTITY_FILE))
-        .filter(
-            bytes ->
-                RecordCodec.decode(bytes, Identity.class)
-                    .equals(Identity.create(entry, entry.getId())))
-        .map(_ -> entry);
   }
 
   /** Returns the checksums of the state's files, by name. */
   Map<String, String> readChecksums() throws IOException {
-    try (SnapshotReader reader = getLastSnapshotIndex() == 0 ? null : open()) {
+    try (SnapshotReader reader = openVerified()) {
       return reader == null
           ? Map.of()
           : reader.listFiles().stream()
-              .filter(name -> !name.equals(IDENTITY_FILE))
+              .filter(name -> !name.equals(SnapshotIdentity.FILE_NAME))
               .collect(
                   Collectors.toMap(
                       name -> name,
@@ -159,7 +167,21 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
     return getCurrentDirectory().resolve(name).toFile().length();
   }
 
-  boolean isFileIntact(ReplicatedState.Factory<?> factory, String name, String checksum) {
+  /** Reads the file, if the current snapshot has one of that name. A save may run meanwhile. */
+  boolean isFileCorrupt(ReplicatedState.Factory<?> factory, String name) throws IOException {
+    long index = getLastSnapshotIndex();
+    Checksums checksums = cachedChecksums;
+    if (checksums.snapshotIndex() != index) {
+      checksums = new Checksums(index, readChecksums());
+      cachedChecksums = checksums;
+    }
+    String checksum = checksums.byName().get(name);
+    return checksum != null
+        && !isFileIntact(factory, name, checksum)
+        && (index == getLastSnapshotIndex() || isFileCorrupt(factory, name));
+  }
+
+  private boolean isFileIntact(ReplicatedState.Factory<?> factory, String name, String checksum) {
     return factory.isFileIntact(getCurrentDirectory(), name, checksum);
   }
 
@@ -210,9 +232,5 @@ final class SnapshotDirectory extends LocalSnapshotStorage {
 
   private Path getCurrentDirectory() {
     return directory.resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + getLastSnapshotIndex());
-  }
-
-  private static Configuration parsePeers(List<String> peers) {
-    return new Configuration(peers.stream().map(JRaftUtils::getPeerId).toList());
   }
 }

@@ -2,7 +2,6 @@ package dev.convoy.cluster.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -36,9 +35,9 @@ final class SnapshotScrubber {
     for (Duration delay = FIRST_DELAY;
         !stopRequests.tryAcquire(delay.toMillis(), TimeUnit.MILLISECONDS);
         delay = INTERVAL) {
-      for (Map.Entry<String, String> file : snapshots.readChecksums().entrySet()) {
-        long byteCount = snapshots.getFileSize(file.getKey());
-        if (byteCount > 0 && isCorrupt(file.getKey(), file.getValue())) {
+      for (String name : snapshots.readChecksums().keySet()) {
+        long byteCount = snapshots.getFileSize(name);
+        if (snapshots.isFileCorrupt(factory, name)) {
           corruptionListener.run();
         }
         if (stopRequests.tryAcquire(1000 * byteCount / BYTES_PER_SECOND, TimeUnit.MILLISECONDS)) {
@@ -46,12 +45,5 @@ final class SnapshotScrubber {
         }
       }
     }
-  }
-
-  /** A mismatch counts only if it is not due to a newer snapshot. */
-  private boolean isCorrupt(String name, String checksum) throws IOException {
-    return !snapshots.isFileIntact(factory, name, checksum)
-        && checksum.equals(snapshots.readChecksums().get(name))
-        && !snapshots.isFileIntact(factory, name, checksum);
   }
 }

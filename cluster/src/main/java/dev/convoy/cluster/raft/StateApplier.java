@@ -14,6 +14,8 @@ import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -151,6 +153,12 @@ final class StateApplier extends StateMachineAdapter {
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
+      for (String name : reader.listFiles()) {
+        // A state may take a missing file for one that an earlier release did not write.
+        if (Files.notExists(Path.of(reader.getPath(), name))) {
+          throw new NoSuchFileException(name);
+        }
+      }
       state.restore(Path.of(reader.getPath()));
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot load {}: {}", reader.getPath(), e.toString());

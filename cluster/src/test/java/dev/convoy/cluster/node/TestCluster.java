@@ -153,6 +153,12 @@ final class TestCluster implements AutoCloseable {
     stopping.forEach(member -> member.node().close());
   }
 
+  /** Stops a node as SIGTERM does. */
+  void stopCleanly(int nodeId) {
+    getNode(nodeId).handOverLeadership();
+    stop(nodeId);
+  }
+
   /**
    * Moves a group to {@code targetIds} through node 1, as a repair would, and waits until the move
    * is complete.

@@ -6,7 +6,6 @@ import dev.convoy.cluster.raft.RecoveryProtocol;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +43,7 @@ final class ModelReplica {
 
   ReplicaStatus answerPoll(int senderId, Poll poll) {
     if (raft == null) {
-      recovery.addNamedIds(poll.knownIds());
-      recovery.addNamedIds(List.of(senderId));
+      recovery.recordPoll(senderId, poll);
     }
     if (poll.barrierTerm() > 0) {
       findRaft()

@@ -149,6 +149,9 @@ final class NodeProcess implements TopologyHolder {
     List<Runnable> tasks = new ArrayList<>();
     tasks.add(this::sendHeartbeat);
     tasks.add(this::reconcileReplicas);
+    if (!world.isReleasedProtocol) {
+      tasks.add(this::announceStoredPosition);
+    }
     tasks.add(() -> findLeadingMetadata().ifPresent(ModelMetadata::tick));
     for (int groupId : replicas.keySet()) {
       tasks.add(() -> Optional.ofNullable(replicas.get(groupId)).ifPresent(ModelReplica::tick));
@@ -174,6 +177,14 @@ final class NodeProcess implements TopologyHolder {
       epoch = ((MetadataReply.Registered) membership.execute(registration)).epoch();
     }
     isInContact = true;
+  }
+
+  private void announceStoredPosition() {
+    Optional<ModelRaft> raft = findRaft(Topology.METADATA_GROUP_ID);
+    if (raft.isPresent() && world.random.nextInt(4) == 0) {
+      witness.recordStoredPosition(nodeId, raft.get().listCommitted().getLast().position());
+      topology.metadataGroup().nodeIds().forEach(membership::greetNode);
+    }
   }
 
   private void reconcileReplicas() {

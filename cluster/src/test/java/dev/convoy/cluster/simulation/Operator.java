@@ -7,6 +7,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.LogPosition;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -43,7 +44,7 @@ final class Operator {
             peers.forEach(
                 peer ->
                     peer.witness.acceptGreeting(
-                        process.nodeId, new Greeting(1, List.of(), retirement, 0, null)));
+                        process.nodeId, new Greeting(1, List.of(), retirement, Map.of(), 0, null)));
           } else {
             process.witness.abandonNode(lostId);
             greetAll(process).forEach(NodeProcess::saveEvidence);
