@@ -1,26 +1,26 @@
 package dev.convoy.runtime;
 
+import dev.convoy.types.HeapShare;
 import java.nio.file.Path;
 
 /** The budgets that all queries on a node share. */
 public final class NodeResources {
   private final int coreCount;
   private final CpuScheduler scheduler;
-  private final Budget memory;
+  private final MemoryPool memory;
   private final Budget spillSpace;
   private final Path spillDirectory;
 
-  /**
-   * Creates the budgets.
-   *
-   * @param memoryBytes the heap that operators may reserve before they spill; about 40% of the
-   *     maximum heap
-   * @param spillBytes the most bytes in spill files at any time
-   */
+  /** Creates the budgets of a node whose operators spill past {@code memoryBytes}. */
   public NodeResources(int coreCount, long memoryBytes, Path spillDirectory, long spillBytes) {
+    this(coreCount, MemoryPool.createForSpillLimit(memoryBytes), spillDirectory, spillBytes);
+  }
+
+  /** {@code spillBytes} is the most bytes in spill files at any time. */
+  public NodeResources(int coreCount, MemoryPool memory, Path spillDirectory, long spillBytes) {
     this.coreCount = coreCount;
     this.scheduler = new CpuScheduler(coreCount, Thread::startVirtualThread);
-    this.memory = new Budget(memoryBytes);
+    this.memory = memory;
     this.spillSpace = new Budget(spillBytes);
     this.spillDirectory = spillDirectory;
   }
@@ -39,7 +39,11 @@ public final class NodeResources {
 
   /** Returns the heap that cached results may use, beside the memory of operators. */
   public long getCacheBytes() {
-    return memory.getLimit() / 4;
+    return memory.getShareBytes(HeapShare.RESULT_CACHE);
+  }
+
+  public MemoryPool getMemoryPool() {
+    return memory;
   }
 
   public int getCoreCount() {
@@ -47,7 +51,7 @@ public final class NodeResources {
   }
 
   public long getReservedMemoryBytes() {
-    return memory.getUsed();
+    return memory.getQueries().getUsed();
   }
 
   public long getSpillBytes() {
@@ -72,7 +76,7 @@ public final class NodeResources {
   }
 
   Budget getMemory() {
-    return memory;
+    return memory.getQueries();
   }
 
   Budget getSpillSpace() {

@@ -1,5 +1,6 @@
 package dev.convoy.runtime;
 
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -139,14 +140,16 @@ public final class QueryResources implements AutoCloseable {
 
   /**
    * Returns the total up to which this query may reserve. Background queries spill an eighth of the
-   * budget earlier than others, and large queries fail that much earlier than small ones.
+   * budget earlier than others, and large queries fail before small ones.
    */
   private long getNodeCeiling(boolean isRequired) {
-    long limit = node.getMemory().getLimit();
+    MemoryPool pool = node.getMemoryPool();
     if (!isRequired) {
+      long limit = pool.getSpillLimitBytes();
       return isBackground() ? limit - limit / 8 : limit;
     }
-    return limit + limit / 2 + (memory.getUsed() <= limit / SMALL_QUERY_DIVISOR ? limit / 8 : 0);
+    boolean isSmall = memory.getUsed() <= node.getMemory().getLimit() / SMALL_QUERY_DIVISOR;
+    return pool.getQueryLimitBytes() + (isSmall ? pool.getShareBytes(HeapShare.SMALL_QUERY_RESERVE) : 0);
   }
 
   private long getCoreNanos() {
@@ -210,7 +213,7 @@ public final class QueryResources implements AutoCloseable {
             "out of memory: an operator needs "
                 + byteCount
                 + " bytes that cannot spill, and the node's query memory is "
-                + node.getMemory().getLimit()
+                + node.getMemoryPool().getQueryLimitBytes()
                 + " bytes");
       }
     }

@@ -32,7 +32,7 @@ class QueryResourcesTest {
       assertThat(reservation.tryResize(80 * MEGABYTE)).isTrue();
       assertThat(second.createReservation().tryResize(21 * MEGABYTE)).isFalse();
       assertThat(second.getReservedBytes()).isZero();
-      second.createReservation().resize(70 * MEGABYTE);
+      second.createReservation().resize(115 * MEGABYTE / 2);
       assertThatThrownBy(() -> second.createReservation().resize(1))
           .hasMessageContaining("out of memory");
       try (QueryResources small = node.openQuery(MEGABYTE)) {

@@ -1,5 +1,6 @@
 package dev.convoy.server;
 
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.http.HttpEndpoint;
@@ -23,7 +24,6 @@ import java.time.Duration;
 
 /** One running node: its replicas, its query service, and its SQL and HTTP ports. */
 public final class Node implements AutoCloseable {
-  private static final double QUERY_MEMORY_FRACTION = 0.4;
   private static final double SPILL_DISK_FRACTION = 0.5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   // A query on this many nodes waits for the coldest, so a node is ready only after its warm-up.
@@ -54,7 +54,7 @@ public final class Node implements AutoCloseable {
     NodeResources resources =
         new NodeResources(
             Runtime.getRuntime().availableProcessors(),
-            (long) (Runtime.getRuntime().maxMemory() * QUERY_MEMORY_FRACTION),
+            new MemoryPool(Runtime.getRuntime().maxMemory()),
             directory.resolve("spill"),
             (long) (Files.getFileStore(directory).getUsableSpace() * SPILL_DISK_FRACTION));
     PrometheusRegistry registry = new PrometheusRegistry();

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.RowReservation;
@@ -55,7 +56,7 @@ public final class Gateway {
   private final LongAdder abortCount = new LongAdder();
   private volatile long lastContactNanos = System.nanoTime() - CONTACT_TIMEOUT_NANOS;
 
-  /** {@code writeMemoryBytes} bounds the rows that all transactions have not yet prepared. */
+  /** {@code memoryPool} bounds the rows that all transactions have not yet prepared. */
   public Gateway(
       NodeDescriptor localNode,
       Transport transport,
@@ -64,7 +65,7 @@ public final class Gateway {
       RemoteScanService scans,
       TopologyCache topology,
       Executor encodingExecutor,
-      long writeMemoryBytes) {
+      MemoryPool memoryPool) {
     this.metadata = metadata;
     this.shards = shards;
     this.scans = scans;
@@ -73,7 +74,7 @@ public final class Gateway {
     views = new ViewReader(metadata, topology);
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
-    writeMemory = new WriteMemory(writeMemoryBytes);
+    writeMemory = new WriteMemory(memoryPool);
     deadlockBreaker = new DeadlockBreaker(transport);
     reservations = new RowReservations(transport, this);
   }

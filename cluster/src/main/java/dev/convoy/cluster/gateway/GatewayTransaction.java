@@ -459,15 +459,14 @@ final class GatewayTransaction implements Transaction {
       return;
     }
     isClosed = true;
-    discardBuffers();
+    writers.clear();
+    memory.close();
     if (repeatableView != null) {
       repeatableView.pin().close();
     }
     Participants current = participants;
     if (current != null && !isCommitSent) {
       gateway.recordAbort(current.getTransaction());
-      // An encoding that is still running may buffer rows for an index.
-      var _ = current.drain().thenRun(memory::releaseShare);
       current
           .abort()
           .orTimeout(ABORT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.gateway;
 
+import dev.convoy.runtime.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,11 +13,11 @@ final class WriteMemory {
   /** What a transaction may use without counting as a large write. */
   static final long SMALL_WRITE_BYTES = 256 << 10;
 
-  private final long totalBytes;
+  private final MemoryPool pool;
   private final AtomicInteger largeWriteCount = new AtomicInteger();
 
-  WriteMemory(long totalBytes) {
-    this.totalBytes = totalBytes;
+  WriteMemory(MemoryPool pool) {
+    this.pool = pool;
   }
 
   /** The memory of one transaction. */
@@ -24,6 +25,7 @@ final class WriteMemory {
     private final AtomicLong bufferedBytes = new AtomicLong();
     private long inFlightBytes;
     private boolean isLarge;
+    private boolean isClosed;
     private CompletableFuture<Void> capacity = CompletableFuture.allOf();
 
     long getBufferBytes() {
@@ -36,16 +38,21 @@ final class WriteMemory {
     }
 
     private long getShareBytes() {
-      return Math.max(2 * SMALL_WRITE_BYTES, totalBytes / Math.max(1, largeWriteCount.get()));
+      return Math.max(2 * SMALL_WRITE_BYTES, pool.getBufferLimitBytes() / Math.max(1, largeWriteCount.get()));
     }
 
-    void addBufferedBytes(long byteCount) {
+    synchronized void addBufferedBytes(long byteCount) {
+      if (isClosed) {
+        return;
+      }
+      pool.addBufferBytes(byteCount);
       if (bufferedBytes.addAndGet(byteCount) > SMALL_WRITE_BYTES) {
         setLarge(true);
       }
     }
 
     void addInFlightBytes(long byteCount) {
+      pool.addBufferBytes(byteCount);
       CompletableFuture<Void> unblocked;
       synchronized (this) {
         inFlightBytes += byteCount;
@@ -64,9 +71,15 @@ final class WriteMemory {
     }
 
     /** Call when the buffers are empty. */
-    void releaseShare() {
-      bufferedBytes.set(0);
+    synchronized void releaseShare() {
+      pool.addBufferBytes(-bufferedBytes.getAndSet(0));
       setLarge(false);
+    }
+
+    /** The encoders of a failed transaction may still buffer index rows, which then do not count. */
+    synchronized void close() {
+      releaseShare();
+      isClosed = true;
     }
 
     private synchronized void setLarge(boolean isLargeNow) {

@@ -63,9 +63,6 @@ public final class ClusterNode implements Cluster {
   private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration STATISTICS_INTERVAL = Duration.ofMillis(500);
 
-  /** The share of the heap for rows that transactions have not yet prepared is 1 over this. */
-  private static final int WRITE_MEMORY_DIVISOR = 4;
-
   private final BackgroundThreads threads = new BackgroundThreads();
   private final NodeDirectory directory;
   private final TopologyCache topology;
@@ -123,7 +120,7 @@ public final class ClusterNode implements Cluster {
             witness,
             config.replacementDelay(),
             () -> createInitialTopology(config));
-    shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor);
+    shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor, resources.getMemoryPool());
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
     scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =
@@ -135,7 +132,7 @@ public final class ClusterNode implements Cluster {
             scans,
             topology,
             encodingExecutor,
-            Runtime.getRuntime().maxMemory() / WRITE_MEMORY_DIVISOR);
+            resources.getMemoryPool());
     addSuspectListener(transport::probe);
     gateway.addHeartbeatListener(reply -> shardService.setFullPeers(reply.fullNodeIds()));
     gateway.addHeartbeatListener(reply -> hasIncompleteShard = reply.hasIncompleteShard());
@@ -452,6 +449,7 @@ public final class ClusterNode implements Cluster {
     threads.stopLoops();
     host.close();
     threads.close();
+    shardService.releaseMemory();
     try (directory) {
       directory.saveEvidence(witness);
     } catch (IOException e) {

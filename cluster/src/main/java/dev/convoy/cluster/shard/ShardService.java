@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
@@ -36,7 +37,7 @@ public final class ShardService {
   private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
-  private final WriteMemory writeMemory = new WriteMemory(Runtime.getRuntime().maxMemory());
+  private final WriteMemory writeMemory;
   private final int localNodeId;
   private final Path directory;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
@@ -46,7 +47,8 @@ public final class ShardService {
   private volatile long spareBytes;
   private volatile List<Integer> fullPeerIds = List.of();
 
-  public ShardService(Transport transport, Path directory, Executor summaryExecutor) {
+  public ShardService(Transport transport, Path directory, Executor summaryExecutor, MemoryPool memoryPool) {
+    writeMemory = new WriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.directory = directory;
     transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
@@ -96,6 +98,11 @@ public final class ShardService {
     return replica
         .awaitApplied(token.position())
         .thenApply(_ -> replica.getState().createReader(token));
+  }
+
+  /** Call after the replicas have stopped. The nodes of a warm-up share the pool of their host. */
+  public void releaseMemory() {
+    writeMemory.updateUsage(List.of());
   }
 
   /** Logs the compactions that the shards led by this node need. Call about once a second. */

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.types.SqlException;
@@ -12,28 +13,30 @@ import java.util.List;
  * are flushed; what cannot be flushed makes large transactions fail. Thread-safe.
  */
 final class WriteMemory {
-  private static final int RECENT_ROWS_HEAP_DIVISOR = 32;
-  private static final int LIMIT_HEAP_DIVISOR = 4;
-
   /** A transaction with less heap on a shard is never refused. */
   private static final int SMALL_TRANSACTION_BYTES = 64 << 10;
 
-  private final long heapBytes;
+  private final MemoryPool pool;
   private volatile long usedBytes;
+  private long segmentBytes;
 
-  WriteMemory(long heapBytes) {
-    this.heapBytes = heapBytes;
+  WriteMemory(MemoryPool pool) {
+    this.pool = pool;
   }
 
   /** Measures {@code stores}, and gives each an equal share of the limit for recent rows. */
-  void updateUsage(List<ReplicaStore> stores) {
+  synchronized void updateUsage(List<ReplicaStore> stores) {
     stores.forEach(
         store ->
             store.setRecentByteLimit(
                 Math.min(
                     ReplicaStore.MAX_RECENT_BYTES,
-                    heapBytes / RECENT_ROWS_HEAP_DIVISOR / stores.size())));
-    usedBytes = stores.stream().mapToLong(ReplicaStore::estimateWriteHeapBytes).sum();
+                    pool.getRecentRowLimitBytes() / stores.size())));
+    long newUsedBytes = stores.stream().mapToLong(ReplicaStore::estimateWriteHeapBytes).sum();
+    long newSegmentBytes = stores.stream().mapToLong(ReplicaStore::estimateSegmentHeapBytes).sum();
+    pool.addReplicaBytes(newUsedBytes - usedBytes, newSegmentBytes - segmentBytes);
+    usedBytes = newUsedBytes;
+    segmentBytes = newSegmentBytes;
   }
 
   /**
@@ -41,7 +44,7 @@ final class WriteMemory {
    * transaction.
    */
   void checkEntry(ReplicaStore store, byte[] entry) {
-    long limitBytes = heapBytes / LIMIT_HEAP_DIVISOR;
+    long limitBytes = pool.getReplicaWriteLimitBytes();
     if (usedBytes <= limitBytes) {
       return;
     }

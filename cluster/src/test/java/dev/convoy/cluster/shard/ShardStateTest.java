@@ -1,5 +1,6 @@
 package dev.convoy.cluster.shard;
 
+import dev.convoy.runtime.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,7 +115,7 @@ final class ShardStateTest {
 
   @Test
   void refusesOnlyLargeTransactionsBeyondWriteMemoryLimit() {
-    WriteMemory memory = new WriteMemory(16);
+    WriteMemory memory = new WriteMemory(new MemoryPool(16));
     byte[] largeDelete = encodeDelete(10_000);
     memory.checkEntry(state.getStore(), largeDelete);
     prepare();

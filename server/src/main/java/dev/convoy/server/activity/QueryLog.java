@@ -1,5 +1,6 @@
 package dev.convoy.server.activity;
 
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryLog {
 
   public static final int MAX_RECENT_COUNT = 1000;
-  private static final long MAX_RECENT_BYTES = 16 << 20;
+  private static final long MAX_RECENT_BYTES = Math.min(16 << 20, HeapShare.QUERY_LOG.getBytes());
 
   private final Deque<StatementTrace> traces = new ArrayDeque<>();
   private final SlowStatements<StatementTrace> slowTraces = new SlowStatements<>();

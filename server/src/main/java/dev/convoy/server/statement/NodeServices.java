@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.types.HeapShare;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
@@ -33,8 +34,7 @@ public record NodeServices(
     SessionScheduler sessionScheduler,
     PausedResults pausedResults)
     implements AutoCloseable {
-  private static final double SESSION_HEAP_FRACTION = 0.1;
-  private static final double PLAN_HEAP_FRACTION = 0.02;
+  private static final int SESSION_POOL_DIVISOR = 6;
   private static final Duration REMOTE_PLANNING_TIMEOUT = Duration.ofMillis(250);
 
   /** Starts the node's replicas and its query service. The caller closes {@code transport} last. */
@@ -50,7 +50,7 @@ public record NodeServices(
     cluster.addLoadListener(coordinator::recordLoads);
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     PlanCache planCache =
-        new PlanCache((long) (Runtime.getRuntime().maxMemory() * PLAN_HEAP_FRACTION));
+        new PlanCache(HeapShare.PLAN_CACHE.getBytes());
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
@@ -66,7 +66,7 @@ public record NodeServices(
             () -> RemotePlanning.VersionedCatalog.read(cluster),
             planCache,
             REMOTE_PLANNING_TIMEOUT),
-        resources.openQuery((long) (Runtime.getRuntime().maxMemory() * SESSION_HEAP_FRACTION)),
+        resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR),
         new SessionScheduler(resources.getCoreCount()),
         new PausedResults(Runtime.getRuntime().maxMemory()));
   }

@@ -15,7 +15,7 @@ final class MessageMemoryTest {
     try (QueryResources pool = new NodeResources(1, 8 << 20, spillDirectory, 0).openQuery(0)) {
       MessageMemory first = new MessageMemory(pool.createReservation());
       MessageMemory second = new MessageMemory(pool.createReservation());
-      first.reserveBody(3 << 19);
+      first.reserveBody(11 << 17);
       assertThatThrownBy(() -> second.reserveBody(1 << 20)).hasMessageContaining("out of memory");
       second.reserveBody(10_000);
       first.releaseAll();

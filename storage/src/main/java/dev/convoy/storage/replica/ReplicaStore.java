@@ -55,6 +55,9 @@ public final class ReplicaStore implements AutoCloseable {
   /** The most heap that the committed recent rows of one replica should take. */
   public static final long MAX_RECENT_BYTES = 16 << 20;
 
+  // Measured in journal/storage_memory.md.
+  private static final int HEAP_BYTES_PER_SEGMENT = 512;
+
   // Beyond this multiple of the limit, commands wait for the logged flushes.
   private static final int STALL_FACTOR = 4;
 
@@ -147,6 +150,14 @@ public final class ReplicaStore implements AutoCloseable {
     return getRecentBytes()
         + state.tables.values().stream()
             .mapToLong(table -> table.getSegmentIndex().getTotals().markBytes())
+            .sum();
+  }
+
+  /** Returns the heap that the descriptions of the segments take. */
+  public long estimateSegmentHeapBytes() {
+    return HEAP_BYTES_PER_SEGMENT
+        * state.tables.values().stream()
+            .mapToLong(table -> table.getSegmentIndex().getTotals().segmentCount())
             .sum();
   }
 

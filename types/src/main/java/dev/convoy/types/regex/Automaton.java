@@ -1,5 +1,6 @@
 package dev.convoy.types.regex;
 
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.Cancellation;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
@@ -22,10 +23,10 @@ final class Automaton {
   private static final int LARGE_CACHE_BYTES = 1 << 21;
 
   /**
-   * Large caches take at most 1/16 of the heap. A permit is held until its automaton is collected.
+   * The permit for a large cache is held until its automaton is collected.
    */
   private static final Semaphore LARGE_CACHE_PERMITS =
-      new Semaphore((int) (Runtime.getRuntime().maxMemory() / 16 / LARGE_CACHE_BYTES));
+      new Semaphore((int) (HeapShare.REGEX_CACHES.getBytes() / LARGE_CACHE_BYTES));
 
   private static final Cleaner CLEANER = Cleaner.create();
   private static final int CHECKPOINT_MASK = (1 << 16) - 1;
