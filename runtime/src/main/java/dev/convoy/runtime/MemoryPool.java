@@ -63,7 +63,9 @@ public final class MemoryPool {
         toBytes(MAX_REPLICA_WRITE_PERCENTAGE));
   }
 
-  /** Adds to the heap of recent rows and delete marks, and to that of the segments' descriptions. */
+  /**
+   * Adds to the heap of recent rows and delete marks, and to that of the segments' descriptions.
+   */
   public void addReplicaBytes(long writeByteCount, long segmentByteCount) {
     replicaWriteBytes.addAndGet(writeByteCount);
     segmentBytes.addAndGet(segmentByteCount);
@@ -91,7 +93,8 @@ public final class MemoryPool {
   }
 
   private long getSharedBytes() {
-    return getShareBytes(HeapShare.POOL) - Math.min(segmentBytes.get(), toBytes(MAX_SEGMENT_PERCENTAGE));
+    return getShareBytes(HeapShare.POOL)
+        - Math.min(segmentBytes.get(), toBytes(MAX_SEGMENT_PERCENTAGE));
   }
 
   private long getChargedReplicaWriteBytes() {

@@ -149,7 +149,8 @@ public final class QueryResources implements AutoCloseable {
       return isBackground() ? limit - limit / 8 : limit;
     }
     boolean isSmall = memory.getUsed() <= node.getMemory().getLimit() / SMALL_QUERY_DIVISOR;
-    return pool.getQueryLimitBytes() + (isSmall ? pool.getShareBytes(HeapShare.SMALL_QUERY_RESERVE) : 0);
+    return pool.getQueryLimitBytes()
+        + (isSmall ? pool.getShareBytes(HeapShare.SMALL_QUERY_RESERVE) : 0);
   }
 
   private long getCoreNanos() {

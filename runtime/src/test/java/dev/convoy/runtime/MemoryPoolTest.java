@@ -46,7 +46,8 @@ class MemoryPoolTest {
       pool.addBufferBytes(newBufferBytes - bufferBytes);
       bufferBytes = newBufferBytes;
       peakBytes =
-          Math.max(peakBytes, node.getReservedMemoryBytes() + bufferBytes + replicaBytes + segmentBytes);
+          Math.max(
+              peakBytes, node.getReservedMemoryBytes() + bufferBytes + replicaBytes + segmentBytes);
     }
     assertThat(peakBytes).isEqualTo(HeapShare.POOL.getBytes(HEAP_BYTES));
   }

@@ -1,7 +1,7 @@
 package dev.convoy.server;
 
-import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.IsolationLevel;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.RowReservation;
@@ -21,6 +20,7 @@ import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Transport;
 import java.util.List;

@@ -38,7 +38,8 @@ final class WriteMemory {
     }
 
     private long getShareBytes() {
-      return Math.max(2 * SMALL_WRITE_BYTES, pool.getBufferLimitBytes() / Math.max(1, largeWriteCount.get()));
+      return Math.max(
+          2 * SMALL_WRITE_BYTES, pool.getBufferLimitBytes() / Math.max(1, largeWriteCount.get()));
     }
 
     synchronized void addBufferedBytes(long byteCount) {
@@ -76,7 +77,9 @@ final class WriteMemory {
       setLarge(false);
     }
 
-    /** The encoders of a failed transaction may still buffer index rows, which then do not count. */
+    /**
+     * The encoders of a failed transaction may still buffer index rows, which then do not count.
+     */
     synchronized void close() {
       releaseShare();
       isClosed = true;

@@ -120,7 +120,9 @@ public final class ClusterNode implements Cluster {
             witness,
             config.replacementDelay(),
             () -> createInitialTopology(config));
-    shardService = new ShardService(transport, config.dataDirectory(), encodingExecutor, resources.getMemoryPool());
+    shardService =
+        new ShardService(
+            transport, config.dataDirectory(), encodingExecutor, resources.getMemoryPool());
     replicas = new LocalReplicas(nodeId, host, metadataService, shardService, compactionExecutor);
     scans = new RemoteScanService(transport, leaders, shardService, resources);
     gateway =

@@ -1,10 +1,10 @@
 package dev.convoy.cluster.shard;
 
-import dev.convoy.runtime.MemoryPool;
 import dev.convoy.cluster.ShardSize;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
+import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
@@ -47,7 +47,8 @@ public final class ShardService {
   private volatile long spareBytes;
   private volatile List<Integer> fullPeerIds = List.of();
 
-  public ShardService(Transport transport, Path directory, Executor summaryExecutor, MemoryPool memoryPool) {
+  public ShardService(
+      Transport transport, Path directory, Executor summaryExecutor, MemoryPool memoryPool) {
     writeMemory = new WriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
     this.directory = directory;

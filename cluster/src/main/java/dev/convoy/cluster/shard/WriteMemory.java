@@ -30,8 +30,7 @@ final class WriteMemory {
         store ->
             store.setRecentByteLimit(
                 Math.min(
-                    ReplicaStore.MAX_RECENT_BYTES,
-                    pool.getRecentRowLimitBytes() / stores.size())));
+                    ReplicaStore.MAX_RECENT_BYTES, pool.getRecentRowLimitBytes() / stores.size())));
     long newUsedBytes = stores.stream().mapToLong(ReplicaStore::estimateWriteHeapBytes).sum();
     long newSegmentBytes = stores.stream().mapToLong(ReplicaStore::estimateSegmentHeapBytes).sum();
     pool.addReplicaBytes(newUsedBytes - usedBytes, newSegmentBytes - segmentBytes);

@@ -14,7 +14,9 @@ class WriteMemoryTest {
   private final MemoryPool pool = new MemoryPool(100 * MEGABYTE);
   private final WriteMemory memory = new WriteMemory(pool);
   private final MemoryReservation query =
-      new NodeResources(1, pool, Path.of("unused"), 0).openQuery(Long.MAX_VALUE).createReservation();
+      new NodeResources(1, pool, Path.of("unused"), 0)
+          .openQuery(Long.MAX_VALUE)
+          .createReservation();
 
   @Test
   void buffersShrinkWhileQueriesHoldThePool() {

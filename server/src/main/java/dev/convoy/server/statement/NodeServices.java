@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.types.HeapShare;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.node.ClusterNode;
@@ -15,6 +14,7 @@ import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.TemporaryTableCleaner;
 import dev.convoy.server.activity.Workload;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.HeapShare;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 
@@ -49,8 +49,7 @@ public record NodeServices(
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.addLoadListener(coordinator::recordLoads);
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
-    PlanCache planCache =
-        new PlanCache(HeapShare.PLAN_CACHE.getBytes());
+    PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes());
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,

@@ -1,7 +1,7 @@
 package dev.convoy.types.regex;
 
-import dev.convoy.types.HeapShare;
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.HeapShare;
 import java.lang.ref.Cleaner;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -22,9 +22,7 @@ final class Automaton {
   private static final int SMALL_CACHE_BYTES = 1 << 16;
   private static final int LARGE_CACHE_BYTES = 1 << 21;
 
-  /**
-   * The permit for a large cache is held until its automaton is collected.
-   */
+  /** The permit for a large cache is held until its automaton is collected. */
   private static final Semaphore LARGE_CACHE_PERMITS =
       new Semaphore((int) (HeapShare.REGEX_CACHES.getBytes() / LARGE_CACHE_BYTES));
 
