@@ -42,6 +42,13 @@ public record PlanVariant(
         + (forcesReplanning ? "1" : "DEFAULT")
         + "; SET convoy.cost_noise_seed = "
         + noiseSeed
+        // Random plans also forward their streams: none, the empty ones, the shortest, or all.
+        + "; SET convoy.forwarding_node_count = "
+        + (noiseSeed % 4 == 0 ? "DEFAULT" : "2")
+        + "; SET convoy.forwarded_stream_size = "
+        + List.of("DEFAULT", "0", "'100B'", "DEFAULT").get(Math.floorMod(noiseSeed, 4))
+        + "; SET convoy.enable_forwarding_trees = "
+        + (noiseSeed % 3 == 0 ? "DEFAULT" : "on")
         + ";";
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.distributed.worker.GroupStart;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.placement.ReplicaSelector;
@@ -77,6 +78,7 @@ final class CoordinatedAttempt implements BatchSource {
             prepared.cachePlan().directives(),
             request.plan().limits(),
             schedule.layout(),
+            request.forwarding(),
             prepared.grant().priority(),
             request.evaluationContext(),
             request.memoryLimitBytes(),
@@ -115,17 +117,17 @@ final class CoordinatedAttempt implements BatchSource {
     List<Integer> nodeIds = prepared.schedule().getRemoteNodeIds();
     try {
       byte[] encoded = nodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
-      for (int nodeId : nodeIds) {
-        AttemptStart start =
-            new AttemptStart(
-                attemptId,
-                encoded,
-                prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
-        var _ =
-            transport
-                .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
-                .whenComplete((report, failure) -> handleReport(nodeId, report, failure));
-      }
+      prepared
+          .schedule()
+          .groupRemoteNodes(program.forwarding())
+          .forEach(
+              (nodeId, memberIds) -> {
+                if (memberIds.size() == 1) {
+                  startNode(nodeId, encoded);
+                } else {
+                  startGroup(nodeId, memberIds, encoded);
+                }
+              });
     } catch (RuntimeException | Error e) {
       local.fail(e);
       stopNodes();
@@ -201,6 +203,15 @@ final class CoordinatedAttempt implements BatchSource {
 
   void acceptStatus(int nodeId, AttemptStatus.State state) {
     detector.acceptStatus(nodeId, state);
+  }
+
+  /** Fails the attempt with the {@code failure} that {@code nodeId} has reported. */
+  void acceptFailure(int nodeId, NodeReport.Failure failure) {
+    if (local.getFailure() == null) {
+      // Either end of a broken link may be the cause.
+      suspectNodeIds.add(nodeId);
+      local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
+    }
   }
 
   /** Completes, with the reports by node, when every node has reported or is lost. */
@@ -282,11 +293,57 @@ final class CoordinatedAttempt implements BatchSource {
     return root.readBatch();
   }
 
+  private void startNode(int nodeId, byte[] encodedProgram) {
+    AttemptStart start = new AttemptStart(attemptId, encodedProgram, getReadTokens(nodeId));
+    var _ =
+        transport
+            .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
+            .whenComplete((report, failure) -> handleReport(nodeId, report, failure));
+  }
+
+  private void startGroup(int forwarderId, List<Integer> memberIds, byte[] encodedProgram) {
+    Map<Integer, Map<Integer, byte[]>> readTokens = new HashMap<>();
+    memberIds.forEach(nodeId -> readTokens.put(nodeId, getReadTokens(nodeId)));
+    GroupStart start = new GroupStart(attemptId, encodedProgram, readTokens);
+    var _ =
+        transport
+            .call(forwarderId, GroupStart.ENDPOINT, start, null, local.getCounters())
+            .whenComplete(
+                (reply, failure) -> {
+                  if (reply == null) {
+                    local.fail(failure, forwarderId);
+                  } else {
+                    reply.reports().forEach((nodeId, report) -> handleReport(nodeId, report, null));
+                  }
+                  memberIds.forEach(this::abandonUnreportedNode);
+                });
+  }
+
+  /** The node may still be running, if only its forwarder or their connection was lost. */
+  private void abandonUnreportedNode(int nodeId) {
+    if (!requireNonNull(pendingReports.get(nodeId)).isDone()) {
+      handleReport(
+          nodeId,
+          null,
+          new SqlException(
+              SqlState.CONNECTION_FAILURE, "the report of node " + nodeId + " was lost"));
+      stopNode(nodeId);
+    }
+  }
+
+  private Map<Integer, byte[]> getReadTokens(int nodeId) {
+    return prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId));
+  }
+
+  private void stopNode(int nodeId) {
+    transport.send(nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId));
+  }
+
   private void stopNodes() {
     if (isStopSent.compareAndSet(false, true)) {
       for (int nodeId : listUnreportedNodes()) {
         if (nodeId != transport.getLocalNodeId()) {
-          transport.send(nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId));
+          stopNode(nodeId);
         }
       }
     }
@@ -313,10 +370,8 @@ final class CoordinatedAttempt implements BatchSource {
     } else {
       selector.recordCoreCount(nodeId, report.coreCount());
       NodeReport.Failure failure = report.failure();
-      if (failure != null && local.getFailure() == null) {
-        // Either end of a broken link may be the cause.
-        suspectNodeIds.add(nodeId);
-        local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
+      if (failure != null) {
+        acceptFailure(nodeId, failure);
       }
     }
     requireNonNull(pendingReports.get(nodeId)).complete(Optional.ofNullable(report));

@@ -1,5 +1,7 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.distributed.worker.GroupStart;
+import java.util.Optional;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.QueryRequest;
@@ -68,12 +70,14 @@ public final class QueryCoordinator implements AutoCloseable {
             transport, resources.getCoreCount(), selector, subplanCache.getDirectory(), clock);
     transport.registerReceiver(
         AttemptStatus.ENDPOINT,
-        (nodeId, status) -> {
-          CoordinatedAttempt attempt = attempts.get(status.attemptId());
-          if (attempt != null) {
-            attempt.acceptStatus(nodeId, status.state());
-          }
-        });
+        (nodeId, status) ->
+            findAttempt(status.attemptId())
+                .ifPresent(attempt -> attempt.acceptStatus(nodeId, status.state())));
+    transport.registerReceiver(
+        GroupStart.FailureNotice.ENDPOINT,
+        (_, notice) ->
+            findAttempt(notice.attemptId())
+                .ifPresent(attempt -> attempt.acceptFailure(notice.nodeId(), notice.failure())));
   }
 
   /**
@@ -142,8 +146,8 @@ public final class QueryCoordinator implements AutoCloseable {
 
   CoordinatedAttempt startAttempt(AttemptPlanner.PreparedAttempt prepared) {
     CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry);
-    attempt.sendRequests();
     attempts.put(attempt.getAttemptId(), attempt);
+    attempt.sendRequests();
     var _ = attempt.getReports().whenComplete((_, _) -> attempts.remove(attempt.getAttemptId()));
     return attempt;
   }
@@ -155,6 +159,10 @@ public final class QueryCoordinator implements AutoCloseable {
     if (++tickCount % SchedulingConfig.PEER_CHECK_PERIOD_TICKS == 0) {
       runCheck(registry::checkPeers);
     }
+  }
+
+  private Optional<CoordinatedAttempt> findAttempt(long attemptId) {
+    return Optional.ofNullable(attempts.get(attemptId));
   }
 
   private static void runCheck(Runnable check) {

@@ -24,10 +24,13 @@ public final class EarlyFrames implements AutoCloseable {
     buffer = new ReceiveBuffer(resources.createReservation());
   }
 
-  /** Counts a frame that the caller keeps. Raises 53200 at the node's hard limit. */
-  public void addFrame(int senderNodeId, StreamMessage.Rows frame) {
-    int frameBytes = frame.payload().length;
+  /** Counts a message that the caller keeps. Raises 53200 at the node's hard limit. */
+  public void addMessage(int senderNodeId, StreamMessage message) {
+    long frameBytes = message.getPayloadBytes();
     buffer.addBytes(frameBytes);
+    if (!(message instanceof StreamMessage.Rows frame)) {
+      return;
+    }
     Sender sender =
         new Sender(senderNodeId, frame.attemptId(), frame.exchangeId(), frame.senderIndex());
     long byteCount = byteCounts.merge(sender, (long) frameBytes, Long::sum);

@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 final class ExchangeSender {
   // A receiver gets a batch when this many rows are waiting for it.
   private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
-  // A trickle of rows to one receiver, which may have a LIMIT, is not held back for longer.
+  // A trickle of rows to one receiver, which has a LIMIT, is not held back for longer.
   private static final long MAX_DELAY_NANOS = 100_000_000;
 
   // From this size, a batch ends where its dictionary changes, instead of becoming flat.
@@ -84,7 +84,7 @@ final class ExchangeSender {
     } else if (fragment.exchange().routing() instanceof Routing.Relayed relayed) {
       sendRelayed(input, relayed, receivers);
     } else {
-      sendToAll(input, receivers.length == 1);
+      sendToAll(input, receivers.length == 1 && fragment.isLimited());
     }
     task.await(
         CompletableFuture.allOf(

@@ -1,5 +1,8 @@
 package dev.convoy.distributed.exchange;
 
+import java.util.concurrent.CompletableFuture;
+import dev.convoy.transport.MessageStream;
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.exchange.OutboundStream.StreamKey;
@@ -39,6 +42,7 @@ public final class NodeExchanges {
   private final Map<StreamKey, InboundStream> inboundStreams = new HashMap<>();
   private final Map<StreamKey, OutboundStream> outboundStreams = new HashMap<>();
   private final Map<ReceiverKey, List<Inbox>> inboxes = new HashMap<>();
+  private final Map<Integer, ForwardedExchange> forwardedExchanges = new HashMap<>();
 
   private record ReceiverKey(int exchangeId, int receiverIndex) {}
 
@@ -50,6 +54,7 @@ public final class NodeExchanges {
       long attemptId,
       List<Fragment> fragments,
       WorkerLayout layout,
+      ForwardingPolicy policy,
       QueryResources resources,
       Transport transport,
       TrafficCounters counters) {
@@ -60,6 +65,10 @@ public final class NodeExchanges {
     this.nodeId = transport.getLocalNodeId();
     buffer = new ReceiveBuffer(resources.createReservation());
     for (Fragment fragment : fragments) {
+      forwardedExchanges.put(
+          fragment.exchange().exchangeId(),
+          new ForwardedExchange(
+              attemptId, fragment, layout, policy, nodeId, buffer, id -> openStream(id, counters)));
       createInboundStreams(fragment, resources.getMemoryLimitBytes() / 4 / fragments.size());
       createOutboundStreams(fragment);
     }
@@ -90,18 +99,40 @@ public final class NodeExchanges {
               outboundStreams.get(
                   new StreamKey(fragment.exchange().exchangeId(), senderIndex, receiverNodeId))));
     }
+    getForwardedExchange(fragment.exchange().exchangeId())
+        .getBundles(senderIndex)
+        .forEach(bundle -> task.await(bundle.start()));
     try (MemoryReservation reservation = task.getQuery().createReservation()) {
       return new ExchangeSender(fragment, senderIndex, layout, streams, task, reservation)
           .sendAll(input);
     }
   }
 
+  /**
+   * Call once, holding no lock. The future completes when this node has forwarded all bundles, and
+   * fails as soon as one cannot be sent.
+   */
+  public CompletableFuture<Void> startForwarding() {
+    CompletableFuture<?>[] forwarders =
+        forwardedExchanges.values().stream()
+            .map(ForwardedExchange::startForwarding)
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture<Void> all = CompletableFuture.allOf(forwarders);
+    for (CompletableFuture<?> forwarder : forwarders) {
+      var _ = forwarder.handle((_, cause) -> cause != null && all.completeExceptionally(cause));
+    }
+    return all;
+  }
+
   public void acceptMessage(int peerNodeId, StreamMessage message) {
     switch (message) {
-      case StreamMessage.Rows rows ->
-          requireNonNull(
-                  inboundStreams.get(new StreamKey(rows.exchangeId(), rows.senderIndex(), nodeId)))
-              .acceptFrame(rows);
+      case StreamMessage.Rows rows -> acceptFrame(rows);
+      case StreamMessage.Bundle bundle ->
+          getForwardedExchange(bundle.exchangeId()).acceptBundle(bundle);
+      case StreamMessage.Forwarded forwarded -> {
+        forwarded.frames().forEach(this::acceptFrame);
+        getForwardedExchange(forwarded.exchangeId()).markForwarded(peerNodeId);
+      }
       case StreamMessage.Flow flow ->
           requireNonNull(
                   outboundStreams.get(
@@ -110,18 +141,34 @@ public final class NodeExchanges {
     }
   }
 
-  /** Returns the nodes from which a stream has not ended. */
-  public Set<Integer> getActiveSenders() {
+  /** Returns the nodes from which a message has yet to arrive. */
+  public Set<Integer> getAwaitedSenders() {
     Set<Integer> peers = new HashSet<>();
-    inboundStreams.values().stream()
-        .filter(stream -> !stream.isEnded())
-        .forEach(stream -> peers.add(stream.getSenderNodeId()));
+    inboundStreams.forEach(
+        (key, stream) -> {
+          // In this order, because a forwarded frame ends its stream while its cell is pending.
+          if (!getForwardedExchange(key.exchangeId()).isPending(stream.getSenderNodeId())
+              && !stream.isEnded()) {
+            peers.add(stream.getSenderNodeId());
+          }
+        });
+    forwardedExchanges.values().forEach(exchange -> exchange.collectAwaitedNodes(peers));
     return peers;
   }
 
-  /** Returns the nodes with which a stream has not ended. */
+  /** Returns whether a bundle of {@code senderNodeId} has been forwarded to this node. */
+  public boolean isForwarded(int senderNodeId) {
+    return forwardedExchanges.values().stream()
+        .anyMatch(exchange -> exchange.isForwarded(senderNodeId));
+  }
+
+  /** Returns the nodes with which a stream has not ended, or through which streams pass. */
   public Set<Integer> getActivePeers() {
-    Set<Integer> peers = getActiveSenders();
+    Set<Integer> peers = getAwaitedSenders();
+    forwardedExchanges.values().forEach(exchange -> exchange.collectDestinationNodes(peers));
+    inboundStreams.values().stream()
+        .filter(stream -> !stream.isEnded())
+        .forEach(stream -> peers.add(stream.getSenderNodeId()));
     outboundStreams.forEach(
         (key, stream) -> {
           if (!stream.isEnded()) {
@@ -134,6 +181,19 @@ public final class NodeExchanges {
   /** Drops everything that is not yet read, which resumes all paused senders. */
   public void discardAll() {
     inboxes.values().forEach(list -> list.forEach(Inbox::discardChunks));
+  }
+
+  private ForwardedExchange getForwardedExchange(int exchangeId) {
+    return requireNonNull(forwardedExchanges.get(exchangeId));
+  }
+
+  private MessageStream<StreamMessage> openStream(int peerNodeId, TrafficCounters streamCounters) {
+    return transport.openStream(peerNodeId, StreamMessage.ENDPOINT, streamCounters);
+  }
+
+  private void acceptFrame(StreamMessage.Rows rows) {
+    requireNonNull(inboundStreams.get(new StreamKey(rows.exchangeId(), rows.senderIndex(), nodeId)))
+        .acceptFrame(rows);
   }
 
   private void createInboundStreams(Fragment fragment, long bufferBytes) {
@@ -182,12 +242,14 @@ public final class NodeExchanges {
             new OutboundStream(
                 attemptId,
                 key,
-                transport.openStream(
+                () -> openStream(
                     receiverNodeId,
-                    StreamMessage.ENDPOINT,
                     fragment.isBypass(layout, senderIndex, receiverNodeId)
                         ? new TrafficCounters()
                         : counters),
+                receiverNodeId == nodeId
+                    ? null
+                    : getForwardedExchange(key.exchangeId()).findBundle(senderIndex, receiverNodeId),
                 inboundStreams.get(key)));
       }
     }

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.exchange;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.runtime.TaskContext;
@@ -23,7 +24,9 @@ final class OutboundStream {
   private final long attemptId;
   private final Gate flow = new Gate();
   private final @Nullable InboundStream localEnd;
-  private final MessageStream<StreamMessage> messages;
+  private final Supplier<MessageStream<StreamMessage>> opener;
+  private final @Nullable OutboundBundle bundle;
+  private @Nullable MessageStream<StreamMessage> messages;
   private ByteWriter buffer = new ByteWriter();
   private final Queue<EncodedBatchBuilder> recycledBuilders = new ConcurrentLinkedQueue<>();
   private int frameCount;
@@ -33,15 +36,23 @@ final class OutboundStream {
   /** Names a stream within one attempt. */
   record StreamKey(int exchangeId, int senderIndex, int receiverNodeId) {}
 
+  /** With a {@code bundle}, the stream is opened only if it becomes too long for that. */
   OutboundStream(
       long attemptId,
       StreamKey key,
-      MessageStream<StreamMessage> messages,
+      Supplier<MessageStream<StreamMessage>> opener,
+      @Nullable OutboundBundle bundle,
       @Nullable InboundStream localEnd) {
     this.attemptId = attemptId;
     this.key = key;
-    this.messages = messages;
+    this.opener = opener;
+    this.bundle = bundle;
     this.localEnd = localEnd;
+    if (bundle == null) {
+      messages = opener.get();
+    } else {
+      bundle.registerStream();
+    }
   }
 
   boolean isLocal() {
@@ -107,18 +118,26 @@ final class OutboundStream {
   void flushFrame(TaskContext task) {
     if (buffer.getSize() > 0) {
       flow.awaitOpen(task);
+      sentBytes += buffer.getSize();
       task.await(sendFrame(false));
+      buffer.clear();
     }
   }
 
   /** Sends the last frame. The future fails if the connection cannot be established. */
   CompletableFuture<Void> end() {
     isEnded = true;
-    if (localEnd == null) {
-      return sendFrame(true);
+    if (localEnd != null) {
+      localEnd.end();
+      return CompletableFuture.allOf();
     }
-    localEnd.end();
-    return CompletableFuture.allOf();
+    sentBytes += buffer.getSize();
+    CompletableFuture<Void> written =
+        messages == null && requireNonNull(bundle).acceptsStream(buffer.getSize())
+            ? bundle.addStream(key.receiverNodeId(), buffer::toByteArray)
+            : sendFrame(true);
+    buffer = new ByteWriter();
+    return written;
   }
 
   private void sendFullFrame(TaskContext task) {
@@ -128,15 +147,13 @@ final class OutboundStream {
   }
 
   private CompletableFuture<Void> sendFrame(boolean isLast) {
-    byte[] payload = buffer.toByteArray();
-    if (isLast) {
-      buffer = new ByteWriter();
-    } else {
-      buffer.clear();
-    }
-    sentBytes += payload.length;
-    return messages.send(
+    StreamMessage.Rows frame =
         new StreamMessage.Rows(
-            attemptId, key.exchangeId(), key.senderIndex(), frameCount++, isLast, payload));
+            attemptId, key.exchangeId(), key.senderIndex(), frameCount++, isLast, buffer.toByteArray());
+    if (messages != null) {
+      return messages.send(frame);
+    }
+    messages = opener.get();
+    return CompletableFuture.allOf(messages.send(frame), requireNonNull(bundle).omitStream());
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.exchange;
 
+import java.util.List;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 
@@ -14,6 +15,16 @@ public sealed interface StreamMessage {
 
   long attemptId();
 
+  /** Returns the size of the rows in this message. */
+  default long getPayloadBytes() {
+    return switch (this) {
+      case Rows rows -> rows.payload().length;
+      case Bundle bundle -> bundle.parts().stream().mapToLong(part -> part.payload().length).sum();
+      case Forwarded forwarded -> forwarded.frames().stream().mapToLong(Rows::getPayloadBytes).sum();
+      case Flow _ -> 0;
+    };
+  }
+
   /** Rows: a sequence of receiver index, byte count and encoded batch. */
   record Rows(
       long attemptId,
@@ -23,6 +34,16 @@ public sealed interface StreamMessage {
       boolean isLast,
       byte[] payload)
       implements StreamMessage {}
+
+  /** To a forwarder: the short streams of one worker. Its other streams are sent directly. */
+  record Bundle(long attemptId, int exchangeId, int senderIndex, List<Part> parts)
+      implements StreamMessage {}
+
+  /** The whole stream to each of {@code receiverNodeIds}. */
+  record Part(List<Integer> receiverNodeIds, byte[] payload) {}
+
+  /** From a forwarder: the only frame of each short stream from its cell's senders. */
+  record Forwarded(long attemptId, int exchangeId, List<Rows> frames) implements StreamMessage {}
 
   /** From the receiving node: stops or restarts the sender. */
   record Flow(long attemptId, int exchangeId, int senderIndex, boolean isPaused)

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.schedule;
 
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
@@ -9,21 +10,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The input of {@code exchange}, and the workers that consume its rows. */
-public record Fragment(Exchange exchange, Placement target) {
+/** The input of {@code exchange}, and the workers that consume its rows. {@code isLimited} says that an unordered LIMIT above it may end the query before the last row. */
+public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
+  private static final Placement RELAY = new Placement.SomeWorkers(1);
+
   /** Returns all fragments below the root fragment, consumers first. */
   public static List<Fragment> collectFragments(PlanNode root) {
     List<Fragment> fragments = new ArrayList<>();
-    collect(root, new Placement.Coordinator(), fragments);
+    collect(root, new Placement.Coordinator(), false, fragments);
     return fragments;
   }
 
-  private static void collect(PlanNode node, Placement placement, List<Fragment> fragments) {
+  private static void collect(PlanNode node, Placement placement, boolean isLimited, List<Fragment> fragments) {
     if (node instanceof Exchange exchange) {
-      fragments.add(new Fragment(exchange, placement));
-      collect(exchange.input(), exchange.source(), fragments);
+      fragments.add(new Fragment(exchange, placement, isLimited));
+      collect(exchange.input(), exchange.source(), isLimited, fragments);
     } else {
-      node.getInputs().forEach(input -> collect(input, placement, fragments));
+      boolean isInputLimited = isLimited || (node instanceof Limit limit && limit.order().isEmpty());
+      node.getInputs().forEach(input -> collect(input, placement, isInputLimited, fragments));
     }
   }
 
@@ -31,12 +35,49 @@ public record Fragment(Exchange exchange, Placement target) {
    * Returns the most streams under any layout of {@code workerCount} workers on {@code nodeCount}
    * nodes.
    */
-  long getMaxStreamCount(int workerCount, int nodeCount) {
-    if (exchange.routing() instanceof Routing.Relayed) {
-      // One stream to or from the relay.
-      return workerCount;
+  long getMaxStreamCount(int workerCount, int nodeCount, ForwardingPolicy policy) {
+    int senderCount = getWidth(getNetworkSource(), workerCount);
+    int senderNodeCount = getWidth(getNetworkSource(), nodeCount);
+    int receiverCount = getWidth(getNetworkTarget(), nodeCount);
+    long directCount = (long) senderCount * receiverCount;
+    if (isLimited || !policy.isForwarded(senderNodeCount, receiverCount)) {
+      return directCount;
     }
-    return (long) getWidth(exchange.source(), workerCount) * getWidth(target, nodeCount);
+    // The bundles are sent even if every stream is too long for them.
+    return directCount
+        + (long) senderCount * ForwardingGrid.getMaxGroupCount(receiverCount)
+        + (long) receiverCount * ForwardingGrid.getMaxGroupCount(senderNodeCount);
+  }
+
+  /** Returns the cells that forward the short streams, if any. */
+  public List<ForwardingGrid.Cell> createCells(WorkerLayout layout, ForwardingPolicy policy) {
+    if (isLimited) {
+      // A forwarder would hold the first rows until its slowest sender ends.
+      return List.of();
+    }
+    // Rows for the coordinator take the path of the reports, so that both can share a packet.
+    return ForwardingGrid.createCells(
+        layout.getNodeIds(getNetworkSource()),
+        layout.getNodeIds(getNetworkTarget()),
+        layout.rotation() + (target instanceof Placement.Coordinator ? 0 : exchange.exchangeId()),
+        policy);
+  }
+
+  /** Returns the workers that can have a stream to another node. */
+  public int[] getNetworkSenderIndexes(WorkerLayout layout) {
+    return layout.getWorkerIndexes(getNetworkSource());
+  }
+
+  private Placement getNetworkSource() {
+    return exchange.routing() instanceof Routing.Relayed relayed && relayed.replicates()
+        ? RELAY
+        : exchange.source();
+  }
+
+  private Placement getNetworkTarget() {
+    return exchange.routing() instanceof Routing.Relayed relayed && !relayed.replicates()
+        ? RELAY
+        : target;
   }
 
   private static int getWidth(Placement placement, int availableCount) {

@@ -37,7 +37,8 @@ public record QueryRequest(
     long memoryLimitBytes,
     boolean isCacheEnabled,
     boolean isProfiled,
-    StragglerPolicy stragglerPolicy) {
+    StragglerPolicy stragglerPolicy,
+    ForwardingPolicy forwarding) {
 
   /**
    * Returns whether the query is as cheap as a lookup by key. It then needs no admission and no
@@ -73,6 +74,7 @@ public record QueryRequest(
         memoryLimitBytes,
         isCacheEnabled,
         isProfiled,
-        stragglerPolicy);
+        stragglerPolicy,
+        forwarding);
   }
 }

@@ -116,7 +116,7 @@ public final class ScheduleBuilder {
     int nodeCount = Math.min(shardCount + extraReaderCount, Math.max(1, topology.nodeCount()));
     long streamCount = 0;
     for (Fragment fragment : Fragment.collectFragments(root)) {
-      streamCount += fragment.getMaxStreamCount(workerCount, nodeCount);
+      streamCount += fragment.getMaxStreamCount(workerCount, nodeCount, request.forwarding());
     }
     int schedulerCount = topology.usesSharedScheduler() || request.usesSubplanCache() ? 1 : 0;
     int checkCount = request.usesSubplanCache() ? nodeCount : 0;

@@ -14,8 +14,8 @@ record AttemptInquiry(List<Entry> entries) {
   static final Endpoint<AttemptInquiry, Void> ENDPOINT =
       Endpoint.createOneWay("query.inquiry", TrafficClass.INTERACTIVE, AttemptInquiry.class);
 
-  /** {@code isCoordinator} says that the receiver of the inquiry coordinates the attempt. */
-  record Entry(long attemptId, boolean isCoordinator) {}
+  /** {@code isStarted} says that the attempt is known to have started on the receiving node. */
+  record Entry(long attemptId, boolean isStarted) {}
 
   /**
    * A one-way message on the connection of the streams, so that it cannot overtake their last

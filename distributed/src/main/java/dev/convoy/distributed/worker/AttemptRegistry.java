@@ -57,6 +57,9 @@ public final class AttemptRegistry {
         (_, start) ->
             CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
                 .thenCompose(NodeAttempt::getReport));
+    transport.registerHandler(
+        GroupStart.ENDPOINT,
+        (coordinatorId, start) -> start.forwardRequests(coordinatorId, transport));
     transport.registerReceiver(
         SenderReport.ENDPOINT,
         (_, report) ->
@@ -117,7 +120,7 @@ public final class AttemptRegistry {
               .computeIfAbsent(peerId, _ -> new ArrayList<>())
               .add(
                   new AttemptInquiry.Entry(
-                      attempt.getAttemptId(), peerId == attempt.getCoordinatorNodeId()));
+                      attempt.getAttemptId(), attempt.isKnownStarted(peerId)));
         }
       }
     }
@@ -144,9 +147,7 @@ public final class AttemptRegistry {
 
   private void routeMessage(int peerId, StreamMessage message) {
     Slot slot = getSlot(message.attemptId());
-    if (message instanceof StreamMessage.Rows frame) {
-      slot.limitEarlyFrame(peerId, frame);
-    }
+    slot.limitEarlyMessage(peerId, message);
     slot.deliver(attempt -> attempt.acceptMessage(peerId, message));
   }
 
@@ -173,11 +174,11 @@ public final class AttemptRegistry {
   }
 
   /**
-   * A coordinator starts an attempt before any other node, whose request may still be in transit.
+   * Unless the attempt is known to have started here, its request may still be in transit.
    */
   private boolean hasEnded(AttemptInquiry.Entry entry) {
     Slot slot = slots.get(entry.attemptId());
-    return entry.isCoordinator()
+    return entry.isStarted()
         ? slot == null || !slot.isAttached()
         : slot != null && slot.isExpired();
   }
@@ -236,7 +237,7 @@ public final class AttemptRegistry {
     private boolean isExpired;
     private long changeNanos = System.nanoTime();
 
-    synchronized void limitEarlyFrame(int peerId, StreamMessage.Rows frame) {
+    synchronized void limitEarlyMessage(int peerId, StreamMessage message) {
       if (attempt != null || isExpired) {
         return;
       }
@@ -244,7 +245,7 @@ public final class AttemptRegistry {
         earlyFrames = new EarlyFrames(transport, resources.openQuery(Long.MAX_VALUE));
       }
       try {
-        earlyFrames.addFrame(peerId, frame);
+        earlyFrames.addMessage(peerId, message);
       } catch (SqlException outOfMemory) {
         // The attempt fails when its request arrives.
         expire();

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.worker;
 
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.cache.PartitionDirective;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeLimit;
@@ -25,6 +26,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       List<PartitionDirective> directives,
       List<ExchangeLimit> limits,
       WorkerLayout layout,
+      ForwardingPolicy forwarding,
       QueryPriority priority,
       EvaluationContext evaluationContext,
       long memoryLimitBytes,

@@ -52,6 +52,7 @@ public final class NodeAttempt {
   private final AtomicReference<NodeReport.@Nullable Failure> failure = new AtomicReference<>();
   private final CompletableFuture<NodeReport> report = new CompletableFuture<>();
   private final Map<Integer, NodeReport.StageTime> stageTimes = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> forwardingEnd = new CompletableFuture<>();
   private final long startNanos = System.nanoTime();
   // Starts at 1 for the creator, who calls release when it has started the tasks or, on the
   // coordinator, ended the root.
@@ -73,7 +74,7 @@ public final class NodeAttempt {
     fragments = Fragment.collectFragments(program.root());
     resources = node.openQuery(program.memoryLimitBytes(), program.priority());
     NodeExchanges exchanges =
-        new NodeExchanges(attemptId, fragments, program.layout(), resources, transport, counters);
+        new NodeExchanges(attemptId, fragments, program.layout(), program.forwarding(), resources, transport, counters);
     Map<Integer, With> spoolDefinitions = new HashMap<>();
     collectSpools(program.root(), spoolDefinitions);
     state =
@@ -109,6 +110,7 @@ public final class NodeAttempt {
   }
 
   void startTasks(Map<Integer, byte[]> readTokens, ShardOpener shardOpener) {
+    startForwarding();
     readTokens.forEach((shardId, token) -> state.shards().openShard(shardId, token, shardOpener));
     for (Fragment fragment : fragments.reversed()) {
       startTasks(
@@ -153,10 +155,15 @@ public final class NodeAttempt {
    * Returns the nodes on which this attempt must not have ended: its senders and its coordinator.
    */
   Set<Integer> getAwaitedPeers() {
-    Set<Integer> peers = state.exchanges().getActiveSenders();
+    Set<Integer> peers = state.exchanges().getAwaitedSenders();
     peers.add(getCoordinatorNodeId());
     peers.remove(nodeId);
     return peers;
+  }
+
+  /** A coordinator starts an attempt before any other node. */
+  boolean isKnownStarted(int peerId) {
+    return peerId == getCoordinatorNodeId() || state.exchanges().isForwarded(peerId);
   }
 
   long getAttemptId() {
@@ -181,6 +188,7 @@ public final class NodeAttempt {
         null,
         new NodeReport.Failure(exception.getState(), exception.getMessage(), suspectNodeId))) {
       resources.cancel(exception);
+      forwardingEnd.complete(null);
       if (exception.getState() == SqlState.INTERNAL_ERROR || cause instanceof OutOfMemoryError) {
         LOGGER.error("A query failed", cause);
       }
@@ -216,6 +224,30 @@ public final class NodeAttempt {
                             fragment.exchange().exchangeId(), NodeReport.StageTime.ZERO))
                 .toList(),
             profiler == null ? List.of() : profiler.getProfiles()));
+  }
+
+  /** Holds this attempt until it has forwarded the bundles of other nodes, or has failed. */
+  private void startForwarding() {
+    holderCount.incrementAndGet();
+    var _ =
+        state
+            .exchanges()
+            .startForwarding()
+            .whenComplete(
+                (_, cause) -> {
+                  if (cause != null) {
+                    fail(cause);
+                  }
+                  forwardingEnd.complete(null);
+                });
+    var _ = forwardingEnd.thenRun(this::releaseWithoutBlocking);
+  }
+
+  /** The last release may delete files, which an event loop must not do. */
+  private void releaseWithoutBlocking() {
+    if (holderCount.getAndUpdate(count -> Math.max(1, count - 1)) == 1) {
+      Thread.startVirtualThread(this::release);
+    }
   }
 
   /**

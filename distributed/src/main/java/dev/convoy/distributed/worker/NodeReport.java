@@ -1,5 +1,6 @@
 package dev.convoy.distributed.worker;
 
+import dev.convoy.transport.TrafficCounters;
 import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.types.SqlState;
 import java.util.List;
@@ -17,6 +18,10 @@ public record NodeReport(
     long spilledBytes,
     List<StageTime> stages,
     List<OperatorProfile> profiles) {
+  NodeReport addTraffic(TrafficCounters counters) {
+    return new NodeReport(failure, coreCount, roundTripCount + counters.roundTrips().sum(), frameCount + counters.frames().sum(), networkBytes + counters.bytes().sum(), cpuNanos, peakMemoryBytes, spilledBytes, stages, profiles);
+  }
+
   /** The CPU time of the tasks of one fragment, and the attempt's age when the last one ended. */
   public record StageTime(long cpuNanos, long elapsedNanos) {
     public static final StageTime ZERO = new StageTime(0, 0);

@@ -61,22 +61,6 @@ class QueryCoordinatorTest {
   private final QueryRequest request = createRequest(cluster, GATHER, false, StragglerPolicy.RETRY);
   private final CompletableFuture<Boolean> catchUp = new CompletableFuture<>();
 
-  /** Replaces any plan by {@link #REPARTITION}. */
-  private static final class FixedReplanner implements Replanner {
-    @Override
-    public PhysicalPlan findBetterPlan(ExchangeObservation observation, ExchangeLimit limit) {
-      return new PhysicalPlan(REPARTITION, null);
-    }
-
-    @Override
-    public void adoptPlan() {}
-
-    @Override
-    public boolean isForced() {
-      return false;
-    }
-  }
-
   @AfterEach
   void unblockReplicas() {
     catchUp.complete(true);
@@ -313,7 +297,7 @@ class QueryCoordinatorTest {
   private static QueryRequest createRequest(
       SimulatedCluster target, PlanNode root, boolean isCacheEnabled, StragglerPolicy policy) {
     return target.createRequest(
-        new PhysicalPlan(root, null), new FixedReplanner(), isCacheEnabled, policy);
+        new PhysicalPlan(root, null), new FixedReplanner(REPARTITION), isCacheEnabled, policy);
   }
 
   /** Keeps the first node that opens shard 0 behind the snapshot, and returns its id. */

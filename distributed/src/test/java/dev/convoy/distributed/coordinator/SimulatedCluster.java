@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.distributed.schedule.QueryRequest;
@@ -60,6 +61,7 @@ final class SimulatedCluster {
   private volatile IntConsumer shardOpenListener = _ -> {};
   private volatile int rowCount = 1;
   private double costMillis = 100;
+  private ForwardingPolicy forwarding = ForwardingPolicy.NONE;
 
   SimulatedCluster(int shardCount) {
     this.shardCount = shardCount;
@@ -108,6 +110,16 @@ final class SimulatedCluster {
     this.costMillis = costMillis;
   }
 
+  void setForwarding(ForwardingPolicy policy) {
+    forwarding = policy;
+  }
+
+  /** Returns whether no node runs an attempt or reserves memory. */
+  boolean isIdle() {
+    return nodes.stream().allMatch(node -> node.getRunningAttemptCount() == 0)
+        && resources.stream().allMatch(node -> node.getReservedMemoryBytes() == 0);
+  }
+
   QueryRequest createRequest(
       PhysicalPlan plan, Replanner replanner, boolean isCacheEnabled, StragglerPolicy policy) {
     return new QueryRequest(
@@ -123,7 +135,8 @@ final class SimulatedCluster {
         Long.MAX_VALUE,
         isCacheEnabled,
         false,
-        policy);
+        policy,
+ forwarding);
   }
 
   /** Runs {@code request}, and checks that it returns the row of each shard once. */

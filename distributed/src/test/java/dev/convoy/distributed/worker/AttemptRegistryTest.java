@@ -1,5 +1,6 @@
 package dev.convoy.distributed.worker;
 
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.distributed.exchange.StreamMessage;
@@ -173,6 +174,7 @@ class AttemptRegistryTest {
         List.of(),
         List.of(),
         new WorkerLayout(workers, 0, 1, 0),
+ ForwardingPolicy.NONE,
         QueryPriority.createDefault(),
         EvaluationContext.DEFAULT,
         16 << 20,

@@ -18,6 +18,9 @@ public enum Setting {
       "convoy.subquery_strategy", "auto", oneOf("auto", "unnest", "magic_set", "batched_apply")),
   QUERY_MEMORY_LIMIT("convoy.query_memory_limit", "0", Units.BYTES::normalize),
   STRAGGLER_POLICY("convoy.straggler_policy", "retry", oneOf("wait", "retry", "hedge")),
+  FORWARDING_NODE_COUNT("convoy.forwarding_node_count", "16", Units.COUNT::normalize),
+  FORWARDED_STREAM_SIZE("convoy.forwarded_stream_size", "32kB", Units.BYTES::normalize),
+  ENABLE_FORWARDING_TREES("convoy.enable_forwarding_trees", "off", Setting::normalizeBoolean),
   ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
   ENABLE_INDEXES("convoy.enable_indexes", "on", Setting::normalizeBoolean),
   MEMO_TASK_BUDGET(

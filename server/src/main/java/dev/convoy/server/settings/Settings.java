@@ -1,5 +1,6 @@
 package dev.convoy.server.settings;
 
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
@@ -31,6 +32,9 @@ public final class Settings {
       Set.of(
           Setting.REPLAN_ROW_COUNT,
           Setting.FALSE_DISTINCT_COUNT,
+          Setting.FORWARDING_NODE_COUNT,
+          Setting.FORWARDED_STREAM_SIZE,
+          Setting.ENABLE_FORWARDING_TREES,
           Setting.FALSE_NODE_COUNT,
           Setting.COST_NOISE_SEED);
 
@@ -120,6 +124,13 @@ public final class Settings {
 
   public long getCount(Setting setting) {
     return parseValue(setting, Units.COUNT);
+  }
+
+  public ForwardingPolicy getForwardingPolicy() {
+    return new ForwardingPolicy(
+        getCount(Setting.FORWARDING_NODE_COUNT),
+        getByteCount(Setting.FORWARDED_STREAM_SIZE),
+        isEnabled(Setting.ENABLE_FORWARDING_TREES));
   }
 
   private long parseValue(Setting setting, Units units) {

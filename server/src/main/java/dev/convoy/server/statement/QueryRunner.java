@@ -281,7 +281,8 @@ public record QueryRunner(StatementContext context) {
                         context
                             .settings()
                             .getValue(Setting.STRAGGLER_POLICY)
-                            .toUpperCase(Locale.ROOT))));
+                            .toUpperCase(Locale.ROOT)),
+                    context.settings().getForwardingPolicy()));
     context
         .trace()
         .setStatistics(

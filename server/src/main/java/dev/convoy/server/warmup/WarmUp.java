@@ -46,6 +46,7 @@ public final class WarmUp implements AutoCloseable {
   private static final int KEY_COUNT = 1500;
   private static final int RANDOM_PLAN_PERIOD = 7;
   private static final int CACHE_PERIOD = 3;
+  private static final int DIRECT_EXCHANGE_PERIOD = 5;
   private static final int WARM_ATTEMPT_COUNT = 200;
   // While the node is in use, each statement is followed by a pause of this many times its
   // duration.
@@ -154,6 +155,8 @@ public final class WarmUp implements AutoCloseable {
                   round % RANDOM_PLAN_PERIOD == 0 ? round : 0,
                   round % CACHE_PERIOD == 0,
                   round % 2 == 0));
+      client.runStatement(
+          "SET convoy.forwarding_node_count = " + (round % DIRECT_EXCHANGE_PERIOD == 0 ? 0 : 2));
       for (String template : workload) {
         runPaced(
             client,
