@@ -40,6 +40,7 @@ public final class QueryResources implements AutoCloseable {
   private final Set<SpillFile> spillFiles = ConcurrentHashMap.newKeySet();
   private final Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
   private final AtomicReference<@Nullable SqlException> cancellation = new AtomicReference<>();
+  private volatile Runnable idleListener = () -> {};
   private boolean isClosed;
 
   QueryResources(NodeResources node, long memoryLimitBytes, QueryPriority priority) {
@@ -123,6 +124,15 @@ public final class QueryResources implements AutoCloseable {
     return runnableTaskCount.get() > 0;
   }
 
+  /** Calls {@code listener}, which must not block, whenever the last runnable task waits or ends. */
+  public void setIdleListener(Runnable listener) {
+    idleListener = listener;
+  }
+
+  public int getCoreCount() {
+    return node.getCoreCount();
+  }
+
   boolean isCancelled() {
     return cancellation.get() != null;
   }
@@ -158,7 +168,9 @@ public final class QueryResources implements AutoCloseable {
   }
 
   void addRunnableTasks(int count) {
-    runnableTaskCount.addAndGet(count);
+    if (runnableTaskCount.addAndGet(count) == 0) {
+      idleListener.run();
+    }
   }
 
   Set<Runnable> getPermitRequests() {

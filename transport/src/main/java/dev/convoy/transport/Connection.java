@@ -102,26 +102,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
    * Queues a frame; the future completes when the connection is established and its queue is short.
    * Frames queued together share one system call.
    */
-  CompletableFuture<Void> write(ByteBuf frame) {
-    return write(frame, false);
-  }
-
-  /**
-   * A deferrable frame waits up to a millisecond for others, and its sender is not interrupted by
-   * the event loop.
-   */
-  synchronized CompletableFuture<Void> write(ByteBuf frame, boolean isDeferrable) {
+  synchronized CompletableFuture<Void> write(ByteBuf frame) {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
     queue.add(frame);
     unwrittenBytes += frame.readableBytes();
-    if (isHandshakeComplete && !isDeferrable && !isFlushRequested) {
+    if (isHandshakeComplete && !isFlushRequested && !tryDeferFlush()) {
       isFlushRequested = true;
       requireNonNull(channel).eventLoop().execute(this::flushQueue);
-    } else if (isHandshakeComplete && queue.size() == 1) {
-      var _ =
-          requireNonNull(channel).eventLoop().schedule(this::flushQueue, 1, TimeUnit.MILLISECONDS);
     }
     if (unwrittenBytes > MAX_QUEUED_BYTES && writability.isDone()) {
       writability = new CompletableFuture<>();
@@ -212,6 +201,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
           cause.toString());
     }
     close(cause.toString());
+  }
+
+  /** A longer queue blocks its senders until it is flushed. */
+  private boolean tryDeferFlush() {
+    return trafficClass == TrafficClass.INTERACTIVE
+        && unwrittenBytes <= MAX_QUEUED_BYTES / 2
+        && writability.isDone()
+        && WriteBatch.tryDeferFlush(requireNonNull(channel).eventLoop(), this::flushQueue);
   }
 
   private void flushQueue() {

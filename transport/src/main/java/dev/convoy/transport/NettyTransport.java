@@ -33,8 +33,6 @@ import org.slf4j.LoggerFactory;
 final class NettyTransport implements Transport, Connection.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyTransport.class);
 
-  // From this size, a query sends so many frames that saving system calls is worth a millisecond.
-  private static final int MIN_DEFERRING_PEER_COUNT = 16;
   private static final int IDLE_SCAN_PERIOD_TICKS = 20;
 
   private final TransportConfiguration configuration;
@@ -426,7 +424,7 @@ final class NettyTransport implements Transport, Connection.Listener {
       ByteBuf frame = Frame.encode(Frame.Kind.MESSAGE, endpoint.name().hashCode(), 0, message);
       count(counters, TrafficCounters::bytes, frame.readableBytes());
       return getConnection(nodeId, endpoint)
-          .write(frame, counters != null && peers.size() >= MIN_DEFERRING_PEER_COUNT);
+          .write(frame);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }

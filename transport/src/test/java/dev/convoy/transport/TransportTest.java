@@ -74,6 +74,32 @@ class TransportTest {
   }
 
   @Test
+  void batchHoldsOnlyInteractiveMessagesUntilItIsFlushedOrFull() throws InterruptedException {
+    Endpoint<Text, Void> rows = Endpoint.createOneWay("rows", TrafficClass.INTERACTIVE, Text.class);
+    try (Transport first = start(1, "a");
+        Transport second = start(2, "a")) {
+      first.setPeer(2, second.getListenAddress());
+      BlockingQueue<Integer> lengths = new LinkedBlockingQueue<>();
+      second.registerReceiver(rows, (_, text) -> lengths.add(text.value().length()));
+      second.registerHandler(ECHO, (_, text) -> CompletableFuture.completedFuture(text));
+      MessageStream<Text> stream = first.openStream(2, rows, new TrafficCounters());
+      stream.send(new Text("")).join();
+      assertThat(lengths.poll(20, TimeUnit.SECONDS)).isZero();
+
+      WriteBatch batch = new WriteBatch();
+      batch.collectMessages(() -> stream.send(new Text("x"))).join();
+      batch.collectMessages(() -> first.call(2, ECHO, new Text(""), TIMEOUT)).join();
+      assertThat(lengths).isEmpty();
+      batch.flush();
+      assertThat(lengths.poll(20, TimeUnit.SECONDS)).isEqualTo(1);
+
+      assertThat(batch.collectMessages(() -> stream.send(new Text("x".repeat(2 << 20)))))
+          .succeedsWithin(TIMEOUT);
+      assertThat(lengths.poll(20, TimeUnit.SECONDS)).isEqualTo(2 << 20);
+    }
+  }
+
+  @Test
   void releasesItsPortBeforeCloseReturns() {
     try (PortRange ports = PortRange.reserve()) {
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.getFirstPort());

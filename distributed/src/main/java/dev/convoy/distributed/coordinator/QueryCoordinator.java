@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.transport.WriteBatch;
 import dev.convoy.distributed.worker.GroupStart;
 import java.util.Optional;
 import dev.convoy.distributed.cache.SubplanCache;
@@ -147,7 +148,7 @@ public final class QueryCoordinator implements AutoCloseable {
   CoordinatedAttempt startAttempt(AttemptPlanner.PreparedAttempt prepared) {
     CoordinatedAttempt attempt = new CoordinatedAttempt(prepared, transport, selector, registry);
     attempts.put(attempt.getAttemptId(), attempt);
-    attempt.sendRequests();
+    new WriteBatch().flushWith(attempt::sendRequests);
     var _ = attempt.getReports().whenComplete((_, _) -> attempts.remove(attempt.getAttemptId()));
     return attempt;
   }
@@ -156,6 +157,7 @@ public final class QueryCoordinator implements AutoCloseable {
   void runPeriodicChecks() {
     attempts.values().forEach(attempt -> runCheck(attempt::checkProgress));
     runCheck(scheduler::checkTimeouts);
+    runCheck(registry::flushFrames);
     if (++tickCount % SchedulingConfig.PEER_CHECK_PERIOD_TICKS == 0) {
       runCheck(registry::checkPeers);
     }

@@ -46,9 +46,9 @@ final class BundleForwarder {
     }
   }
 
-  /** Call once. The future completes when every receiver has been sent its message. */
-  CompletableFuture<Void> startForwarding() {
-    return lastArrival.thenCompose(_ -> sendFrames());
+  /** Completes when all bundles have arrived. */
+  CompletableFuture<Void> getLastArrival() {
+    return lastArrival;
   }
 
   void acceptBundle(StreamMessage.Bundle bundle) {
@@ -80,7 +80,8 @@ final class BundleForwarder {
     return pendingSenderIndexes.isEmpty();
   }
 
-  private CompletableFuture<Void> sendFrames() {
+  /** Call once, after the last arrival. */
+  CompletableFuture<Void> sendFrames() {
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     framesByReceiver.forEach(
         (nodeId, frames) ->

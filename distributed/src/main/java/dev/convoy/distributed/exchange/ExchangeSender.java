@@ -68,8 +68,8 @@ final class ExchangeSender {
     this.reservation = reservation;
   }
 
-  /** Sends all of {@code input}, ends the streams, and returns the bytes sent to other nodes. */
-  long sendAll(BatchSource input) {
+  /** Passes all of {@code input} to the streams, which the caller must end. */
+  void sendAll(BatchSource input) {
     int[] receivers = layout.getWorkerIndexes(fragment.target());
     if (fragment.exchange().routing() instanceof Routing.Hash hash && receivers.length > 1) {
       sendPartitioned(input, hash.keys(), List.of(), false, receivers);
@@ -86,12 +86,6 @@ final class ExchangeSender {
     } else {
       sendToAll(input, receivers.length == 1 && fragment.isLimited());
     }
-    task.await(
-        CompletableFuture.allOf(
-            streams.values().stream()
-                .map(OutboundStream::end)
-                .toArray(CompletableFuture<?>[]::new)));
-    return streams.values().stream().mapToLong(OutboundStream::getSentBytes).sum();
   }
 
   private void sendToAll(BatchSource input, boolean boundsDelay) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in the cells of one exchange: as a sender, a forwarder and a receiver. */
 final class ForwardedExchange {
+  private final Fragment fragment;
   private final WorkerLayout layout;
   private final List<SenderBundle> bundles = new ArrayList<>();
   private final List<Cell> inboundCells = new ArrayList<>();
@@ -39,6 +40,7 @@ final class ForwardedExchange {
       int nodeId,
       ReceiveBuffer buffer,
       IntFunction<MessageStream<StreamMessage>> streamOpener) {
+    this.fragment = fragment;
     this.layout = layout;
     int exchangeId = fragment.exchange().exchangeId();
     int[] senders = fragment.getNetworkSenderIndexes(layout);
@@ -95,8 +97,11 @@ final class ForwardedExchange {
   }
 
   /** The future is complete at once unless this node is a forwarder. */
-  CompletableFuture<Void> startForwarding() {
-    return forwarder == null ? CompletableFuture.allOf() : forwarder.startForwarding();
+  CompletableFuture<Void> startForwarding(Outbox outbox) {
+    BundleForwarder local = forwarder;
+    return local == null
+        ? CompletableFuture.allOf()
+        : local.getLastArrival().thenCompose(_ -> outbox.sendLastFrames(fragment, local::sendFrames));
   }
 
   void acceptBundle(StreamMessage.Bundle bundle) {

@@ -61,6 +61,8 @@ final class InboundStream {
                 + senderNodeId
                 + " is out of sequence");
       }
+      // The last frame needs no pause.
+      isEnded = frame.isLast();
     }
     ByteReader input = new ByteReader(frame.payload());
     while (input.getRemaining() > 0) {

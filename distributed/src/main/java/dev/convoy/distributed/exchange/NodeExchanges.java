@@ -1,5 +1,6 @@
 package dev.convoy.distributed.exchange;
 
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import dev.convoy.transport.MessageStream;
 import dev.convoy.distributed.schedule.ForwardingPolicy;
@@ -39,6 +40,7 @@ public final class NodeExchanges {
   private final TrafficCounters counters;
   private final int nodeId;
   private final ReceiveBuffer buffer;
+  private final Outbox outbox;
   private final Map<StreamKey, InboundStream> inboundStreams = new HashMap<>();
   private final Map<StreamKey, OutboundStream> outboundStreams = new HashMap<>();
   private final Map<ReceiverKey, List<Inbox>> inboxes = new HashMap<>();
@@ -64,6 +66,7 @@ public final class NodeExchanges {
     this.counters = counters;
     this.nodeId = transport.getLocalNodeId();
     buffer = new ReceiveBuffer(resources.createReservation());
+    outbox = new Outbox(fragments, resources);
     for (Fragment fragment : fragments) {
       forwardedExchanges.put(
           fragment.exchange().exchangeId(),
@@ -103,9 +106,15 @@ public final class NodeExchanges {
         .getBundles(senderIndex)
         .forEach(bundle -> task.await(bundle.start()));
     try (MemoryReservation reservation = task.getQuery().createReservation()) {
-      return new ExchangeSender(fragment, senderIndex, layout, streams, task, reservation)
-          .sendAll(input);
+      new ExchangeSender(fragment, senderIndex, layout, streams, task, reservation).sendAll(input);
+      task.await(outbox.sendLastFrames(fragment, () -> endStreams(streams.values())));
     }
+    return streams.values().stream().mapToLong(OutboundStream::getSentBytes).sum();
+  }
+
+  /** Runs {@code sender}, and flushes its messages with the frames that wait for others. */
+  public void flushFramesWith(Runnable sender) {
+    outbox.flushWith(sender);
   }
 
   /**
@@ -115,7 +124,7 @@ public final class NodeExchanges {
   public CompletableFuture<Void> startForwarding() {
     CompletableFuture<?>[] forwarders =
         forwardedExchanges.values().stream()
-            .map(ForwardedExchange::startForwarding)
+            .map(exchange -> exchange.startForwarding(outbox))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture<Void> all = CompletableFuture.allOf(forwarders);
     for (CompletableFuture<?> forwarder : forwarders) {
@@ -181,6 +190,11 @@ public final class NodeExchanges {
   /** Drops everything that is not yet read, which resumes all paused senders. */
   public void discardAll() {
     inboxes.values().forEach(list -> list.forEach(Inbox::discardChunks));
+  }
+
+  private static CompletableFuture<Void> endStreams(Collection<OutboundStream> streams) {
+    return CompletableFuture.allOf(
+        streams.stream().map(OutboundStream::end).toArray(CompletableFuture<?>[]::new));
   }
 
   private ForwardedExchange getForwardedExchange(int exchangeId) {

@@ -63,6 +63,11 @@ public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
         policy);
   }
 
+  /** Returns whether all rows that leave their node go to one node. */
+  public boolean isGather() {
+    return getWidth(getNetworkTarget(), Integer.MAX_VALUE) == 1;
+  }
+
   /** Returns the workers that can have a stream to another node. */
   public int[] getNetworkSenderIndexes(WorkerLayout layout) {
     return layout.getWorkerIndexes(getNetworkSource());

@@ -109,6 +109,11 @@ public final class AttemptRegistry {
     return running.size();
   }
 
+  /** Limits the time for which frames wait for others. Call once per tick. */
+  public void flushFrames() {
+    running.forEach(NodeAttempt::flushFrames);
+  }
+
   /** Probes the peers of slow attempts and forgets old ones. */
   public void checkPeers() {
     Map<Integer, List<AttemptInquiry.Entry>> inquiries = new HashMap<>();

@@ -207,7 +207,7 @@ public final class NodeAttempt {
     state.shards().close();
     resources.close();
     PlanProfiler profiler = state.profiler();
-    report.complete(
+    NodeReport outcome =
         new NodeReport(
             failure.get(),
             coreCount,
@@ -223,7 +223,12 @@ public final class NodeAttempt {
                         stageTimes.getOrDefault(
                             fragment.exchange().exchangeId(), NodeReport.StageTime.ZERO))
                 .toList(),
-            profiler == null ? List.of() : profiler.getProfiles()));
+            profiler == null ? List.of() : profiler.getProfiles());
+    state.exchanges().flushFramesWith(() -> report.complete(outcome));
+  }
+
+  void flushFrames() {
+    state.exchanges().flushFramesWith(() -> {});
   }
 
   /** Holds this attempt until it has forwarded the bundles of other nodes, or has failed. */
@@ -287,8 +292,7 @@ public final class NodeAttempt {
     } catch (RuntimeException | Error e) {
       fail(e);
     } finally {
-      // With the permit still held, no other task runs between the last frame and the report, so
-      // that both share one flush.
+      // With the permit still held, the last frame waits for the report, and both share a packet.
       task.endSlice();
       release();
     }
