@@ -114,22 +114,7 @@ public final class TaskContext {
    */
   public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
     if (!future.isDone()) {
-      Thread thread = Thread.currentThread();
-      var _ = future.whenComplete((_, _) -> LockSupport.unpark(thread));
-      boolean heldPermit = holdsPermit;
-      releasePermit();
-      query.getWaitingThreads().add(thread);
-      try {
-        while (!future.isDone()) {
-          query.checkCancellation();
-          LockSupport.park(this);
-        }
-      } finally {
-        query.getWaitingThreads().remove(thread);
-      }
-      if (heldPermit) {
-        acquirePermit();
-      }
+      parkUntilDone(future);
     }
     try {
       return future.join();
@@ -151,6 +136,33 @@ public final class TaskContext {
   /** Returns the time for which this task has held a permit. */
   public long getCpuNanos() {
     return cpuNanos + (holdsPermit ? System.nanoTime() - sliceStartNanos : 0);
+  }
+
+  /** The thread that completes {@code future} requests the permit, so that this one wakes once. */
+  private void parkUntilDone(CompletableFuture<?> future) {
+    boolean heldPermit = holdsPermit;
+    releasePermit();
+    // False if the cancellation came first.
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumption =
+        completion.thenCompose(isDone -> isDone && heldPermit ? requestPermit() : completion);
+    Thread thread = Thread.currentThread();
+    var _ = resumption.thenRun(() -> LockSupport.unpark(thread));
+    var _ = future.whenComplete((_, _) -> completion.complete(true));
+    query.getWaitingThreads().add(thread);
+    try {
+      while (!resumption.isDone()) {
+        if (query.isCancelled() && completion.complete(false)) {
+          query.checkCancellation();
+        }
+        LockSupport.park(this);
+      }
+    } finally {
+      query.getWaitingThreads().remove(thread);
+    }
+    if (heldPermit) {
+      beginSlice();
+    }
   }
 
   private CompletableFuture<Boolean> requestPermit() {
