@@ -124,7 +124,9 @@ public final class QueryResources implements AutoCloseable {
     return runnableTaskCount.get() > 0;
   }
 
-  /** Calls {@code listener}, which must not block, whenever the last runnable task waits or ends. */
+  /**
+   * Calls {@code listener}, which must not block, whenever the last runnable task waits or ends.
+   */
   public void setIdleListener(Runnable listener) {
     idleListener = listener;
   }

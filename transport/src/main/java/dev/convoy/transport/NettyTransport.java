@@ -423,8 +423,7 @@ final class NettyTransport implements Transport, Connection.Listener {
     try {
       ByteBuf frame = Frame.encode(Frame.Kind.MESSAGE, endpoint.name().hashCode(), 0, message);
       count(counters, TrafficCounters::bytes, frame.readableBytes());
-      return getConnection(nodeId, endpoint)
-          .write(frame);
+      return getConnection(nodeId, endpoint).write(frame);
     } catch (SqlException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,6 +1,5 @@
 package dev.convoy.distributed.coordinator;
 
-import dev.convoy.distributed.worker.GroupStart;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.placement.ReplicaSelector;
@@ -11,6 +10,7 @@ import dev.convoy.distributed.scheduler.QueryUsage;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStart;
 import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.distributed.worker.GroupStart;
 import dev.convoy.distributed.worker.NodeAttempt;
 import dev.convoy.distributed.worker.NodeReport;
 import dev.convoy.runtime.TaskContext;

@@ -1,8 +1,5 @@
 package dev.convoy.distributed.coordinator;
 
-import dev.convoy.transport.WriteBatch;
-import dev.convoy.distributed.worker.GroupStart;
-import java.util.Optional;
 import dev.convoy.distributed.cache.SubplanCache;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.QueryRequest;
@@ -12,11 +9,14 @@ import dev.convoy.distributed.scheduler.NodeScheduler;
 import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStatus;
+import dev.convoy.distributed.worker.GroupStart;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
+import dev.convoy.transport.WriteBatch;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;

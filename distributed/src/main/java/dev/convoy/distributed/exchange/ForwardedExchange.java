@@ -101,7 +101,9 @@ final class ForwardedExchange {
     BundleForwarder local = forwarder;
     return local == null
         ? CompletableFuture.allOf()
-        : local.getLastArrival().thenCompose(_ -> outbox.sendLastFrames(fragment, local::sendFrames));
+        : local
+            .getLastArrival()
+            .thenCompose(_ -> outbox.sendLastFrames(fragment, local::sendFrames));
   }
 
   void acceptBundle(StreamMessage.Bundle bundle) {
@@ -113,7 +115,9 @@ final class ForwardedExchange {
     pendingCells.remove(forwarderNodeId);
   }
 
-  /** Returns whether a forwarder may hold a stream of {@code senderNodeId}, which may have ended. */
+  /**
+   * Returns whether a forwarder may hold a stream of {@code senderNodeId}, which may have ended.
+   */
   boolean isPending(int senderNodeId) {
     return pendingCells.values().stream().anyMatch(cell -> cell.hasSender(senderNodeId));
   }

@@ -90,7 +90,7 @@ final class InboundStream {
             : List.of(requireNonNull(inboxes.get(receiverIndex)));
     chunk.setHolderCount(targets.size());
     addBufferedBytes(chunk.getByteCount());
-    targets.forEach(inbox -> inbox.addChunk(chunk));
+    targets.forEach(inbox -> inbox.addChunk(chunk, isEnded));
   }
 
   void end() {

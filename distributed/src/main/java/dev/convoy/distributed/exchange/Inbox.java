@@ -14,19 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   private final Queue<Chunk> chunks = new ArrayDeque<>();
   private final Gate arrival = new Gate();
+  private final boolean isLimited;
   private int openStreamCount;
   private boolean isClosed;
 
-  Inbox(int streamCount) {
+  /** {@code isLimited} says that the reader may need no more than the first rows. */
+  Inbox(int streamCount, boolean isLimited) {
+    this.isLimited = isLimited;
     openStreamCount = streamCount;
   }
 
-  void addChunk(Chunk chunk) {
-    if (tryEnqueue(chunk)) {
+  /** {@code isStreamEnding} says that a call of {@link #endStream} follows. */
+  void addChunk(Chunk chunk, boolean isStreamEnding) {
+    if (!tryEnqueue(chunk)) {
+      chunk.release();
+    } else if (!isStreamEnding || isLimited) {
       // Outside the lock, which the reader takes as soon as it wakes.
       arrival.setClosed(false);
-    } else {
-      chunk.release();
     }
   }
 
@@ -34,12 +38,16 @@ final class Inbox {
     return !isClosed && chunks.add(chunk);
   }
 
+  /**
+   * Wakes the reader whenever the open streams have halved. It then reads short streams in groups,
+   * and still has only one left to read when the last ends.
+   */
   void endStream() {
-    boolean isLast;
+    int remainingCount;
     synchronized (this) {
-      isLast = --openStreamCount == 0;
+      remainingCount = --openStreamCount;
     }
-    if (isLast) {
+    if (Integer.bitCount(remainingCount) <= 1) {
       arrival.setClosed(false);
     }
   }

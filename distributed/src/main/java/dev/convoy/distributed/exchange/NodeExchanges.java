@@ -1,12 +1,9 @@
 package dev.convoy.distributed.exchange;
 
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import dev.convoy.transport.MessageStream;
-import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.distributed.exchange.OutboundStream.StreamKey;
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.execution.ColumnLayout;
@@ -16,18 +13,21 @@ import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.transport.MessageStream;
 import dev.convoy.transport.TrafficCounters;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** All stream ends of one attempt on one node. They exist before any task runs. */
 public final class NodeExchanges {
@@ -220,24 +220,25 @@ public final class NodeExchanges {
     long windowBytes = Math.clamp(bufferBytes / senders.length, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     boolean isMerged = fragment.exchange().routing() instanceof Routing.Merge;
     Map<Integer, Inbox> shared =
-        isMerged ? Map.of() : createInboxes(exchangeId, receivers, senders.length);
+        isMerged ? Map.of() : createInboxes(fragment, receivers, senders.length);
     for (int senderIndex : senders) {
       StreamKey key = new StreamKey(exchangeId, senderIndex, nodeId);
       inboundStreams.put(
           key,
           new InboundStream(
               layout.getNodeId(senderIndex),
-              isMerged ? createInboxes(exchangeId, receivers, 1) : shared,
+              isMerged ? createInboxes(fragment, receivers, 1) : shared,
               windowBytes,
               buffer,
               isPaused -> signalFlow(key, isPaused)));
     }
   }
 
-  private Map<Integer, Inbox> createInboxes(int exchangeId, int[] receivers, int streamCount) {
+  private Map<Integer, Inbox> createInboxes(Fragment fragment, int[] receivers, int streamCount) {
+    int exchangeId = fragment.exchange().exchangeId();
     Map<Integer, Inbox> created = new HashMap<>();
     for (int receiverIndex : receivers) {
-      Inbox inbox = new Inbox(streamCount);
+      Inbox inbox = new Inbox(streamCount, fragment.isLimited());
       created.put(receiverIndex, inbox);
       inboxes
           .computeIfAbsent(new ReceiverKey(exchangeId, receiverIndex), _ -> new ArrayList<>())
@@ -256,14 +257,16 @@ public final class NodeExchanges {
             new OutboundStream(
                 attemptId,
                 key,
-                () -> openStream(
-                    receiverNodeId,
-                    fragment.isBypass(layout, senderIndex, receiverNodeId)
-                        ? new TrafficCounters()
-                        : counters),
+                () ->
+                    openStream(
+                        receiverNodeId,
+                        fragment.isBypass(layout, senderIndex, receiverNodeId)
+                            ? new TrafficCounters()
+                            : counters),
                 receiverNodeId == nodeId
                     ? null
-                    : getForwardedExchange(key.exchangeId()).findBundle(senderIndex, receiverNodeId),
+                    : getForwardedExchange(key.exchangeId())
+                        .findBundle(senderIndex, receiverNodeId),
                 inboundStreams.get(key)));
       }
     }

@@ -50,8 +50,8 @@ final class OutboundBundle {
   }
 
   /**
-   * Call with the first direct frame of a stream. A merging receiver may pause that stream until
-   * it has the rows of other senders, which wait at the forwarder for this bundle.
+   * Call with the first direct frame of a stream. A merging receiver may pause that stream until it
+   * has the rows of other senders, which wait at the forwarder for this bundle.
    */
   CompletableFuture<Void> omitStream() {
     return sendIfComplete();

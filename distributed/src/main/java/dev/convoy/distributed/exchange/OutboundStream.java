@@ -1,6 +1,5 @@
 package dev.convoy.distributed.exchange;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.runtime.TaskContext;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of one stream. Rows for the local node are handed over without encoding. */
@@ -149,7 +149,12 @@ final class OutboundStream {
   private CompletableFuture<Void> sendFrame(boolean isLast) {
     StreamMessage.Rows frame =
         new StreamMessage.Rows(
-            attemptId, key.exchangeId(), key.senderIndex(), frameCount++, isLast, buffer.toByteArray());
+            attemptId,
+            key.exchangeId(),
+            key.senderIndex(),
+            frameCount++,
+            isLast,
+            buffer.toByteArray());
     if (messages != null) {
       return messages.send(frame);
     }

@@ -1,12 +1,12 @@
 package dev.convoy.distributed.exchange;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.convoy.distributed.schedule.Fragment;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.WriteBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**

@@ -1,8 +1,8 @@
 package dev.convoy.distributed.exchange;
 
-import java.util.List;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
+import java.util.List;
 
 /** A one-way message about one stream. {@code attemptId} is unique in the cluster. */
 public sealed interface StreamMessage {
@@ -20,7 +20,8 @@ public sealed interface StreamMessage {
     return switch (this) {
       case Rows rows -> rows.payload().length;
       case Bundle bundle -> bundle.parts().stream().mapToLong(part -> part.payload().length).sum();
-      case Forwarded forwarded -> forwarded.frames().stream().mapToLong(Rows::getPayloadBytes).sum();
+      case Forwarded forwarded ->
+          forwarded.frames().stream().mapToLong(Rows::getPayloadBytes).sum();
       case Flow _ -> 0;
     };
   }

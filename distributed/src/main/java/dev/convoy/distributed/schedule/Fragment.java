@@ -1,7 +1,7 @@
 package dev.convoy.distributed.schedule;
 
-import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Exchange;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
@@ -10,7 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The input of {@code exchange}, and the workers that consume its rows. {@code isLimited} says that an unordered LIMIT above it may end the query before the last row. */
+/**
+ * The input of {@code exchange}, and the workers that consume its rows. {@code isLimited} says that
+ * an unordered LIMIT above it may end the query before the last row.
+ */
 public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
   private static final Placement RELAY = new Placement.SomeWorkers(1);
 
@@ -21,12 +24,14 @@ public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
     return fragments;
   }
 
-  private static void collect(PlanNode node, Placement placement, boolean isLimited, List<Fragment> fragments) {
+  private static void collect(
+      PlanNode node, Placement placement, boolean isLimited, List<Fragment> fragments) {
     if (node instanceof Exchange exchange) {
       fragments.add(new Fragment(exchange, placement, isLimited));
       collect(exchange.input(), exchange.source(), isLimited, fragments);
     } else {
-      boolean isInputLimited = isLimited || (node instanceof Limit limit && limit.order().isEmpty());
+      boolean isInputLimited =
+          isLimited || (node instanceof Limit limit && limit.order().isEmpty());
       node.getInputs().forEach(input -> collect(input, placement, isInputLimited, fragments));
     }
   }

@@ -124,8 +124,7 @@ public final class AttemptRegistry {
           inquiries
               .computeIfAbsent(peerId, _ -> new ArrayList<>())
               .add(
-                  new AttemptInquiry.Entry(
-                      attempt.getAttemptId(), attempt.isKnownStarted(peerId)));
+                  new AttemptInquiry.Entry(attempt.getAttemptId(), attempt.isKnownStarted(peerId)));
         }
       }
     }
@@ -178,9 +177,7 @@ public final class AttemptRegistry {
     }
   }
 
-  /**
-   * Unless the attempt is known to have started here, its request may still be in transit.
-   */
+  /** Unless the attempt is known to have started here, its request may still be in transit. */
   private boolean hasEnded(AttemptInquiry.Entry entry) {
     Slot slot = slots.get(entry.attemptId());
     return entry.isStarted()

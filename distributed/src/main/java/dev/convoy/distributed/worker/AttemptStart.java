@@ -1,7 +1,7 @@
 package dev.convoy.distributed.worker;
 
-import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.cache.PartitionDirective;
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeLimit;
 import dev.convoy.plan.node.PlanNode;

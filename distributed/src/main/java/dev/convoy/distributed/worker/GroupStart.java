@@ -60,10 +60,12 @@ public record GroupStart(
                           return report == null ? null : reports.put(nodeId, report);
                         })));
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> {
- reports.computeIfPresent(transport.getLocalNodeId(), (_, report) -> report.addTraffic(counters));
- return new Reply(reports);
-});
+        .thenApply(
+            _ -> {
+              reports.computeIfPresent(
+                  transport.getLocalNodeId(), (_, report) -> report.addTraffic(counters));
+              return new Reply(reports);
+            });
   }
 
   private @Nullable FailureNotice findFailure(

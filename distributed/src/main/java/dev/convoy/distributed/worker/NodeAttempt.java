@@ -74,7 +74,14 @@ public final class NodeAttempt {
     fragments = Fragment.collectFragments(program.root());
     resources = node.openQuery(program.memoryLimitBytes(), program.priority());
     NodeExchanges exchanges =
-        new NodeExchanges(attemptId, fragments, program.layout(), program.forwarding(), resources, transport, counters);
+        new NodeExchanges(
+            attemptId,
+            fragments,
+            program.layout(),
+            program.forwarding(),
+            resources,
+            transport,
+            counters);
     Map<Integer, With> spoolDefinitions = new HashMap<>();
     collectSpools(program.root(), spoolDefinitions);
     state =

@@ -1,7 +1,7 @@
 package dev.convoy.distributed.worker;
 
-import dev.convoy.transport.TrafficCounters;
 import dev.convoy.plan.node.OperatorProfile;
+import dev.convoy.transport.TrafficCounters;
 import dev.convoy.types.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,17 @@ public record NodeReport(
     List<StageTime> stages,
     List<OperatorProfile> profiles) {
   NodeReport addTraffic(TrafficCounters counters) {
-    return new NodeReport(failure, coreCount, roundTripCount + counters.roundTrips().sum(), frameCount + counters.frames().sum(), networkBytes + counters.bytes().sum(), cpuNanos, peakMemoryBytes, spilledBytes, stages, profiles);
+    return new NodeReport(
+        failure,
+        coreCount,
+        roundTripCount + counters.roundTrips().sum(),
+        frameCount + counters.frames().sum(),
+        networkBytes + counters.bytes().sum(),
+        cpuNanos,
+        peakMemoryBytes,
+        spilledBytes,
+        stages,
+        profiles);
   }
 
   /** The CPU time of the tasks of one fragment, and the attempt's age when the last one ended. */

@@ -82,7 +82,8 @@ class ForwardingTest {
   void mergesStreamsThatPassThroughForwarders() {
     startCluster(16, 1024, true);
     checkRows(
-        new Exchange(1, SCAN, ALL, new Routing.Merge(List.of(new SortKey(VALUE, false, false)))), 1);
+        new Exchange(1, SCAN, ALL, new Routing.Merge(List.of(new SortKey(VALUE, false, false)))),
+        1);
   }
 
   @Test

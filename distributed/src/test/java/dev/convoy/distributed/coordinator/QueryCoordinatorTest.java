@@ -10,14 +10,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.QueryTopology;
-import dev.convoy.distributed.schedule.Replanner;
 import dev.convoy.distributed.schedule.ScheduleBuilder;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.StragglerPolicy;
 import dev.convoy.distributed.worker.AttemptStatus;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.ExchangeLimit;
-import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;

@@ -1,8 +1,8 @@
 package dev.convoy.distributed.coordinator;
 
-import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.Replanner;
 import dev.convoy.distributed.schedule.SchedulingConfig;
@@ -136,7 +136,7 @@ final class SimulatedCluster {
         isCacheEnabled,
         false,
         policy,
- forwarding);
+        forwarding);
   }
 
   /** Runs {@code request}, and checks that it returns the row of each shard once. */

@@ -1,9 +1,9 @@
 package dev.convoy.distributed.worker;
 
-import dev.convoy.distributed.schedule.ForwardingPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.distributed.exchange.StreamMessage;
+import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
@@ -56,6 +56,8 @@ class AttemptRegistryTest {
                           null)))
           .toList();
 
+  private ForwardingPolicy forwarding = ForwardingPolicy.NONE;
+
   @BeforeEach
   void connectNodes() {
     transports.forEach(
@@ -91,11 +93,14 @@ class AttemptRegistryTest {
 
   @Test
   void attemptFailsIfTheLastFrameIsLostBeforeItStarts() {
+    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1));
+  }
+
+  private void checkLostMessageIsNoticed(AttemptStart.Program program) {
     CompletableFuture<StreamMessage> lostFrame = new CompletableFuture<>();
     transports
         .getFirst()
         .registerReceiver(StreamMessage.ENDPOINT, (_, frame) -> lostFrame.complete(frame));
-    AttemptStart.Program program = createProgram(createExchange(0, ONE_ROW), 1);
     startAttempt(createRegistry(1), program).release();
     assertThat(lostFrame).succeedsWithin(TIMEOUT);
 
@@ -109,6 +114,31 @@ class AttemptRegistryTest {
     assertThat(read).isCompletedExceptionally();
     assertThat(attempt.getFailure().state()).isEqualTo(SqlState.CONNECTION_FAILURE);
     assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
+  }
+
+  @Test
+  void endedSenderIsNotLostWhileItsForwarderWaitsForAnother() {
+    // Workers 1 and 2 form a row, whose forwarder is on node 1.
+    forwarding = new ForwardingPolicy(2, 1024, true);
+    AttemptStart.Program program = createProgram(createExchange(0, ONE_ROW), 0, 1, 2);
+    AttemptRegistry receiver = createRegistry(0);
+    AttemptRegistry forwarder = createRegistry(1);
+    NodeAttempt attempt = startAttempt(receiver, program);
+    NodeAttempt sender = startAttempt(createRegistry(2), program);
+    sender.release();
+    assertThat(sender.getReport()).succeedsWithin(TIMEOUT);
+    checkPeersUntil(receiver, attempt.getReport(), Duration.ofSeconds(4));
+    assertThat(attempt.getFailure()).isNull();
+
+    startAttempt(forwarder, program).release();
+    assertThat(countRows(attempt)).isEqualTo(3);
+  }
+
+  @Test
+  void attemptFailsIfTheForwardedMessageIsLostBeforeItStarts() {
+    forwarding = new ForwardingPolicy(2, 1024, true);
+    createRegistry(2);
+    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1, 2));
   }
 
   @Test
@@ -132,6 +162,12 @@ class AttemptRegistryTest {
     assertThat(resources.getReservedMemoryBytes()).isBetween(1L, 48L << 20);
 
     NodeAttempt attempt = startAttempt(receiver, program);
+    assertThat(countRows(attempt)).isEqualTo(batchCount);
+    assertThat(resources.getReservedMemoryBytes()).isZero();
+  }
+
+  /** Reads the root fragment, and releases {@code attempt}. */
+  private static int countRows(NodeAttempt attempt) {
     int rowCount = 0;
     try (BatchSource root = attempt.createRoot(attempt.getResources().createTask())) {
       for (Batch batch = root.readBatch(); batch != null; batch = root.readBatch()) {
@@ -139,8 +175,7 @@ class AttemptRegistryTest {
       }
     }
     attempt.release();
-    assertThat(rowCount).isEqualTo(batchCount);
-    assertThat(resources.getReservedMemoryBytes()).isZero();
+    return rowCount;
   }
 
   private AttemptRegistry createRegistry(int nodeId) {
@@ -164,7 +199,7 @@ class AttemptRegistryTest {
     return new Exchange(exchangeId, input, new Placement.AllWorkers(), new Routing.Broadcast());
   }
 
-  private static AttemptStart.Program createProgram(PlanNode root, int... workerNodeIds) {
+  private AttemptStart.Program createProgram(PlanNode root, int... workerNodeIds) {
     List<WorkerLayout.Worker> workers =
         Arrays.stream(workerNodeIds)
             .mapToObj(nodeId -> new WorkerLayout.Worker(nodeId, List.of()))
@@ -174,7 +209,7 @@ class AttemptRegistryTest {
         List.of(),
         List.of(),
         new WorkerLayout(workers, 0, 1, 0),
- ForwardingPolicy.NONE,
+        forwarding,
         QueryPriority.createDefault(),
         EvaluationContext.DEFAULT,
         16 << 20,
