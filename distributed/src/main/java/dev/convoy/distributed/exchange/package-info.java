@@ -7,8 +7,8 @@
  * a fragment read its exchanges in the same order and close those they skip.
  *
  * <p>In a wide exchange, a stream of one short frame travels in a <em>bundle</em> to the
- * <em>forwarder</em> of its cell of the grid, and from there to its receiver. A forwarder waits only
- * for senders whose streams its receivers wait for too. A bundle is never paused, since its size is
- * bounded.
+ * <em>forwarder</em> of its cell of the grid, and from there to its receiver. A forwarder waits
+ * only for senders whose streams its receivers wait for too. A bundle is never paused, since its
+ * size is bounded.
  */
 package dev.convoy.distributed.exchange;

@@ -60,11 +60,14 @@ public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
       // A forwarder would hold the first rows until its slowest sender ends.
       return List.of();
     }
-    // Rows for the coordinator take the path of the reports, so that both can share a packet.
+    int[] senderNodeIds = layout.getNodeIds(getNetworkSource());
+    int[] receiverNodeIds = layout.getNodeIds(getNetworkTarget());
+    // All trees use the forwarders of the requests, so that their messages can share packets.
+    boolean isTree = senderNodeIds.length == 1 || receiverNodeIds.length == 1;
     return ForwardingGrid.createCells(
-        layout.getNodeIds(getNetworkSource()),
-        layout.getNodeIds(getNetworkTarget()),
-        layout.rotation() + (target instanceof Placement.Coordinator ? 0 : exchange.exchangeId()),
+        senderNodeIds,
+        receiverNodeIds,
+        layout.rotation() + (isTree ? 0 : exchange.exchangeId()),
         policy);
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,7 @@ public final class AttemptRegistry {
   private final NodeResources resources;
   private final ShardOpener shardOpener;
   private final NodeCache cache;
+  private final RequestForwarder requestForwarder;
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
 
@@ -57,9 +59,8 @@ public final class AttemptRegistry {
         (_, start) ->
             CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
                 .thenCompose(NodeAttempt::getReport));
-    transport.registerHandler(
-        GroupStart.ENDPOINT,
-        (coordinatorId, start) -> start.forwardRequests(coordinatorId, transport));
+    requestForwarder = new RequestForwarder(transport);
+    transport.registerHandler(GroupStart.ENDPOINT, requestForwarder::forwardRequests);
     transport.registerReceiver(
         SenderReport.ENDPOINT,
         (_, report) ->
@@ -131,6 +132,7 @@ public final class AttemptRegistry {
     inquiries.forEach(
         (peerId, entries) ->
             transport.send(peerId, AttemptInquiry.ENDPOINT, new AttemptInquiry(entries)));
+    requestForwarder.probeMembers(attemptId -> findRunning(attemptId).isEmpty());
     slots.values().removeIf(Slot::isForgettable);
   }
 
@@ -155,13 +157,16 @@ public final class AttemptRegistry {
     slot.deliver(attempt -> attempt.acceptMessage(peerId, message));
   }
 
+  private Optional<NodeAttempt> findRunning(long attemptId) {
+    return running.stream().filter(attempt -> attempt.getAttemptId() == attemptId).findAny();
+  }
+
   private void sendStatus(int coordinatorId, AttemptStatus.Request request) {
-    AttemptStatus.State state =
-        running.stream()
-            .filter(attempt -> attempt.getAttemptId() == request.attemptId())
-            .findAny()
-            .map(NodeAttempt::getState)
-            .orElse(AttemptStatus.State.IDLE);
+    Optional<NodeAttempt> attempt = findRunning(request.attemptId());
+    if (attempt.isEmpty()) {
+      requestForwarder.probeMembers(attemptId -> attemptId == request.attemptId());
+    }
+    AttemptStatus.State state = attempt.map(NodeAttempt::getState).orElse(AttemptStatus.State.IDLE);
     transport.send(
         coordinatorId, AttemptStatus.ENDPOINT, new AttemptStatus(request.attemptId(), state));
   }

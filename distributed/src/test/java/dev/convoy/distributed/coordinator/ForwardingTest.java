@@ -142,6 +142,23 @@ class ForwardingTest {
     waitUntil(cluster::isIdle);
   }
 
+  @Test
+  void everyNodeThatAwaitsTheReportOfPausedNodeProbesIt() {
+    startCluster(16, 1024, true);
+    checkRows(GATHER, 1);
+    CompletableFuture<Integer> blockedId = blockLastReplica();
+    CompletableFuture<QueryExecution> query = cluster.startQuery(0, createRequest(GATHER));
+    InMemoryNetwork network = cluster.getNetwork();
+    network.pauseNode(blockedId.join());
+    waitUntil(
+        () -> {
+          cluster.advanceClock(1);
+          return query.isDone() && network.areCallersProbing(blockedId.join());
+        });
+    network.disconnectNode(blockedId.join());
+    assertThat(query.join().getStatistics().join().attemptCount()).isGreaterThan(1);
+  }
+
   private void startCluster(int shardCount, long maxStreamBytes, boolean usesTrees) {
     this.shardCount = shardCount;
     cluster = new SimulatedCluster(shardCount);
