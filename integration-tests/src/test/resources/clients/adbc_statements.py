@@ -1,4 +1,4 @@
-"""Sends through libpq the kinds of statements that ADBC's PostgreSQL driver sends."""
+"""Sends through libpq the kinds of statements that versions 1.x of ADBC's PostgreSQL driver send."""
 
 import psycopg
 

@@ -1,4 +1,4 @@
-"""Uses Convoy through asyncpg: a pool, which resets each connection, and binary COPY."""
+"""Uses Convoy through asyncpg: a pool, which resets each connection, arrays and binary COPY."""
 
 import asyncio
 import datetime
@@ -44,11 +44,19 @@ async def check_binary_copy(connection):
     assert [tuple(row) for row in await connection.fetch("SELECT * FROM parcels ORDER BY id")] == records
 
 
+async def check_arrays(connection):
+    """The driver looks up each array type with a recursive query."""
+    for type_name, value in zip(("bigint", "varchar", "numeric", "timestamptz", "uuid"), create_record(1), strict=True):
+        assert await connection.fetchval(f"SELECT $1::{type_name}[]", [value, None]) == [value, None]
+    assert await connection.fetchval("SELECT count(*) FROM parcels WHERE id = ANY($1::integer[])", [1, 2, -1]) == 2
+
+
 async def main():
     async with asyncpg.create_pool(min_size=1, max_size=1) as pool:
         async with pool.acquire() as connection:
             process_id = await connection.fetchval("SELECT pg_backend_pid()")
             await check_binary_copy(connection)
+            await check_arrays(connection)
             await connection.execute("SET statement_timeout = '1h'")
         assert await pool.fetchval("SELECT pg_backend_pid()") == process_id
         assert await pool.fetchval("SHOW statement_timeout") == "0"

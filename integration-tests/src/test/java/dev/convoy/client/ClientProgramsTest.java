@@ -112,7 +112,13 @@ class ClientProgramsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"psycopg_client.py", "sqlalchemy_client.py", "adbc_statements.py"})
+  @ValueSource(
+      strings = {
+        "psycopg_client.py",
+        "sqlalchemy_client.py",
+        "adbc_client.py",
+        "adbc_statements.py"
+      })
   void servesPythonClients(String script) {
     run(LIBRARIES.resolve("python/bin/python").toString(), SCRIPTS.resolve(script).toString())
         .getCheckedOutput();

@@ -41,6 +41,23 @@ class SessionTest {
   }
 
   @Test
+  void boundsTheTimeMemoryAndRoundTripsOfARecursion() throws SQLException {
+    first.execute("SET statement_timeout = '500ms'");
+    first.assertFails(
+        "57014",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT 3 - id FROM r JOIN session_accounts ON id = n) SELECT count(*) FROM r");
+    first.execute("RESET statement_timeout");
+    assertThat(
+            first.queryValue(
+                "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN session_accounts ON id = 1 + n % 2 WHERE n < 20000) SELECT count(*) FROM r"))
+        .isEqualTo("20000");
+    assertThat(
+            first.queryRows(
+                "SELECT peak_memory_bytes < 1000000, spilled_bytes, round_trip_count < 100 FROM convoy.last_query"))
+        .containsExactly("t|0|t");
+  }
+
+  @Test
   void hidesWritesUntilCommit() throws SQLException {
     first.execute(
         "BEGIN; UPDATE session_accounts SET balance = balance + 1; INSERT INTO session_accounts VALUES (3, 30)");

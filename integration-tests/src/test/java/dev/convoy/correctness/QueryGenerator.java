@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryGenerator {
   private static final int MAX_DEPTH = 6;
+  private static final int MAX_RECURSION_COUNT = 3;
 
   private record Source(Fragment fragment, Scope scope) {}
 
@@ -30,9 +31,11 @@ final class QueryGenerator {
   private final Deque<String> visibleCteNames = new ArrayDeque<>();
   private final boolean prefersDepth;
   private int remainingSubqueryCount;
+  private int remainingRecursionCount;
   private int aliasCount;
 
-  QueryGenerator(long seed) {
+  QueryGenerator(long seed, boolean usesRecursion) {
+    remainingRecursionCount = usesRecursion ? MAX_RECURSION_COUNT : 0;
     random = new Random(new SplittableRandom(seed).nextLong());
     expressions = new ExpressionGenerator(random, this);
     prefersDepth = random.nextInt(6) == 0;
@@ -40,6 +43,9 @@ final class QueryGenerator {
   }
 
   Fragment createStatement() {
+    if (remainingRecursionCount > 0) {
+      return createSelectStatement();
+    }
     if (random.nextInt(4) == 0) {
       return new ReportGenerator(random, expressions).createStatement();
     }
@@ -55,6 +61,10 @@ final class QueryGenerator {
     if (random.nextInt(15) == 0) {
       return new BindingGenerator(random, expressions).createStatement();
     }
+    return createSelectStatement();
+  }
+
+  private Fragment createSelectStatement() {
     if (!prefersDepth && random.nextInt(3) == 0) {
       return createQuery(null, 2);
     }
@@ -318,6 +328,10 @@ final class QueryGenerator {
   }
 
   private Source createPrimary(@Nullable Scope outer) {
+    if (remainingRecursionCount > 0 && random.nextInt(5) < remainingRecursionCount) {
+      remainingRecursionCount--;
+      return createRecursion(outer);
+    }
     if (!visibleCteNames.isEmpty() && random.nextInt(3) > 0) {
       return createPair(Fragment.of(Kind.SYNTAX, visibleCteNames.element()), outer);
     }
@@ -336,6 +350,41 @@ final class QueryGenerator {
           outer);
     }
     return createTable(RandomTables.drawName(random), outer);
+  }
+
+  /**
+   * Returns a recursion of two steps, each of which joins the work table and may run subqueries.
+   */
+  private Source createRecursion(@Nullable Scope outer) {
+    String name = createAlias();
+    Fragment initial = addLimit(createSelect(outer, 2, ""), 2, "LIMIT 4");
+    Scope workTable = new Scope(List.of(name + ".a", name + ".b"), List.of(), outer);
+    Source joined =
+        drawSubquery(workTable, 0.3)
+            ? createDerived("LATERAL ", workTable, outer)
+            : createPrimary(outer);
+    Scope scope = workTable.merge(joined.scope());
+    String template =
+        "(WITH RECURSIVE @(a, b, depth) AS (SELECT a::bigint, b::bigint, 0 FROM ($) initial(a, b) UNION "
+            + expressions.pick("", "ALL ")
+            + "SELECT "
+            + expressions.pick("", "", "DISTINCT ")
+            + "($)::bigint, ($)::bigint, depth + 1 FROM @ "
+            + expressions.pick("", "LEFT ")
+            + "JOIN $ ON $ WHERE depth < 2 AND $) SELECT a, b FROM @)";
+    return createPair(
+        Fragment.of(
+            Kind.SYNTAX,
+            template.replace("@", name),
+            initial,
+            expressions.createValue(scope),
+            random.nextInt(8) == 0
+                ? expressions.createWindow(scope)
+                : expressions.createValue(scope),
+            joined.fragment(),
+            expressions.createCorrelation(joined.scope(), workTable),
+            createFilter(scope)),
+        outer);
   }
 
   private Source createTable(String name, @Nullable Scope outer) {

@@ -46,11 +46,22 @@ final class RandomQueryTest {
 
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<String> mismatches = new CopyOnWriteArrayList<>();
+  private boolean usesRecursion;
 
   @Test
   void matchesReference() throws Exception {
+    compareQueries(2000);
+  }
+
+  @Test
+  void matchesReferenceWithRecursion() throws Exception {
+    usesRecursion = true;
+    compareQueries(300);
+  }
+
+  private void compareQueries(long defaultQueryCount) throws Exception {
     long firstSeed = Long.getLong("random.firstSeed", 0);
-    long queryCount = Long.getLong("random.queryCount", 2000);
+    long queryCount = Long.getLong("random.queryCount", defaultQueryCount);
     for (long start = firstSeed;
         start < firstSeed + queryCount && mismatches.size() < MAX_MISMATCH_COUNT;
         start += QUERIES_PER_DATA_SET) {
@@ -107,7 +118,7 @@ final class RandomQueryTest {
   }
 
   private void checkQuery(long seed, Connection reference, Connection convoy) throws SQLException {
-    Fragment query = new QueryGenerator(seed).createStatement();
+    Fragment query = new QueryGenerator(seed, usesRecursion).createStatement();
     QueryOutcome expected = execute(reference, query);
     counts.merge(
         expected.error() != null

@@ -51,6 +51,7 @@ final class SqlLogicTest {
             "range_correlation",
             "regular_expressions",
             "binding",
+            "recursion",
             "subquery_edge_cases")
         .flatMap(
             name ->

@@ -87,9 +87,6 @@ final class QueryBuilder {
     if (context == null) {
       return List.of();
     }
-    if (context.RECURSIVE() != null) {
-      throw SqlException.createUnsupported("WITH RECURSIVE");
-    }
     nesting.enter(NestingLimit.QUERY_DEPTH);
     List<Query.CommonTable> tables = new ArrayList<>();
     for (PostgresParser.CommonTableContext table : context.commonTable()) {
@@ -98,7 +95,8 @@ final class QueryBuilder {
               Lexemes.getName(table.identifier()),
               Lexemes.getNames(table.identifierList()),
               buildQuery(table.subquery().query()),
-              table.MATERIALIZED() == null ? null : table.NOT() == null));
+              table.MATERIALIZED() == null ? null : table.NOT() == null,
+              context.RECURSIVE() != null));
     }
     nesting.exit(NestingLimit.QUERY_DEPTH);
     return List.copyOf(tables);

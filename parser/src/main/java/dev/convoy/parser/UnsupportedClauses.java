@@ -48,7 +48,7 @@ final class UnsupportedClauses {
           new Rule("@OVERRIDING (?:SYSTEM|USER) ", "OVERRIDING"),
           new Rule("CONFLICT \\( [^()]*\\) @WHERE ", "ON CONFLICT with an index predicate"),
           new Rule("(?:INSERT|UPDATE) .* @\\[ ", "assignment to an array element"),
-          new Rule("WITH RECURSIVE .* @(?:SEARCH|CYCLE) ", "WITH RECURSIVE"),
+          new Rule("WITH RECURSIVE .* @(?:SEARCH|CYCLE) ", "SEARCH or CYCLE in WITH RECURSIVE"),
           new Rule(" IS (?:NOT )?@(NORMALIZED|NFK?[CD]|DOCUMENT) ", "IS $1"),
           new Rule(" (XML[A-Z]+) \\( .*@", "$1"),
           new Rule("@: = ", "a named argument"),

@@ -122,7 +122,7 @@ class SqlParserTest {
 
   @Test
   void namesUnsupportedConstructs() {
-    assertFails("WITH RECURSIVE r AS (SELECT 1) TABLE r", "0A000", "WITH RECURSIVE");
+    assertFails("WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c TABLE r", "0A000", "CYCLE");
     assertFails(
         "CREATE OR REPLACE FUNCTION f() RETURNS int AS $$ 1; $$",
         "0A000",

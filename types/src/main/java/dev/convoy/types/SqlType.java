@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * A SQL type.
  *
  * @param precision the digit count of a numeric or the length of a varchar or char; -1 if
- *     unconstrained
- * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR}; else 0
+ *     unconstrained; -2 for {@link #CATALOG_OID}
+ * @param scale the fraction digit count of a constrained numeric; 1 for {@link #BPCHAR} and {@link
+ *     #CATALOG_CHAR}; else 0
  * @param elementType the element type of an array, else null
  */
 public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType elementType) {
@@ -35,6 +36,12 @@ public record SqlType(TypeKind kind, int precision, int scale, @Nullable SqlType
 
   /** A char without a length. Each value is a {@link PaddedText} and keeps its own padding. */
   public static final SqlType BPCHAR = of(TypeKind.CHAR);
+
+  /** Text of one ASCII character in a catalog, which a result describes as PostgreSQL's "char". */
+  public static final SqlType CATALOG_CHAR = new SqlType(TypeKind.TEXT, -1, 1, null);
+
+  /** A bigint that holds an OID in a catalog. A result describes an array of these as oid[]. */
+  public static final SqlType CATALOG_OID = new SqlType(TypeKind.BIGINT, -2, 0, null);
 
   /** Text without trailing spaces: the type in which chars are compared. */
   public static final SqlType TRIMMED_CHAR = new SqlType(TypeKind.CHAR, -1, 0, null);

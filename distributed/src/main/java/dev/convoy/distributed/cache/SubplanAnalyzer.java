@@ -18,6 +18,7 @@ import dev.convoy.plan.node.ScanSplit;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
@@ -144,6 +145,7 @@ final class SubplanAnalyzer {
   private static void addNode(PlanNode node, Digest fingerprint, Summary summary) {
     summary.isRepeatable &=
         NodeExpressions.getExpressions(node).stream().allMatch(Repeatability::isRepeatable);
+    summary.isRepeatable &= !(node instanceof WorkTableScan);
     summary.isDeterministic &= isDeterministic(node);
     summary.hasExchange |= node instanceof Exchange;
     if (node instanceof Scan scan) {

@@ -1,5 +1,7 @@
 package dev.convoy.distributed.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.distributed.exchange.StreamMessage;
@@ -11,6 +13,7 @@ import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.property.WorkTables;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.runtime.TaskContext;
@@ -267,7 +270,9 @@ public final class NodeAttempt {
    * would starve the others.
    */
   private void startSpoolTasks(PlanNode plan, Placement placement) {
-    if (plan instanceof With with && !Fragment.collectFragments(with.producer()).isEmpty()) {
+    if (plan instanceof With with
+        && !Fragment.collectFragments(with.producer()).isEmpty()
+        && !readsWorkTable(with)) {
       startTasks(placement, (workerIndex, task) -> getWorker(workerIndex).getSpool(with, task));
     }
     plan.getInputs()
@@ -275,6 +280,14 @@ public final class NodeAttempt {
             input ->
                 startSpoolTasks(
                     input, plan instanceof Exchange exchange ? exchange.source() : placement));
+  }
+
+  /** Such a spool is filled by each iteration of its recursive union. */
+  private boolean readsWorkTable(With spool) {
+    return !new WorkTables(
+            spoolId -> requireNonNull(state.spoolDefinitions().get(spoolId)).producer())
+        .getFreeIds(spool.producer())
+        .isEmpty();
   }
 
   private void startTasks(Placement placement, BiConsumer<Integer, TaskContext> body) {

@@ -51,6 +51,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
@@ -61,6 +62,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -100,11 +102,22 @@ final class WorkerState {
   private final Map<PlanNode, SummarizedAggregation> summarizedNodes =
       Collections.synchronizedMap(new IdentityHashMap<>());
   private final Map<Integer, Object> spoolKeys = new ConcurrentHashMap<>();
+  private final Recursion.@Nullable Iteration iteration;
 
   WorkerState(NodeState node, int workerIndex) {
+    this(node, workerIndex, null);
+  }
+
+  private WorkerState(NodeState node, int workerIndex, Recursion.@Nullable Iteration iteration) {
+    this.iteration = iteration;
     this.node = node;
     this.workerIndex = workerIndex;
     scans = new WorkerScans(node, workerIndex);
+  }
+
+  /** Returns the state in which the operators of {@code next} are created. */
+  WorkerState enterIteration(Recursion.Iteration next) {
+    return new WorkerState(node, workerIndex, next);
   }
 
   BatchSource createFragment(PlanNode root, TaskContext task) {
@@ -139,13 +152,14 @@ final class WorkerState {
     return context.shareOnNode(
         spoolKeys.computeIfAbsent(definition.spoolId(), _ -> new Object()),
         Spool.class,
-        () -> {
-          try (BatchSource input = createOperator(definition.producer(), context)) {
-            return new Spool(
-                input, ColumnLayout.getTypes(definition.producer().getOutputColumns()), context);
-          }
-        },
+        () -> fillSpool(definition.producer(), context),
         () -> {});
+  }
+
+  Spool fillSpool(PlanNode producer, OperatorContext context) {
+    try (BatchSource input = createOperator(producer, context)) {
+      return new Spool(input, ColumnLayout.getTypes(producer.getOutputColumns()), context);
+    }
   }
 
   private OperatorContext createContext(TaskContext task) {
@@ -154,7 +168,11 @@ final class WorkerState {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private BatchSource createOperator(PlanNode plan, OperatorContext context) {
+  BatchSource createOperator(PlanNode plan, OperatorContext context) {
+    BatchSource stored = iteration == null ? null : iteration.findStoredRows(plan);
+    if (stored != null) {
+      return stored;
+    }
     for (PartitionDirective directive : node.program().directives()) {
       if (directive.node() == plan) {
         return monitorOperator(
@@ -255,6 +273,10 @@ final class WorkerState {
                       .toList());
           case Expand expand ->
               new ExpandOperator(expand, createOperator(expand.input(), context), evaluation);
+          case RecursiveUnion union -> new Recursion(union, this, node.spoolDefinitions(), context);
+          case WorkTableScan scan ->
+              throw new IllegalArgumentException(
+                  "work table " + scan.workTableId() + " is read outside its RecursiveUnion");
           case With with -> createOperator(with.body(), context);
           case SpoolScan scan -> createSpoolScan(scan, context);
           case Exchange exchange ->

@@ -15,14 +15,18 @@ import org.jspecify.annotations.Nullable;
  * All rows of a source, in memory as far as the budget allows and then on disk. Readable
  * concurrently.
  */
-public final class Spool {
+public final class Spool implements AutoCloseable {
+  private final MemoryReservation reservation;
   private final List<Batch> batches = new ArrayList<>();
   private @Nullable SpillFile overflow;
   private long rowCount;
 
-  /** Reads {@code input} to its end. The memory and the file are released with the query. */
+  /**
+   * Reads {@code input} to its end. The memory and the file are released by {@link #close} or with
+   * the query.
+   */
   public Spool(BatchSource input, List<SqlType> types, OperatorContext context) {
-    MemoryReservation reservation = context.createReservation();
+    reservation = context.createReservation();
     // A spool never shrinks, so it leaves half of the budget to the operators that read it.
     QueryResources query = context.getTask().getQuery();
     long byteCount = 0;
@@ -44,6 +48,16 @@ public final class Spool {
 
   public long getRowCount() {
     return rowCount;
+  }
+
+  /** Call after the last read. */
+  @Override
+  public void close() {
+    batches.clear();
+    reservation.close();
+    if (overflow != null) {
+      overflow.close();
+    }
   }
 
   public BatchSource openReader() {

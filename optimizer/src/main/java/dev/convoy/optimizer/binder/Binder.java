@@ -70,14 +70,21 @@ public final class Binder {
     return switch (bound) {
       case BoundQuery query ->
           new StatementDescription(
-              parameters.getTypes(), true, query.columnNames(), query.getColumnTypes());
+              parameters.getTypes(),
+              parameters.getInferredOids(),
+              true,
+              query.columnNames(),
+              query.getColumnTypes());
       case BoundStatement.Write write ->
           new StatementDescription(
               parameters.getTypes(),
+              parameters.getInferredOids(),
               !write.returningNames().isEmpty(),
               write.returningNames(),
               write.getReturningTypes());
-      default -> new StatementDescription(parameters.getTypes(), false, List.of(), List.of());
+      default ->
+          new StatementDescription(
+              parameters.getTypes(), parameters.getInferredOids(), false, List.of(), List.of());
     };
   }
 

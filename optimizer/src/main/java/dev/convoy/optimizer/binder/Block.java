@@ -38,6 +38,9 @@ final class Block {
    */
   List<SortKey> inputOrder = List.of();
 
+  /** The order of a system table in the FROM clause, which also holds across joins. */
+  List<SortKey> catalogOrder = List.of();
+
   Map<String, WindowDefinition> namedWindows = Map.of();
 
   Block(BindingContext context) {

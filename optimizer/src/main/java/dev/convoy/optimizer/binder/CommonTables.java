@@ -11,11 +11,16 @@ import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.With;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds WITH. Each reference starts as a SpoolScan; {@link #addDefinitions} then inlines or spools
@@ -23,7 +28,7 @@ import java.util.stream.IntStream;
  */
 final class CommonTables {
   /** A projected common table expression. */
-  record Definition(int spoolId, Relation relation, boolean isMaterialized) {
+  private record Definition(int spoolId, Relation relation, boolean isMaterialized) {
     Relation createReference(IdAllocator ids) {
       List<Column> producerColumns = relation.plan().getOutputColumns();
       List<Column> columns =
@@ -47,9 +52,65 @@ final class CommonTables {
     }
   }
 
+  /**
+   * A name that WITH defines. Under RECURSIVE, a reference may precede or lie within its
+   * definition.
+   */
+  final class Entry {
+    private final Query.CommonTable table;
+    private @Nullable RecursiveTable recursiveTable;
+    private @Nullable Definition definition;
+
+    private Entry(Query.CommonTable table) {
+      this.table = table;
+    }
+
+    Relation createReference(Scope reader) {
+      if (definition != null || recursiveTable == null) {
+        return bindOnce(scope).createReference(reader.context().ids);
+      }
+      if (!recursiveTable.equals(openTables.peek())) {
+        throw SqlException.createUnsupported("mutual recursion between WITH items");
+      }
+      return recursiveTable.bindSelfReference(reader);
+    }
+
+    private Definition bindOnce(Scope visible) {
+      if (definition == null) {
+        BindingContext context = visible.context();
+        Relation relation =
+            bindQuery(visible)
+                .renameColumns(table.name(), table.columnNames())
+                .projectValues(context);
+        definition =
+            new Definition(
+                context.ids.allocateId(), relation, Boolean.TRUE.equals(table.isMaterialized()));
+        definitions.add(definition);
+        context.properties.registerSpool(definition.spoolId(), relation.plan());
+      }
+      return definition;
+    }
+
+    private Relation bindQuery(Scope visible) {
+      if (!table.isRecursive()) {
+        return QueryBinder.bindQuery(visible, table.query());
+      }
+      recursiveTable = new RecursiveTable(table, visible);
+      openTables.push(recursiveTable);
+      Relation relation = recursiveTable.bindDefinition();
+      openTables.pop();
+      return relation;
+    }
+  }
+
   private static final int MAX_DEFINITION_COUNT = 500;
 
-  private final Map<String, Definition> definitions = new LinkedHashMap<>();
+  /** Each definition follows those that it reads. */
+  private final List<Definition> definitions = new ArrayList<>();
+
+  /** The entries of WITH RECURSIVE that are being bound, innermost first. */
+  private final Deque<RecursiveTable> openTables = new ArrayDeque<>();
+
   private final Scope scope;
 
   CommonTables(Scope outerScope, List<Query.CommonTable> tables) {
@@ -58,25 +119,22 @@ final class CommonTables {
           SqlState.STATEMENT_TOO_COMPLEX,
           "WITH has " + tables.size() + " queries; the limit is " + MAX_DEFINITION_COUNT);
     }
-    BindingContext context = outerScope.context();
+    Set<String> names = new HashSet<>();
+    Map<Entry, Scope> precedingScopes = new LinkedHashMap<>();
     Scope current = outerScope;
     for (Query.CommonTable table : tables) {
-      Relation relation =
-          QueryBinder.bindQuery(current, table.query())
-              .renameColumns(table.name(), table.columnNames())
-              .projectValues(context);
-      Definition definition =
-          new Definition(
-              context.ids.allocateId(), relation, Boolean.TRUE.equals(table.isMaterialized()));
-      if (definitions.put(table.name(), definition) != null) {
+      if (!names.add(table.name())) {
         throw new SqlException(
             SqlState.DUPLICATE_ALIAS,
             "WITH query name \"" + table.name() + "\" specified more than once");
       }
-      context.properties.registerSpool(definition.spoolId(), relation.plan());
-      current = current.addCommonTable(table.name(), definition);
+      Entry entry = new Entry(table);
+      precedingScopes.put(entry, current);
+      current = current.addCommonTable(table.name(), entry);
     }
     scope = current;
+    precedingScopes.forEach(
+        (entry, preceding) -> entry.bindOnce(entry.table.isRecursive() ? scope : preceding));
   }
 
   /** Returns the scope in which the definitions are visible. */
@@ -90,7 +148,7 @@ final class CommonTables {
    */
   PlanNode addDefinitions(PlanNode body) {
     PlanNode plan = body;
-    for (Definition definition : List.copyOf(definitions.values()).reversed()) {
+    for (Definition definition : definitions.reversed()) {
       PlanNode producer = definition.relation().plan();
       int referenceCount = countReferences(plan, definition.spoolId());
       if (referenceCount == 1

@@ -19,6 +19,7 @@ import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,7 +44,8 @@ final class DeclaredModifiers {
   boolean isDeclared(Expression value) {
     List<Expression> operands = value.getOperands();
     return switch (value) {
-      case Column column -> declaredColumns.contains(column);
+      case Column column ->
+          declaredColumns.contains(column) && !column.type().equals(SqlType.CATALOG_CHAR);
       case Constant _ -> context.castConstants.contains(value);
       case Cast cast -> cast.isExplicit();
       case Coalesce _ -> operands.stream().allMatch(this::isDeclared);

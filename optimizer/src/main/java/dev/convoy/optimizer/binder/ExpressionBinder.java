@@ -257,6 +257,9 @@ final class ExpressionBinder {
           .bindScalarCall(
               typeName.name() + (value.type().isInteger() ? "out" : "in"), List.of(value));
     }
+    if (typeName.name().equals("oid")) {
+      context.parameters.inferOidType(value, typeName.isArray());
+    }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
       context.castConstants.add(result);

@@ -23,6 +23,7 @@ import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,6 +35,12 @@ final class FromBinder {
   record Source(PlanNode plan, Namespace namespace, List<SortKey> order) {}
 
   private static final Constant FULL_PERCENTAGE = new Constant(SqlType.DOUBLE, 100.0);
+
+  /**
+   * PostgreSQL reads these tables through an index, and drivers rely on its order without ORDER BY.
+   */
+  private static final Map<QualifiedName, List<String>> CATALOG_ORDERS =
+      Map.of(new QualifiedName("pg_catalog", "pg_attribute"), List.of("attrelid", "attnum"));
 
   /** The scope of the block, with an empty namespace. */
   private final Scope scope;
@@ -166,10 +173,9 @@ final class FromBinder {
   }
 
   private Relation bindTable(QualifiedName name) {
-    CommonTables.Definition definition =
-        name.schema() == null ? scope.commonTables().get(name.name()) : null;
-    if (definition != null) {
-      return definition.createReference(context.ids);
+    CommonTables.Entry entry = name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    if (entry != null) {
+      return entry.createReference(scope);
     }
     Optional<TableDescriptor> table = context.findTable(name);
     if (table.isEmpty()) {
@@ -183,7 +189,18 @@ final class FromBinder {
         .grouping
         .addTable(
             scan.columns(), table.get().primaryKey().stream().map(scan.columns()::get).toList());
-    return Relation.create(scan, getColumnNames(table.get()));
+    List<String> columnNames = getColumnNames(table.get());
+    List<String> orderNames =
+        CATALOG_ORDERS.get(new QualifiedName(table.get().schema(), name.name()));
+    if (orderNames != null) {
+      scope.block().catalogOrder =
+          orderNames.stream()
+              .map(
+                  column ->
+                      new SortKey(scan.columns().get(columnNames.indexOf(column)), false, false))
+              .toList();
+    }
+    return Relation.create(scan, columnNames);
   }
 
   private void addDependency(String schema, String name) {

@@ -76,6 +76,10 @@ final class Grouping {
     return hasGroupingClause || !aggregates.isEmpty();
   }
 
+  boolean hasAggregates() {
+    return !aggregates.isEmpty();
+  }
+
   boolean isCallOutput(Column column) {
     return aggregates.containsKey(column) || groupingCalls.containsKey(column);
   }

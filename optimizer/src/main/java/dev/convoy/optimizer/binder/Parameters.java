@@ -8,9 +8,12 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
+import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   private final @Nullable List<Constant> values;
   private final List<SqlType> types;
+  private final Map<Integer, Integer> oidsByIndex = new HashMap<>();
 
   private Parameters(@Nullable List<Constant> values, List<SqlType> types) {
     this.values = values;
@@ -62,6 +66,21 @@ final class Parameters {
       expression.getOperands().forEach(this::inferTypes);
     }
     return expression;
+  }
+
+  /** Describes {@code value} as oid or oid[] to the client, if it is an untyped placeholder. */
+  void inferOidType(Expression value, boolean isArray) {
+    if (value instanceof Column column
+        && column.id() < 0
+        && column.type().kind() == TypeKind.UNKNOWN) {
+      oidsByIndex.put(
+          -column.id() - 1, isArray ? PostgresTypes.OID_ARRAY_OID : PostgresTypes.OID_TYPE_OID);
+    }
+  }
+
+  /** Returns the type OIDs that differ from those of {@link #getTypes}, by parameter index. */
+  Map<Integer, Integer> getInferredOids() {
+    return Map.copyOf(oidsByIndex);
   }
 
   /** Returns the declared and inferred types; text where nothing determines one. */

@@ -13,6 +13,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /** Binds a query: its WITH clause, and a body of any kind. */
@@ -36,6 +37,15 @@ final class QueryBinder {
   }
 
   static Relation bindQuery(Scope outerScope, Query query, Usage usage) {
+    return bindQuery(outerScope, query, usage, SetOperationBinder::bindOperation);
+  }
+
+  /** {@code bindOperation} binds the body of {@code query} if that is a set operation. */
+  static Relation bindQuery(
+      Scope outerScope,
+      Query query,
+      Usage usage,
+      BiFunction<Scope, Query.SetOperation, Relation> bindOperation) {
     return outerScope
         .context()
         .bindNested(
@@ -50,9 +60,7 @@ final class QueryBinder {
                         SelectBinder.orderRelation(scope, bindValues(scope, values), query);
                     case Query.SetOperation operation ->
                         SelectBinder.orderRelation(
-                            scope,
-                            SetOperationBinder.bindOperation(commonTables.getScope(), operation),
-                            query);
+                            scope, bindOperation.apply(commonTables.getScope(), operation), query);
                   };
               return relation.withPlan(commonTables.addDefinitions(relation.plan()));
             });

@@ -20,7 +20,7 @@ record Scope(
     @Nullable Scope parent,
     Block block,
     Namespace namespace,
-    Map<String, CommonTables.Definition> commonTables,
+    Map<String, CommonTables.Entry> commonTables,
     @Nullable List<Expression> arguments) {
   static Scope createRoot(BindingContext context) {
     return new Scope(context, null, new Block(context), Namespace.EMPTY, Map.of(), null);
@@ -39,10 +39,10 @@ record Scope(
     return new Scope(context, parent, block, newNamespace, commonTables, arguments);
   }
 
-  Scope addCommonTable(String name, CommonTables.Definition definition) {
-    Map<String, CommonTables.Definition> definitions = new HashMap<>(commonTables);
-    definitions.put(name, definition);
-    return new Scope(context, parent, block, namespace, definitions, arguments);
+  Scope addCommonTable(String name, CommonTables.Entry entry) {
+    Map<String, CommonTables.Entry> entries = new HashMap<>(commonTables);
+    entries.put(name, entry);
+    return new Scope(context, parent, block, namespace, entries, arguments);
   }
 
   /** Starts binding {@code clause} of this scope's block. */

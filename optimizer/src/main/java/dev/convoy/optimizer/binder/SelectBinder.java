@@ -58,7 +58,8 @@ final class SelectBinder {
           SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     FromBinder.Source source = new FromBinder(scope).bindItems(null, select.from());
-    scope.block().inputOrder = source.order();
+    scope.block().inputOrder =
+        source.order().isEmpty() ? scope.block().catalogOrder : source.order();
     scope.block().namedWindows = select.windows();
     return new SelectBinder(scope.withNamespace(source.namespace()), source.plan(), select.items())
         .bindClauses(select, query, usage);

@@ -24,34 +24,48 @@ final class SetOperationBinder {
   private SetOperationBinder() {}
 
   static Relation bindOperation(Scope scope, Query.SetOperation operation) {
-    BindingContext context = scope.context();
-    String operatorName = operation.operator().name();
-    List<Relation> operands =
+    return combineOperands(
+        scope.context(),
+        operation,
         operation.operands().stream()
             .map(operand -> QueryBinder.bindQuery(scope, operand))
-            .toList();
-    List<String> names = operands.getFirst().names();
-    if (operands.stream().anyMatch(operand -> operand.names().size() != names.size())) {
+            .toList());
+  }
+
+  static List<SqlType> getCommonTypes(
+      BindingContext context, Query.SetOperation operation, List<Relation> operands) {
+    String operatorName = operation.operator().name();
+    int columnCount = operands.getFirst().names().size();
+    if (operands.stream().anyMatch(operand -> operand.names().size() != columnCount)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           "each " + operatorName + " query must have the same number of columns");
     }
-    List<SqlType> types =
-        IntStream.range(0, names.size())
-            .mapToObj(
-                index ->
-                    context.factory.getCommonType(
-                        operatorName,
-                        operands.stream().map(operand -> operand.values().get(index)).toList()))
-            .toList();
-    List<PlanNode> plans =
-        operands.stream()
-            .map(
-                operand ->
-                    operand
-                        .withValues(CallBinder.coerceArguments(context, operand.values(), types))
-                        .createUnorderedPlan(context))
-            .toList();
+    return IntStream.range(0, columnCount)
+        .mapToObj(
+            index ->
+                context.factory.getCommonType(
+                    operatorName,
+                    operands.stream().map(operand -> operand.values().get(index)).toList()))
+        .toList();
+  }
+
+  static List<PlanNode> coerceOperands(
+      BindingContext context, List<Relation> operands, List<SqlType> types) {
+    return operands.stream()
+        .map(
+            operand ->
+                operand
+                    .withValues(CallBinder.coerceArguments(context, operand.values(), types))
+                    .createUnorderedPlan(context))
+        .toList();
+  }
+
+  static Relation combineOperands(
+      BindingContext context, Query.SetOperation operation, List<Relation> operands) {
+    List<String> names = operands.getFirst().names();
+    List<SqlType> types = getCommonTypes(context, operation, operands);
+    List<PlanNode> plans = coerceOperands(context, operands, types);
     if (operation.operator() != Query.SetOperator.UNION) {
       return new Relation(
           createJoin(context, operation, plans.getFirst(), plans.getLast()),

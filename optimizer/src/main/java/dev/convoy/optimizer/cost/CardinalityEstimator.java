@@ -28,6 +28,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SetFunctionCall;
 import dev.convoy.plan.node.Sort;
@@ -38,6 +39,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -52,6 +54,10 @@ public final class CardinalityEstimator {
   private static final double DEFAULT_DISTINCT_COUNT = 200;
 
   private static final double SET_FUNCTION_ROW_COUNT = 10;
+
+  // Statistics do not predict the size of a recursion.
+  private static final double ITERATION_COUNT = 10;
+  private static final double WORK_TABLE_ROW_COUNT = 1000;
 
   /**
    * The rows that one range adds to a RangeCollapse on one worker. Most keys have no row on most
@@ -114,6 +120,14 @@ public final class CardinalityEstimator {
               (double) top.count(),
               top.isPartial() ? workerCount : 1);
       case UnionAll union -> estimateUnion(union, inputs);
+      case RecursiveUnion union ->
+          appendColumns(
+              new RelationEstimate(
+                  inputs.getFirst().rowCount() + ITERATION_COUNT * inputs.getLast().rowCount(),
+                  Map.of()),
+              union.columns());
+      case WorkTableScan scan ->
+          appendColumns(new RelationEstimate(WORK_TABLE_ROW_COUNT, Map.of()), scan.columns());
       case Expand expand -> estimateExpand(expand, inputs.getFirst());
       case SpoolScan scan ->
           renameColumns(inputs.getFirst(), scan.producerColumns(), scan.columns());

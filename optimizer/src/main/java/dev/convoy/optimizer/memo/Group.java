@@ -10,10 +10,12 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.property.Determinism;
+import dev.convoy.plan.property.WorkTables;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Equivalent logical expressions, their shared estimate, and their best physical plans. */
 final class Group {
@@ -34,6 +36,7 @@ final class Group {
   final boolean containsDomain;
 
   final boolean isDeterministic;
+  private final Set<Integer> workTableIds;
   boolean isExplored;
 
   Group(PlanNode node, RelationEstimate estimate, List<Group> inputs) {
@@ -52,5 +55,10 @@ final class Group {
     isDeterministic =
         Determinism.isDeterministic(node)
             && inputs.stream().allMatch(input -> input.isDeterministic);
+    workTableIds = WorkTables.deriveFreeIds(node, inputs, input -> input.workTableIds);
+  }
+
+  boolean readsWorkTable() {
+    return !workTableIds.isEmpty();
   }
 }

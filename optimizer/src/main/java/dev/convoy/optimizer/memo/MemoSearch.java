@@ -16,6 +16,7 @@ import dev.convoy.optimizer.physical.LeafPlanner;
 import dev.convoy.optimizer.physical.OrderPlanner;
 import dev.convoy.optimizer.physical.PlanSet;
 import dev.convoy.optimizer.physical.PlanningContext;
+import dev.convoy.optimizer.physical.RecursionPlanner;
 import dev.convoy.optimizer.physical.RowwisePlanner;
 import dev.convoy.optimizer.physical.SlicedJoinPlanner;
 import dev.convoy.optimizer.physical.SpoolPlanner;
@@ -39,6 +40,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -47,6 +49,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -135,7 +138,8 @@ public final class MemoSearch {
   }
 
   private void exploreGroup(Group group) {
-    if (group.isExplored) {
+    // Many rules rely on an exchange, through which the rows of a work table cannot pass.
+    if (group.isExplored || group.readsWorkTable()) {
       return;
     }
     group.isExplored = true;
@@ -173,6 +177,12 @@ public final class MemoSearch {
           RowwisePlanner.planUnion(
               union,
               union.inputs().stream().map(input -> optimizeGroup(input, strategy)).toList(),
+              estimate,
+              output);
+      case RecursiveUnion _, WorkTableScan _ ->
+          RecursionPlanner.planNode(
+              expression,
+              expression.getInputs().stream().map(input -> optimizeGroup(input, strategy)).toList(),
               estimate,
               output);
       case Aggregate aggregate ->
@@ -246,6 +256,10 @@ public final class MemoSearch {
 
   /** Batched apply sends the domain to the inner rows. A magic set partitions both. */
   private JoinMovement getMovement(Join join, SubqueryStrategy strategy) {
+    if (memo.getGroup(join.left()).readsWorkTable()
+        || memo.getGroup(join.right()).readsWorkTable()) {
+      return JoinMovement.ANY;
+    }
     if (join.kind() == JoinKind.ANTI
         && join.right() instanceof SpoolScan keys
         && memo.hasOptionalKeys(keys.spoolId())) {

@@ -10,7 +10,9 @@ import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
 import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.property.WorkTables;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class Candidate {
   /** The index that this node scans, if any. */
   final IndexMatcher.@Nullable Match index;
 
+  private final Set<Integer> workTableIds;
   private final double cost;
 
   Candidate(
@@ -85,7 +88,13 @@ public final class Candidate {
     for (Candidate input : inputs) {
       total += input.cost;
     }
-    cost = total;
+    workTableIds = WorkTables.deriveFreeIds(node, inputs, input -> input.workTableIds);
+    cost = node instanceof Exchange && readsWorkTable() ? RecursionPlanner.PROHIBITIVE_COST : total;
+  }
+
+  /** Returns whether the rows change with each iteration of an enclosing recursive union. */
+  boolean readsWorkTable() {
+    return !workTableIds.isEmpty();
   }
 
   static Candidate createIndexScan(

@@ -91,7 +91,10 @@ record JoinPlacement(Candidate left, Candidate right) {
     for (JoinKey key : keys) {
       placements.addAll(RelayPlanner.listPlacements(kind, left, right, key, movement));
     }
-    if (left.model.isRandomized()) {
+    // A join with a work table has only one valid placement.
+    if (left.model.isRandomized()
+        && !left.getCheapest().readsWorkTable()
+        && !right.getCheapest().readsWorkTable()) {
       List<JoinPlacement> partitioned =
           placements.stream()
               .filter(placement -> !placement.getDriver().distribution.isReplicated())

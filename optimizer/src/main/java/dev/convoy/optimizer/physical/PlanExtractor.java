@@ -124,7 +124,14 @@ public final class PlanExtractor {
           case Scan scan -> narrowScan(scan, required, filters);
           case SpoolScan scan -> extractReader(candidate, scan, required);
           case Exchange exchange -> extractExchange(candidate, exchange, required);
-          case HashJoin join -> extractJoin(candidate, join, required, filters);
+          case HashJoin join ->
+              extractJoin(
+                  candidate,
+                  candidate.readsWorkTable()
+                      ? RecursionPlanner.shareInvariantBuild(candidate, join)
+                      : join,
+                  required,
+                  filters);
           case UnionAll union -> extractUnion(candidate, union, required);
           default -> extractOperator(candidate, required, filters);
         };
@@ -256,6 +263,9 @@ public final class PlanExtractor {
   }
 
   private PlanNode extractExchange(Candidate candidate, Exchange exchange, Set<Column> required) {
+    if (candidate.readsWorkTable()) {
+      throw new IllegalStateException("an exchange reads the work table of a recursive query");
+    }
     int exchangeId = keyFrequencies.size();
     keyFrequencies.add(candidate.estimate.getMaxFrequency(exchange.routing().getHashKeys()));
     Set<Column> used = NodeExpressions.getReadColumns(exchange);
@@ -272,7 +282,8 @@ public final class PlanExtractor {
     List<RuntimeFilter> leftFilters = passFilters(candidate, 0, filters);
     List<RuntimeFilter> rightFilters = passFilters(candidate, 1, filters);
     List<RuntimeFilter> published = new ArrayList<>();
-    for (JoinKey key : join.keys()) {
+    // A scan in a recursive step runs once, so the filter of one iteration must not apply to it.
+    for (JoinKey key : candidate.readsWorkTable() ? List.<JoinKey>of() : join.keys()) {
       Column buildKey = join.buildsLeft() ? key.left() : key.right();
       if (!key.isNullSafe() && candidate.filterEffect.buildKeys().contains(buildKey)) {
         boolean isExclusion = join.kind() == JoinKind.ANTI && !join.buildsLeft();
@@ -323,6 +334,7 @@ public final class PlanExtractor {
    */
   private static List<Comparison> findProbeBounds(Candidate candidate, HashJoin join) {
     if (!join.keys().isEmpty()
+        || candidate.readsWorkTable()
         || join.buildsLeft()
         || (join.kind() != JoinKind.SEMI && join.kind() != JoinKind.INNER)) {
       return List.of();

@@ -26,6 +26,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -35,6 +36,7 @@ import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.Collection;
 import java.util.Collections;
@@ -154,7 +156,8 @@ final class ColumnPruning {
               : pruneInputs(node, required);
       case Filter _, Sort _, Limit _, TopNPerKey _, Expand _, AsOfJoin _ ->
           pruneInputs(node, required);
-      case RangeDeviations _ -> pruneInputs(node, Set.of());
+      case WorkTableScan _ -> node;
+      case RangeDeviations _, RecursiveUnion _ -> pruneInputs(node, Set.of());
       case Choice _, RangeSelfJoin _, RangeCollapse _, RangeSlices _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };

@@ -24,6 +24,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -32,6 +33,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
@@ -142,6 +144,8 @@ final class CorrelationLifter {
       case Scan _,
           Values _,
           UnionAll _,
+          RecursiveUnion _,
+          WorkTableScan _,
           Expand _,
           With _,
           SpoolScan _,

@@ -25,6 +25,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -33,6 +34,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
@@ -120,9 +122,12 @@ final class DomainPushdown {
                           left,
                           Plans.substitute(apply.right(), domain.getReplacements(bindings)))));
       case UnionAll union -> pushIntoUnion(union);
+      case RecursiveUnion union ->
+          CorrelatedRecursion.pushDomain(union, domain, this::push, context);
       case With with -> pushIntoWith(with);
       case Scan _,
           SpoolScan _,
+          WorkTableScan _,
           RangeGroupJoin _,
           AsOfJoin _,
           RangeSelfJoin _,

@@ -29,6 +29,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -37,6 +38,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,8 +115,9 @@ final class PredicatePushdown {
         context.properties.registerSpool(with.spoolId(), producer);
         yield new With(with.spoolId(), producer, push(with.body(), conjuncts, scope));
       }
-      case Scan _, Values _, SpoolScan _, Filter _ -> createFilter(node, conjuncts);
-      case RangeDeviations _ -> stopAt(node, conjuncts, scope);
+      case Scan _, Values _, SpoolScan _, WorkTableScan _, Filter _ ->
+          createFilter(node, conjuncts);
+      case RangeDeviations _, RecursiveUnion _ -> stopAt(node, conjuncts, scope);
       case Choice _, RangeSelfJoin _, RangeCollapse _, RangeSlices _, HashJoin _, Exchange _ ->
           throw new IllegalArgumentException("unexpected node: " + node.getClass().getSimpleName());
     };

@@ -32,6 +32,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -40,6 +41,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.Interval;
 import dev.convoy.types.SqlException;
@@ -316,6 +318,8 @@ final class RangeAnalysis {
       case Scan _,
           Values _,
           UnionAll _,
+          RecursiveUnion _,
+          WorkTableScan _,
           RangeSelfJoin _,
           RangeCollapse _,
           RangeSlices _,

@@ -7,6 +7,7 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class SubqueryHoisting {
   private PlanNode extractSubqueries(
       PlanNode node, Set<Column> outerColumns, List<PlanNode> hoisted) {
     if (!(node instanceof Apply nested)) {
-      return node instanceof With
+      return node instanceof With || node instanceof RecursiveUnion
           ? node
           : Plans.mapInputs(node, input -> extractSubqueries(input, outerColumns, hoisted));
     }

@@ -16,9 +16,16 @@ public record Query(
     this(List.of(), body, List.of(), null, null, false);
   }
 
-  /** One entry of WITH. {@code isMaterialized} is null unless [NOT] MATERIALIZED is written. */
+  /**
+   * One entry of WITH. {@code isMaterialized} is null unless [NOT] MATERIALIZED is written. {@code
+   * isRecursive} holds for all entries of WITH RECURSIVE.
+   */
   public record CommonTable(
-      String name, List<String> columnNames, Query query, @Nullable Boolean isMaterialized) {}
+      String name,
+      List<String> columnNames,
+      Query query,
+      @Nullable Boolean isMaterialized,
+      boolean isRecursive) {}
 
   /** What a query orders and limits. */
   public sealed interface Body {}

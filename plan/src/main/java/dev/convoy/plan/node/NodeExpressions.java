@@ -144,6 +144,8 @@ public final class NodeExpressions {
           Sort _,
           TopNPerKey _,
           UnionAll _,
+          RecursiveUnion _,
+          WorkTableScan _,
           With _,
           SpoolScan _,
           RangeGroupJoin _,
@@ -253,6 +255,16 @@ public final class NodeExpressions {
                       new SetFunctionCall(
                           define.apply(call.output()), call.name(), call.arguments())),
               mapOptional(expand.ordinality(), define));
+      case RecursiveUnion union ->
+          new RecursiveUnion(
+              union.workTableId(),
+              union.initial(),
+              union.step(),
+              mapAll(union.columns(), define),
+              mapAll(union.inputColumns(), columns -> mapAll(columns, read)),
+              union.isDistinct());
+      case WorkTableScan scan ->
+          new WorkTableScan(scan.workTableId(), mapAll(scan.columns(), define));
       case SpoolScan scan ->
           new SpoolScan(scan.spoolId(), mapAll(scan.columns(), define), scan.producerColumns());
       case RangeGroupJoin join ->

@@ -28,7 +28,9 @@ public sealed interface PlanNode
         RangeCollapse,
         RangeDeviations,
         RangeSlices,
-        Exchange {
+        Exchange,
+        RecursiveUnion,
+        WorkTableScan {
   /** Returns the output columns, in the order of the vectors in a batch. */
   List<Column> getOutputColumns();
 

@@ -124,6 +124,16 @@ public final class PlanPrinter {
                       format(call.output()) + " := " + call.name() + formatList(call.arguments()))
               .toList()
               .toString();
+      case RecursiveUnion union ->
+          (union.isDistinct() ? "distinct " : "")
+              + "work table "
+              + union.workTableId()
+              + " "
+              + formatList(union.columns())
+              + " "
+              + union.inputColumns().stream().map(this::formatList).toList();
+      case WorkTableScan scan ->
+          "work table " + scan.workTableId() + " " + formatList(scan.columns());
       case With with -> "spool " + with.spoolId();
       case SpoolScan scan -> "spool " + scan.spoolId() + " " + formatList(scan.columns());
       case RangeGroupJoin join ->

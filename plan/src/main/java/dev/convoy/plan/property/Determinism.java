@@ -12,6 +12,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
 import dev.convoy.types.PhysicalType;
@@ -48,6 +49,7 @@ public final class Determinism {
   public static boolean isDeterministic(PlanNode node) {
     return switch (node) {
       case Limit _,
+          RecursiveUnion _,
           TopNPerKey _,
           AsOfJoin _,
           RangeSelfJoin _,

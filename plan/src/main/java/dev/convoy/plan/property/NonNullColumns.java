@@ -28,6 +28,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -36,6 +37,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +128,8 @@ final class NonNullColumns {
           Limit _,
           TopNPerKey _,
           Expand _,
+          RecursiveUnion _,
+          WorkTableScan _,
           With _,
           AsOfJoin _,
           RangeSelfJoin _,

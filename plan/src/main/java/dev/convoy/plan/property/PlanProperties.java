@@ -15,6 +15,7 @@ import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowCall;
 import java.util.HashMap;
@@ -113,6 +114,8 @@ public final class PlanProperties {
           case Limit limit ->
               !isNonNegativeConstant(limit.count()) || !isNonNegativeConstant(limit.offset());
           case Expand _ -> true;
+          // It may not terminate.
+          case RecursiveUnion _ -> true;
           case Aggregate aggregate ->
               aggregate.aggregates().stream()
                   .anyMatch(

@@ -26,6 +26,7 @@ import dev.convoy.plan.node.RangeDeviations;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.Sort;
 import dev.convoy.plan.node.SpoolScan;
@@ -34,6 +35,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -93,6 +95,8 @@ final class UniqueKeys {
               properties.getKeys(node.getInputs().getFirst());
           case AsOfJoin join -> join.count() == 1 ? properties.getKeys(join.left()) : List.of();
           case UnionAll _,
+              RecursiveUnion _,
+              WorkTableScan _,
               Expand _,
               RangeSelfJoin _,
               RangeCollapse _,

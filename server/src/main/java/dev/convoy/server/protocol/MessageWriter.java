@@ -149,7 +149,7 @@ final class MessageWriter {
       writeString(columns.names().get(column));
       writeInt(0); // table OID
       writeShort(0); // column number
-      writeInt(PostgresTypes.getOid(type));
+      writeInt(PostgresTypes.getResultOid(type));
       writeShort(PostgresTypes.getSize(type));
       writeInt(PostgresTypes.getModifier(type));
       writeShort(binaryColumns.get(column) ? 1 : 0);

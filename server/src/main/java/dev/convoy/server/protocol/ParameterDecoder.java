@@ -7,6 +7,9 @@ import dev.convoy.types.format.BinaryFormat;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,20 +17,20 @@ import org.jspecify.annotations.Nullable;
  * Decodes the values of a Bind message. The types oid, name and "char" are read as bigint and text.
  */
 final class ParameterDecoder {
-  private static final int OID_TYPE_OID = 26;
+  private static final int ELEMENT_OID_OFFSET = 8;
   private static final Map<Integer, SqlType> SUBSTITUTES =
       Map.of(
-          18,
+          PostgresTypes.CATALOG_CHAR_OID,
           SqlType.TEXT,
           19,
           SqlType.TEXT,
-          OID_TYPE_OID,
+          PostgresTypes.OID_TYPE_OID,
           SqlType.BIGINT,
           1002,
           SqlType.createArray(SqlType.TEXT),
           1003,
           SqlType.createArray(SqlType.TEXT),
-          1028,
+          PostgresTypes.OID_ARRAY_OID,
           SqlType.createArray(SqlType.BIGINT));
 
   private ParameterDecoder() {}
@@ -52,8 +55,29 @@ final class ParameterDecoder {
     }
     return new Constant(
         type,
-        query.getParameterOid(index) == OID_TYPE_OID
-            ? Integer.toUnsignedLong(((Long) BinaryFormat.parse(SqlType.INTEGER, bytes)).intValue())
-            : BinaryFormat.parse(type, bytes));
+        switch (query.getParameterOid(index)) {
+          case PostgresTypes.OID_TYPE_OID -> toUnsigned(BinaryFormat.parse(SqlType.INTEGER, bytes));
+          case PostgresTypes.OID_ARRAY_OID -> parseOidArray(bytes);
+          default -> BinaryFormat.parse(type, bytes);
+        });
+  }
+
+  /** An array of OIDs is encoded as one of integers, except for the element type in its header. */
+  private static List<@Nullable Object> parseOidArray(byte[] bytes) {
+    ByteBuffer integers = ByteBuffer.wrap(bytes.clone());
+    if (bytes.length >= ELEMENT_OID_OFFSET + Integer.BYTES
+        && integers.getInt(ELEMENT_OID_OFFSET) == PostgresTypes.OID_TYPE_OID) {
+      integers.putInt(ELEMENT_OID_OFFSET, PostgresTypes.getOid(SqlType.INTEGER));
+    }
+    List<@Nullable Object> oids = new ArrayList<>();
+    for (Object element :
+        (List<?>) BinaryFormat.parse(SqlType.createArray(SqlType.INTEGER), integers.array())) {
+      oids.add(element == null ? null : toUnsigned(element));
+    }
+    return oids;
+  }
+
+  private static Long toUnsigned(Object integer) {
+    return Integer.toUnsignedLong(((Long) integer).intValue());
   }
 }

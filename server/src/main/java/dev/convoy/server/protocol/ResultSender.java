@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams result sets to the client. After the first batch, several batches are encoded at once.
@@ -55,6 +56,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
       throws IOException {
     List<Boolean> binaryColumns = Message.expandFormats(formats, types.size());
     return sendRows(
+        source.readBatch(),
         source,
         target -> {
           ValueWriter[] writers = new ValueWriter[types.size()];
@@ -72,10 +74,13 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   long sendCopyData(StatementResult.Rows rows, Supplier<CopyFormatter> formatters)
       throws IOException {
     CopyFormatter firstFormatter = formatters.get();
+    // ADBC loses the message of an error that arrives between CopyOutResponse and the first row.
+    Batch firstBatch = rows.source().readBatch();
     writer.writeCopyResponse('H', rows.columns().types().size(), firstFormatter.isBinary());
     firstFormatter.startOutput(writer::writeCopyData);
     long rowCount =
         sendRows(
+            firstBatch,
             rows.source(),
             target -> {
               CopyFormatter formatter = target == writer ? firstFormatter : formatters.get();
@@ -87,12 +92,13 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     return rowCount;
   }
 
-  private long sendRows(BatchSource source, Function<MessageWriter, RowEncoder> encoders)
+  private long sendRows(
+      @Nullable Batch firstBatch, BatchSource source, Function<MessageWriter, RowEncoder> encoders)
       throws IOException {
     RowEncoder encoder = encoders.apply(writer);
     Deque<CompletableFuture<EncodingTask>> tasks = new ArrayDeque<>();
     long rowCount = 0;
-    for (Batch encoded = source.readBatch(); encoded != null; encoded = source.readBatch()) {
+    for (Batch encoded = firstBatch; encoded != null; encoded = source.readBatch()) {
       Batch batch = new Batch(encoded.getRowCount(), flattenVectors(encoded));
       if (PARALLELISM == 1
           || rowCount < Batch.MAX_ROW_COUNT

@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.server.statement.ResultColumns;
@@ -9,8 +10,10 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,7 @@ public final class PreparedQuery {
 
   private final @Nullable ParsedStatement parsed;
   private final List<Integer> declaredOids;
+  private final Map<Integer, Integer> inferredOids = new HashMap<>();
   private final int parameterCount;
   private List<SqlType> parameterTypes;
   private @Nullable List<SqlType> describedTypes;
@@ -51,7 +55,9 @@ public final class PreparedQuery {
   /** Returns the declared OID, or else that of the inferred type. */
   public int getParameterOid(int index) {
     int oid = index < declaredOids.size() ? declaredOids.get(index) : 0;
-    return oid == 0 || oid == UNKNOWN_OID ? PostgresTypes.getOid(getParameterType(index)) : oid;
+    return oid == 0 || oid == UNKNOWN_OID
+        ? inferredOids.getOrDefault(index, PostgresTypes.getOid(getParameterType(index)))
+        : oid;
   }
 
   /** Returns whether a parameter without a type has several references, which must agree on one. */
@@ -94,8 +100,9 @@ public final class PreparedQuery {
     return index < parameterTypes.size() ? parameterTypes.get(index) : SqlType.UNKNOWN;
   }
 
-  void setParameterTypes(List<SqlType> inferredTypes) {
-    parameterTypes = inferredTypes;
+  void setParameterTypes(StatementDescription description) {
+    parameterTypes = description.parameterTypes();
+    inferredOids.putAll(description.inferredOids());
   }
 
   /** Raises 0A000 if the client may have been told other result types before. */

@@ -402,7 +402,7 @@ public final class Session implements AutoCloseable {
       case Statement.Bindable bindable -> {
         StatementDescription description =
             withBinder(binder -> binder.describe(bindable, query.getParameterTypes()));
-        query.setParameterTypes(description.parameterTypes());
+        query.setParameterTypes(description);
         yield isWithoutResult(statement)
             ? Optional.empty()
             : Optional.of(new ResultColumns(description.columnNames(), description.columnTypes()));

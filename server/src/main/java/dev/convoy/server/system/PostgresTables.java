@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PostgresTables {
   private static final String SCHEMA = "pg_catalog";
-  private static final SqlType OID = BIGINT;
+  private static final SqlType OID = SqlType.CATALOG_OID;
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
   private static final SqlType SMALLINT_ARRAY = SqlType.createArray(SMALLINT);
   // These OIDs also appear in the SQL scripts.
@@ -223,7 +223,7 @@ final class PostgresTables {
         .addColumn("typname", TEXT, TypeRow::name)
         .addColumn("typsqlname", TEXT, TypeRow::sqlName)
         .addColumn("typlen", SMALLINT, TypeRow::size)
-        .addColumn("typcategory", TEXT, row -> getCategory(row.type()))
+        .addColumn("typcategory", SqlType.CATALOG_CHAR, row -> getCategory(row.type()))
         .addColumn(
             "typelem",
             OID,
@@ -248,9 +248,9 @@ final class PostgresTables {
         .addConstants("typnamespace", OID, SCHEMA_OIDS.get(SCHEMA))
         .addConstants("typowner", OID, AccessTables.ADMINISTRATOR_OID)
         .addConstants("typrelid typbasetype", OID, 0)
-        .addConstants("typtype", TEXT, "b")
-        .addConstants("typdelim", TEXT, ",")
-        .addConstants("typstorage", TEXT, "p")
+        .addConstants("typtype", SqlType.CATALOG_CHAR, "b")
+        .addConstants("typdelim", SqlType.CATALOG_CHAR, ",")
+        .addConstants("typstorage", SqlType.CATALOG_CHAR, "p")
         .addConstants("typnotnull", BOOLEAN, false)
         .addConstants("typisdefined", BOOLEAN, true)
         .addConstants("typtypmod", INTEGER, -1)

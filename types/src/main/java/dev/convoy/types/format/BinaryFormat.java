@@ -231,15 +231,16 @@ public final class BinaryFormat {
   }
 
   private static void writeArray(SqlType elementType, List<?> elements, ByteWriter output) {
+    boolean isOid = elementType.equals(SqlType.CATALOG_OID);
     FlatVector vector = FlatVector.of(elementType, elements);
     writeInt(elements.isEmpty() ? 0 : 1, output);
     writeInt(vector.mayHaveNulls() ? 1 : 0, output);
-    writeInt(PostgresTypes.getOid(elementType), output);
+    writeInt(isOid ? PostgresTypes.OID_TYPE_OID : PostgresTypes.getOid(elementType), output);
     if (!elements.isEmpty()) {
       writeInt(elements.size(), output);
       writeInt(1, output);
     }
-    ValueWriter writer = createWriter(elementType);
+    ValueWriter writer = createWriter(isOid ? SqlType.INTEGER : elementType);
     for (int i = 0; i < elements.size(); i++) {
       int lengthOffset = output.extend(Integer.BYTES);
       if (!vector.isNull(i)) {

@@ -27,6 +27,11 @@ public final class PostgresTypes {
           new Entry(TypeKind.INTERVAL, "interval", 1186, 1187, 16),
           new Entry(TypeKind.UUID, "uuid", 2950, 2951, 16),
           new Entry(TypeKind.UNKNOWN, "unknown", 705, 1009, -2));
+  // Types that exist only in the protocol. Their values are text and bigint.
+  public static final int CATALOG_CHAR_OID = 18;
+  public static final int OID_TYPE_OID = 26;
+  public static final int OID_ARRAY_OID = 1028;
+
   private static final int MODIFIER_OFFSET = 4;
 
   private PostgresTypes() {}
@@ -35,6 +40,14 @@ public final class PostgresTypes {
     return type.elementType() != null
         ? getEntry(type.elementType()).arrayOid()
         : getEntry(type).oid();
+  }
+
+  /** Returns the OID by which RowDescription describes a column of {@code type}. */
+  public static int getResultOid(SqlType type) {
+    if (SqlType.CATALOG_OID.equals(type.elementType())) {
+      return OID_ARRAY_OID;
+    }
+    return type.equals(SqlType.CATALOG_CHAR) ? CATALOG_CHAR_OID : getOid(type);
   }
 
   /** Returns the name in pg_type, such as {@code int4}. */

@@ -118,6 +118,9 @@ public final class TypeCoercion {
 
   /** Returns {@code type} without precision, scale and length. */
   public static SqlType removeModifiers(SqlType type) {
+    if (SqlType.CATALOG_OID.equals(type.elementType())) {
+      return type;
+    }
     return type.elementType() != null
         ? SqlType.createArray(removeModifiers(type.elementType()))
         : SqlType.of(type.kind());
