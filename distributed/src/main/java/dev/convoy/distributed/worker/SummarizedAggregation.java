@@ -62,6 +62,7 @@ record SummarizedAggregation(
           Statistic.Kind.MINIMUM,
           "max",
           Statistic.Kind.MAXIMUM);
+  private static final Set<PhysicalType> KEY_TYPES = Set.of(PhysicalType.LONG, PhysicalType.TEXT);
   private static final Set<JoinKind> JOIN_KINDS =
       Set.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
 
@@ -141,7 +142,7 @@ record SummarizedAggregation(
     if (scan.table().distribution() == TableDistribution.VIRTUAL
         || scanned.isEmpty()
         || !keyColumns.stream()
-            .allMatch(column -> column.type().getPhysicalType() == PhysicalType.LONG)
+            .allMatch(column -> KEY_TYPES.contains(column.type().getPhysicalType()))
         || !arguments.stream().allMatch(scanned::containsAll)) {
       return null;
     }

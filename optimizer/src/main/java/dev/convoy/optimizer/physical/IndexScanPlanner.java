@@ -1,5 +1,10 @@
 package dev.convoy.optimizer.physical;
 
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
@@ -33,39 +38,51 @@ final class IndexScanPlanner {
   private static final double MIN_KEY_FRACTION = 1.0 / 32;
 
   /** The work of aggregating the stored summaries of an index, relative to that for its rows. */
-  static final double SUMMARY_FRACTION = 0.1;
+  private static final double SUMMARY_FRACTION = 0.1;
+
+  /** The rows per key, second column and day from which segments store all summaries by both. */
+  private static final double MIN_SUBKEY_RUN_LENGTH = 16;
 
   private IndexScanPlanner() {}
 
   /**
-   * Returns {@code rows} at a lower cost if it scans an index whose summaries by key and day answer
-   * {@code aggregate}; else null.
+   * Returns the work of {@code aggregate} and of the scan {@code rows}, relative to reading single rows: less than 1 if the summaries of an index answer it.
    */
-  static @Nullable Candidate findSummaryScan(Aggregate aggregate, Candidate rows) {
+  static double estimateSummaryFraction(Aggregate aggregate, Candidate rows, double groupCount, CostModel model) {
     IndexMatcher.Match match = rows.index;
-    if (match == null) {
-      return null;
+    if (match == null || !aggregate.aggregates().stream().allMatch(IndexScanPlanner::isSummarized)) {
+      return 1;
     }
-    Predicate<Column> isKeyOrDay =
-        column -> column.equals(match.findKeyColumn()) || column.type().kind() == TypeKind.DATE;
-    boolean isSummarized =
-        aggregate.keys().stream().allMatch(isKeyOrDay)
-            && Expressions.getColumns(match.scan().filter()).stream()
-                .allMatch(isKeyOrDay.or(column -> column.equals(match.findSortColumn())))
-            && aggregate.aggregates().stream()
-                .allMatch(
-                    call ->
-                        Set.of("count", "sum", "min", "max").contains(call.name())
-                            && !call.isDistinct()
-                            && call.filter() == null);
-    return isSummarized
-        ? Candidate.createIndexScan(
-            match,
-            rows.distribution,
-            rows.estimate,
-            rows.busiestFraction,
-            SUMMARY_FRACTION * rows.ownCost)
-        : null;
+    List<Column> subkeys =
+        Stream.concat(aggregate.keys().stream(),
+                Expressions.getColumns(match.scan().filter()).stream().filter(column -> !column.equals(match.findSortColumn())))
+            .filter(column -> !column.equals(match.findKeyColumn()) && column.type().kind() != TypeKind.DATE)
+            .distinct()
+            .toList();
+    if (subkeys.isEmpty()) {
+      return SUMMARY_FRACTION;
+    }
+    if (subkeys.size() > 1
+        || !aggregate.keys().containsAll(subkeys)
+        || aggregate.keys().stream().noneMatch(key -> key.equals(match.findKeyColumn()))
+        || !maySummarizeBy(subkeys.getFirst().type())) {
+      return 1;
+    }
+    double runLength = Math.min(rows.estimate.rowCount(), CLUSTER_ROW_COUNT * model.getWorkerCount()) / groupCount;
+    return runLength >= MIN_SUBKEY_RUN_LENGTH ? SUMMARY_FRACTION : 1;
+  }
+
+  private static boolean isSummarized(AggregateCall call) {
+    return Set.of("count", "sum", "min", "max").contains(call.name()) && !call.isDistinct() && call.filter() == null;
+  }
+
+  private static boolean maySummarizeBy(SqlType subkeyType) {
+    return subkeyType.isInteger() || subkeyType.kind() == TypeKind.BOOLEAN || subkeyType.getPhysicalType() == PhysicalType.TEXT;
+  }
+
+  /** Returns the index scan {@code rows} at {@code fraction} of its cost. */
+  static Candidate scaleCost(Candidate rows, double fraction) {
+    return Candidate.createIndexScan(requireNonNull(rows.index), rows.distribution, rows.estimate, rows.busiestFraction, fraction * rows.ownCost);
   }
 
   /**

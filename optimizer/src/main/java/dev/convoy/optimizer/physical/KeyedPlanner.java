@@ -318,10 +318,9 @@ public final class KeyedPlanner {
 
   private static Candidate addAggregate(
       Aggregate aggregate, Candidate rows, RelationEstimate estimate, CostModel model) {
-    Candidate summaries = IndexScanPlanner.findSummaryScan(aggregate, rows);
-    Candidate input = summaries == null ? rows : summaries;
-    double rowCount =
-        input.estimate.rowCount() * (summaries == null ? 1 : IndexScanPlanner.SUMMARY_FRACTION);
+    double fraction = IndexScanPlanner.estimateSummaryFraction(aggregate, rows, estimate.rowCount(), model);
+    Candidate input = fraction < 1 ? IndexScanPlanner.scaleCost(rows, fraction) : rows;
+    double rowCount = input.estimate.rowCount() * fraction;
     double work = CostModel.getAccumulateWork(rowCount, aggregate.aggregates().size());
     if (!aggregate.keys().isEmpty()) {
       work +=

@@ -1,5 +1,7 @@
 package dev.convoy.storage.scan;
 
+import dev.convoy.storage.segment.RowLayout;
+import dev.convoy.storage.segment.KeySummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.segment.ColumnReader;
@@ -31,15 +33,20 @@ final class DeletedRuns {
 
   private final ScanFilter filter;
   private final Visibility visibility;
-  private final PageReader rowCountPages = new PageReader(SqlType.BIGINT);
+  private final PageReader pages = new PageReader(SqlType.BIGINT);
+  // By run. Only a summary with a subkey needs the last two.
+  private final LongVector rowCounts = new LongVector(SqlType.BIGINT);
+  private final LongVector keys = new LongVector(SqlType.BIGINT);
+  private final LongVector subkeyCodes = new LongVector(SqlType.BIGINT);
   private final RowSelection selection = new RowSelection();
   private final Map<Integer, ColumnReader> readers = new HashMap<>();
   private final List<Run> runs = new ArrayList<>();
   // By stored ordinal: the values of the deleted rows of all runs, in order.
   private final Map<Integer, LongVector> deletedValues = new HashMap<>();
   private @Nullable Segment segment;
+ private int subkeyOrdinal = RowLayout.NONE;
 
-  /** A run with deleted rows. Rows are numbered within the block. */
+  /** A run with deleted rows. {@code [startRow, endRow)} are the rows of its key, whatever their subkey. Rows are numbered within the block. */
   private record Run(int index, int block, int startRow, int endRow, int[] deletedRows) {}
 
   DeletedRuns(ScanFilter filter, Visibility visibility) {
@@ -52,7 +59,7 @@ final class DeletedRuns {
    *
    * @param firstRuns the first run of each block, and then the run count
    */
-  void openSegment(StoredSegment stored, int[] firstRuns, BitSet blocks, int[] scratch) {
+  void openSegment(StoredSegment stored, KeySummary summary, int[] firstRuns, BitSet blocks, int[] scratch) {
     Segment next = stored.segment();
     segment = next;
     runs.clear();
@@ -60,10 +67,13 @@ final class DeletedRuns {
     if (stored.marks().isEmpty()) {
       return;
     }
-    rowCountPages.open(
-        next,
-        requireNonNull(next.getSummary().findChunk(Statistic.ROW_COUNT)),
-        next.getSummary().runCount());
+    pages.readAll(next, requireNonNull(summary.findChunk(Statistic.ROW_COUNT)), summary.runCount(), rowCounts);
+    subkeyOrdinal = summary.subkeyOrdinal();
+    if (subkeyOrdinal != RowLayout.NONE) {
+      pages.readAll(next, summary.getKeyChunk(next.getClusteringOrdinal()), summary.runCount(), keys);
+      pages.readAll(next, summary.getKeyChunk(subkeyOrdinal), summary.runCount(), subkeyCodes);
+      var _ = openReader(subkeyOrdinal);
+    }
     for (int block = blocks.nextSetBit(0); block >= 0; block = blocks.nextSetBit(block + 1)) {
       int count =
           stored
@@ -75,25 +85,61 @@ final class DeletedRuns {
                   scratch);
       if (count > MAX_DELETED_ROW_COUNT) {
         blocks.clear(block);
-      } else {
-        addRuns(block, firstRuns[block], scratch, count);
+      } else if (count > 0) {
+        addRuns(block, firstRuns[block], firstRuns[block + 1], Arrays.copyOf(scratch, count));
       }
     }
   }
 
-  private void addRuns(int block, int firstRun, int[] deletedRows, int count) {
-    for (int run = firstRun, startRow = 0, next = 0; next < count; run++) {
-      int endRow = startRow + (int) rowCountPages.readValue(run);
+  private void addRuns(int block, int firstRun, int endRun, int[] deletedRows) {
+    for (int run = firstRun, endRow = 0, next = 0; next < deletedRows.length; ) {
+      int startRun = run;
+      int startRow = endRow;
+      do {
+        endRow += (int) rowCounts.getValues()[run++];
+      } while (subkeyOrdinal != RowLayout.NONE && run < endRun && keys.getValues()[run] == keys.getValues()[startRun]);
       int first = next;
-      while (next < count && deletedRows[next] < endRow) {
+      while (next < deletedRows.length && deletedRows[next] < endRow) {
         next++;
       }
       if (next > first) {
-        runs.add(
-            new Run(run, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next)));
+        addKeyRun(new Run(startRun, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next)), run);
       }
-      startRow = endRow;
     }
+  }
+
+  /** Divides the deleted rows of one key among its runs, which end before {@code endRun}. */
+  private void addKeyRun(Run keyRun, int endRun) {
+    if (endRun == keyRun.index() + 1) {
+      runs.add(keyRun);
+      return;
+    }
+    long[] codes = readSubkeyCodes(keyRun.block(), keyRun.deletedRows());
+    for (long code : Arrays.stream(codes).distinct().toArray()) {
+      int run = Arrays.binarySearch(subkeyCodes.getValues(), keyRun.index(), endRun, code);
+      runs.add(new Run(run, keyRun.block(), keyRun.startRow(), keyRun.endRow(), selectRowsOfRun(run, keyRun.deletedRows(), codes)));
+    }
+  }
+
+  private long[] readSubkeyCodes(int block, int[] rows) {
+    ColumnReader reader = requireNonNull(readers.get(subkeyOrdinal));
+    LongVector values = readRows(reader, block, rows);
+    long[] codes = new long[rows.length];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = values.isNull(i) ? reader.getHeader().getNullCode() : values.getValues()[i];
+    }
+    return codes;
+  }
+
+  /** Returns those of {@code rows} whose subkey, given by {@code codes}, is that of {@code run}. */
+  private int[] selectRowsOfRun(int run, int[] rows, long[] codes) {
+    int[] selected = new int[rows.length];
+    int count = 0;
+    for (int i = 0; i < rows.length; i++) {
+      selected[count] = rows[i];
+      count += codes[i] == subkeyCodes.getValues()[run] ? 1 : 0;
+    }
+    return Arrays.copyOf(selected, count);
   }
 
   /**
@@ -133,9 +179,14 @@ final class DeletedRuns {
     return corrected;
   }
 
-  private LongVector readDeletedValues(int storedOrdinal) {
+  private ColumnReader openReader(int storedOrdinal) {
     ColumnReader reader = readers.computeIfAbsent(storedOrdinal, filter::createReader);
     reader.open(requireNonNull(segment));
+    return reader;
+  }
+
+  private LongVector readDeletedValues(int storedOrdinal) {
+    ColumnReader reader = openReader(storedOrdinal);
     LongVector values = new LongVector(reader.getType());
     runs.forEach(run -> values.appendAll(readRows(reader, run.block(), run.deletedRows())));
     return values;
@@ -146,6 +197,9 @@ final class DeletedRuns {
         IntStream.range(run.startRow(), run.endRow())
             .filter(row -> Arrays.binarySearch(run.deletedRows(), row) < 0)
             .toArray();
+    if (subkeyOrdinal != RowLayout.NONE) {
+      rows = selectRowsOfRun(run.index(), rows, readSubkeyCodes(run.block(), rows));
+    }
     LongVector values =
         readRows(requireNonNull(readers.get(statistic.column())), run.block(), rows);
     LongStream nonNull =
@@ -169,7 +223,7 @@ final class DeletedRuns {
     int remainingCount = count;
     for (Run run : runs) {
       int found =
-          run.deletedRows().length < run.endRow() - run.startRow()
+          run.deletedRows().length < rowCounts.getValues()[run.index()]
               ? -1
               : Arrays.binarySearch(indexes, 0, remainingCount, run.index() - pageStart);
       if (found >= 0) {

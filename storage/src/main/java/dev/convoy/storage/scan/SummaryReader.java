@@ -1,5 +1,6 @@
 package dev.convoy.storage.scan;
 
+import dev.convoy.storage.segment.ColumnFormat;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
@@ -34,8 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has
- * few deleted rows and none that is too new, its ranges decide the filters, and only the clustering
- * key varies among the requested keys. Filters on the clustering key are applied to the runs. Not
+ * few deleted rows and none that is too new, its ranges decide the filters, and only the summary's keys vary among the requested keys. Filters on the summary's keys are applied to the runs. Not
  * thread-safe.
  */
 final class SummaryReader {
@@ -52,9 +52,11 @@ final class SummaryReader {
   private final DeletedRuns deletedRuns;
   private final List<StatisticReader> readers;
 
-  private PageReader keyPages = new PageReader(SqlType.BIGINT);
+  private final Map<Integer, RunKeyReader> keyReadersByOrdinal = new HashMap<>();
+  // The readers of the keys of the open summary.
+  private final List<RunKeyReader> keyReaders = new ArrayList<>();
   private final PageReader blockPages = new PageReader(SqlType.BIGINT);
-  private int keyOrdinal = RowLayout.NONE;
+  private KeySummary summary = KeySummary.NONE;
   private final BitSet coveredBlocks = new BitSet();
   // The first run of each block, and then the run count.
   private int[] blockStarts = new int[0];
@@ -91,25 +93,33 @@ final class SummaryReader {
             .toList();
   }
 
-  List<Statistic> getStatistics() {
-    return statistics;
+  /** Returns a summary of {@code segment} that answers the scan, or null. */
+  @Nullable KeySummary findSummary(Segment segment) {
+    for (KeySummary candidate : segment.getSummaries()) {
+      if (canRead(segment, candidate)) {
+        return candidate;
+      }
+    }
+    return null;
   }
 
-  boolean canRead(Segment segment) {
-    KeySummary summary = segment.getSummary();
-    if (summary.runCount() == 0
-        || visibility.selectsDeletedRows()
-        || !filter.getResiduals().isEmpty()) {
+  private boolean canRead(Segment segment, KeySummary candidate) {
+    if (candidate.runCount() == 0 || visibility.selectsDeletedRows()) {
       return false;
     }
+    for (ScanFilter.Residual residual : filter.getResiduals()) {
+      if (!residual.isPure() || !Arrays.stream(residual.getColumnIndexes()).allMatch(index -> candidate.hasKey(filter.getStoredOrdinals()[index]))) {
+        return false;
+      }
+    }
     for (Statistic statistic : storedStatistics) {
-      if (summary.findChunk(statistic) == null
+      if (candidate.findChunk(statistic) == null
           && !(statistic.kind() == Statistic.Kind.KEY
               && mayHaveConstantBlocks(segment, statistic.column()))) {
         return false;
       }
     }
-    for (int ordinal : listUndecidedOrdinals(segment)) {
+    for (int ordinal : listUndecidedOrdinals(segment, candidate)) {
       if (ordinal != segment.getOrderOrdinal()
           && ordinal != Segment.VERSION_ORDINAL
           && !mayHaveConstantBlocks(segment, ordinal)) {
@@ -122,22 +132,21 @@ final class SummaryReader {
   /** True of a date that follows the order column. */
   private boolean mayHaveConstantBlocks(Segment segment, int ordinal) {
     ColumnHeader column = segment.getColumn(ordinal);
-    return column.minimum() == column.maximum()
+    return (column.minimum() == column.maximum() && column.format() == ColumnFormat.LONG)
         || (filter.getStoredType(ordinal).kind() == TypeKind.DATE
             && Long.compareUnsigned(column.maximum() - column.minimum(), segment.getBlockCount())
                 < 0);
   }
 
   /**
-   * Returns the filtered columns, but the clustering key, whose range in {@code segment} leaves the
+   * Returns the filtered columns, but the keys of {@code candidate}, whose range in {@code segment} leaves the
    * filter open.
    */
-  private List<Integer> listUndecidedOrdinals(Segment segment) {
+  private List<Integer> listUndecidedOrdinals(Segment segment, KeySummary candidate) {
     List<Integer> ordinals = new ArrayList<>(0);
     valueSetsByOrdinal.forEach(
         (ordinal, values) -> {
-          if (ordinal != segment.getClusteringOrdinal()
-              && !segment.getColumn(ordinal).isWithin(values)) {
+          if (!segment.getColumn(ordinal).isWithin(values) && !candidate.hasKey(ordinal)) {
             ordinals.add(ordinal);
           }
         });
@@ -145,35 +154,38 @@ final class SummaryReader {
   }
 
   List<Chunk> listReadRanges(Segment segment) {
-    List<Chunk> ranges =
-        new ArrayList<>(List.of(segment.getSummary().blockRunCounts(), getKeyChunk(segment)));
-    listUndecidedOrdinals(segment)
+    KeySummary found = requireNonNull(findSummary(segment));
+    List<Chunk> ranges = new ArrayList<>();
+    ranges.add(found.blockRunCounts());
+    ranges.add(found.getKeyChunk(segment.getClusteringOrdinal()));
+    if (found.subkeyOrdinal() != RowLayout.NONE) {
+      ranges.add(found.getKeyChunk(found.subkeyOrdinal()));
+      ColumnHeader subkey = segment.getColumn(found.subkeyOrdinal());
+      if (subkey.format() == ColumnFormat.DICTIONARY) {
+        ranges.add(subkey.symbols());
+      }
+    }
+    listUndecidedOrdinals(segment, found)
         .forEach(ordinal -> ranges.add(segment.getColumn(ordinal).directory()));
-    readers.forEach(reader -> reader.collectRanges(segment, ranges));
+    readers.forEach(reader -> reader.collectRanges(segment, found, ranges));
     return ranges;
   }
 
-  private static Chunk getKeyChunk(Segment segment) {
-    return requireNonNull(
-        segment
-            .getSummary()
-            .findChunk(new Statistic(Statistic.Kind.KEY, segment.getClusteringOrdinal())));
-  }
-
   /**
-   * Moves to a segment that {@link #canRead} accepts. Returns the blocks that are covered or have
+   * Moves to a segment for which {@link #findSummary} has a result. Returns the blocks that are covered or have
    * no match.
    */
   BitSet openSegment(StoredSegment stored) {
     Segment segment = stored.segment();
     segment.recordScan();
+summary = requireNonNull(findSummary(segment));
     readBlockStarts(segment);
     coveredBlocks.clear();
     for (int block = 0; block < segment.getBlockCount(); block++) {
       coveredBlocks.set(block, blockStarts[block] < blockStarts[block + 1]);
     }
     BitSet answeredBlocks = new BitSet();
-    for (int ordinal : listUndecidedOrdinals(segment)) {
+    for (int ordinal : listUndecidedOrdinals(segment, summary)) {
       BlockFilter.CodeSet codes =
           new BlockFilter.CodeSet(
               openDirectory(segment, ordinal),
@@ -188,16 +200,16 @@ final class SummaryReader {
         }
       }
     }
-    deletedRuns.openSegment(stored, blockStarts, coveredBlocks, selectedRuns);
+    deletedRuns.openSegment(stored, summary, blockStarts, coveredBlocks, selectedRuns);
     readers.forEach(reader -> reader.openSegment(segment));
-    if (keyOrdinal != segment.getClusteringOrdinal()) {
-      keyOrdinal = segment.getClusteringOrdinal();
-      keyPages = new PageReader(filter.getStoredType(keyOrdinal));
+    keyReaders.clear();
+    for (int ordinal : new int[] {segment.getClusteringOrdinal(), summary.subkeyOrdinal()}) {
+      if (ordinal != RowLayout.NONE && !coveredBlocks.isEmpty()) {
+        RunKeyReader reader = keyReadersByOrdinal.computeIfAbsent(ordinal, _ -> new RunKeyReader(filter.createReader(ordinal)));
+        reader.open(segment, summary);
+        keyReaders.add(reader);
+      }
     }
-    keyPages.open(
-        segment,
-        getKeyChunk(segment),
-        coveredBlocks.isEmpty() ? 0 : segment.getSummary().runCount());
     pageStart = 0;
     answeredBlocks.or(coveredBlocks);
     return answeredBlocks;
@@ -209,7 +221,7 @@ final class SummaryReader {
       matchingRuns = new int[Batch.MAX_ROW_COUNT];
     }
     blockStarts = new int[segment.getBlockCount() + 1];
-    blockPages.open(segment, segment.getSummary().blockRunCounts(), segment.getBlockCount());
+    blockPages.open(segment, summary.blockRunCounts(), segment.getBlockCount());
     for (int block = 0; blockPages.hasNextPage(); ) {
       LongVector runCounts = blockPages.readPage();
       for (int i = 0; i < runCounts.getRowCount(); i++, block++) {
@@ -229,13 +241,14 @@ final class SummaryReader {
    * the segment.
    */
   @Nullable Batch readRuns() {
-    while (keyPages.hasNextPage() && pageStart < blockStarts[coveredBlocks.length()]) {
-      LongVector keys = keyPages.readPage();
+    while (!keyReaders.isEmpty() && pageStart < blockStarts[coveredBlocks.length()]) {
+      keyReaders.forEach(RunKeyReader::readPage);
+      int runCount = keyReaders.getFirst().getPage().getRowCount();
       Vector[] vectors = new Vector[readers.size()];
-      Arrays.setAll(vectors, i -> readers.get(i).readPage(keys));
-      int count = deletedRuns.removeEmptyRuns(pageStart, selectedRuns, selectRuns(keys));
-      pageStart += keys.getRowCount();
-      Batch page = new Batch(keys.getRowCount(), vectors);
+      Arrays.setAll(vectors, i -> readers.get(i).readPage(runCount));
+      int count = deletedRuns.removeEmptyRuns(pageStart, selectedRuns, selectRuns(runCount));
+      pageStart += runCount;
+      Batch page = new Batch(runCount, vectors);
       if (count > 0) {
         return count == page.getRowCount()
             ? page
@@ -249,30 +262,35 @@ final class SummaryReader {
    * Writes the covered, matching runs of the current page to {@code selectedRuns}, and returns
    * their count.
    */
-  private int selectRuns(LongVector keys) {
+  private int selectRuns(int runCount) {
     int count = 0;
     for (int block = coveredBlocks.nextSetBit(0); block >= 0; ) {
       int endBlock = coveredBlocks.nextClearBit(block);
-      for (int run = getPageIndex(block, keys), end = getPageIndex(endBlock, keys);
-          run < end;
-          run++) {
-        selectedRuns[count++] = run;
-      }
+      count = RowSelection.appendRange(getPageIndex(block, runCount), getPageIndex(endBlock, runCount), selectedRuns, count);
       block = coveredBlocks.nextSetBit(endBlock);
     }
-    ValueSet values = valueSetsByOrdinal.get(keyOrdinal);
-    if (values != null) {
-      count =
-          retainMatchingRuns(
-              count,
-              valueSelector.selectRows(values, keys, Long.MIN_VALUE, Long.MAX_VALUE, matchingRuns));
-    }
-    for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
-      if (filter.getStoredOrdinals()[filter.getColumnIndex(keyFilter.column())] == keyOrdinal) {
-        count = retainMatchingRuns(count, keyFilter.filter().selectRows(keys, matchingRuns));
+    for (RunKeyReader keys : keyReaders) {
+      ValueSet values = valueSetsByOrdinal.get(keys.getStoredOrdinal());
+      if (values != null) {
+        count = retainMatchingRuns(count, valueSelector.selectRows(values, (LongVector) keys.getPage(), Long.MIN_VALUE, Long.MAX_VALUE, matchingRuns));
       }
     }
+    int[] ordinals = filter.getStoredOrdinals();
+    for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
+      int ordinal = ordinals[filter.getColumnIndex(keyFilter.column())];
+      if (count > 0 && summary.hasKey(ordinal)) {
+        count = retainMatchingRuns(count, keyFilter.filter().selectRows(getKeyPage(ordinal), matchingRuns));
+      }
+    }
+    for (ScanFilter.Residual residual : filter.getResiduals()) {
+      Vector[] keys = Arrays.stream(residual.getColumnIndexes()).mapToObj(index -> getKeyPage(ordinals[index])).toArray(Vector[]::new);
+      count = retainMatchingRuns(count, residual.selectRows(new Batch(runCount, keys), matchingRuns));
+    }
     return count;
+  }
+
+  private Vector getKeyPage(int storedOrdinal) {
+    return requireNonNull(keyReadersByOrdinal.get(storedOrdinal)).getPage();
   }
 
   private int retainMatchingRuns(int selectedCount, int matchingCount) {
@@ -282,8 +300,8 @@ final class SummaryReader {
   /**
    * Returns the index in the current page of the first run of {@code block}, clamped to the page.
    */
-  private int getPageIndex(int block, LongVector page) {
-    return Math.clamp((long) blockStarts[block] - pageStart, 0, page.getRowCount());
+  private int getPageIndex(int block, int runCount) {
+    return Math.clamp((long) blockStarts[block] - pageStart, 0, runCount);
   }
 
   /**
@@ -306,18 +324,18 @@ final class SummaryReader {
     }
 
     /** Returns null unless the statistic is NULL where these counts are 0. */
-    private @Nullable Chunk findValueCounts(Segment segment) {
-      return statistic.isNullWithoutValues() ? segment.getSummary().chunks().get(valueCount) : null;
+    private @Nullable Chunk findValueCounts(KeySummary source) {
+      return statistic.isNullWithoutValues() ? source.chunks().get(valueCount) : null;
     }
 
-    void collectRanges(Segment segment, List<Chunk> ranges) {
-      Chunk chunk = segment.getSummary().findChunk(statistic);
+    void collectRanges(Segment segment, KeySummary source, List<Chunk> ranges) {
+      Chunk chunk = source.findChunk(statistic);
       ranges.add(chunk == null ? segment.getColumn(statistic.column()).directory() : chunk);
-      Optional.ofNullable(findValueCounts(segment)).ifPresent(ranges::add);
+      Optional.ofNullable(findValueCounts(source)).ifPresent(ranges::add);
     }
 
     void openSegment(Segment segment) {
-      Chunk chunk = segment.getSummary().findChunk(statistic);
+      Chunk chunk = summary.findChunk(statistic);
       directory = null;
       if (chunk == null) {
         directory = openDirectory(segment, statistic.column());
@@ -328,29 +346,29 @@ final class SummaryReader {
           }
         }
       } else if (statistic.kind() != Statistic.Kind.KEY) {
-        Chunk valueCounts = findValueCounts(segment);
-        pages.open(segment, chunk, segment.getSummary().runCount());
+        Chunk valueCounts = findValueCounts(summary);
+        pages.open(segment, chunk, summary.runCount());
         valueCountPages.open(
             segment,
             valueCounts == null ? chunk : valueCounts,
-            valueCounts == null ? 0 : segment.getSummary().runCount());
+            valueCounts == null ? 0 : summary.runCount());
       }
     }
 
-    LongVector readPage(LongVector keys) {
+    Vector readPage(int runCount) {
       if (directory != null) {
-        constants.reset(keys.getRowCount());
+        constants.reset(runCount);
         for (int block = 0; block < blockStarts.length - 1; block++) {
           Arrays.fill(
               constants.getValues(),
-              getPageIndex(block, keys),
-              getPageIndex(block + 1, keys),
+              getPageIndex(block, runCount),
+              getPageIndex(block + 1, runCount),
               directory.getMinimum(block));
         }
         return constants;
       }
       if (statistic.kind() == Statistic.Kind.KEY) {
-        return keys;
+        return getKeyPage(statistic.column());
       }
       LongVector page = deletedRuns.correctPage(statistic, pageStart, pages.readPage());
       if (valueCountPages.hasNextPage()) {

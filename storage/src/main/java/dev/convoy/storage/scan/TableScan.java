@@ -1,5 +1,6 @@
 package dev.convoy.storage.scan;
 
+import dev.convoy.storage.segment.KeySummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -185,8 +186,8 @@ public final class TableScan implements SplittableScan {
       Segment segment = stored.segment();
       if (scanner.mayMatchRanges(segment)) {
         rowCount += segment.getRowCount();
-        runCount +=
-            summaries.canRead(segment) ? segment.getSummary().runCount() : segment.getRowCount();
+KeySummary summary = summaries.findSummary(segment);
+runCount += summary == null ? segment.getRowCount() : summary.runCount();
       }
     }
     return rowCount / runCount;
@@ -200,7 +201,7 @@ public final class TableScan implements SplittableScan {
     SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
     Map<Boolean, List<StoredSegment>> bySummary =
         segments.stream()
-            .collect(Collectors.partitioningBy(stored -> summaries.canRead(stored.segment())));
+            .collect(Collectors.partitioningBy(stored -> summaries.findSummary(stored.segment()) != null));
     List<StoredSegment> remaining = new ArrayList<>(requireNonNull(bySummary.get(false)));
     segments = remaining;
     ScanPrefetcher summarized =

@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 
@@ -43,6 +44,22 @@ public record ColumnHeader(
   /** Returns whether the code of every row is in {@code codes}. */
   public boolean isWithin(ValueSet codes) {
     return (!hasNulls || codes.containsNull()) && codes.containsAll(minimum, maximum);
+  }
+
+  /** Returns the code of NULL in summaries and in the copies of inversions. */
+  public long getNullCode() {
+    return maximum + 1;
+  }
+
+  /** Makes the rows of {@code codes} NULL that hold {@link #getNullCode}. */
+  public void decodeNulls(LongVector codes) {
+    long[] values = codes.getValues();
+    long nullCode = getNullCode();
+    for (int row = 0; hasNulls && row < codes.getRowCount(); row++) {
+      if (values[row] == nullCode) {
+        codes.setNull(row);
+      }
+    }
   }
 
   /** Returns the range of all chunks that a scan of the column reads. */

@@ -258,7 +258,8 @@ public final class ColumnReader {
       return (LongVector) read(selection).flatten();
     }
     if (inversions != null) {
-      inversions.selectCopiedCodes(blockCodes, getHeader().maximum() + 1, selection, selectedCodes);
+      inversions.selectCopiedCodes(blockCodes, selection, selectedCodes);
+getHeader().decodeNulls(selectedCodes);
       return selectedCodes;
     }
     if (selection.isDense()) {
@@ -363,7 +364,8 @@ public final class ColumnReader {
     }
   }
 
-  private Vector convertCodes(LongVector codes) {
+  /** Returns the values of {@code codes} of the open segment, valid until the next read. */
+  public Vector convertCodes(LongVector codes) {
     if (format == ColumnFormat.LONG) {
       return codes;
     }

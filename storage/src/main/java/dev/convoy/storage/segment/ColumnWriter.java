@@ -27,6 +27,7 @@ final class ColumnWriter {
   private final long[] blockCodes = new long[Batch.MAX_ROW_COUNT];
   private final int[] nullRows = new int[Batch.MAX_ROW_COUNT];
   private final long[] hashes;
+  private long[] columnCodes = new long[0];
   private long blockMinimum;
   private long blockMaximum;
 
@@ -51,6 +52,7 @@ final class ColumnWriter {
     }
     int columnOffset = output.getSize();
     Encoding encoding = chooseEncoding(vector);
+    columnCodes = encoding.codes();
     ByteWriter entries = new ByteWriter();
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
@@ -101,6 +103,11 @@ final class ColumnWriter {
         sketchChunk,
         bloomOffset,
         bloomPageCount);
+  }
+
+  /** Returns the code of each input row of the column that was written last. */
+  long[] getColumnCodes() {
+    return columnCodes;
   }
 
   private boolean isRandomKeyType(FlatVector vector, double codeRange) {

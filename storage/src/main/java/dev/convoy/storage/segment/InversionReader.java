@@ -64,7 +64,7 @@ public final class InversionReader {
    * all listed.
    */
   void selectCopiedCodes(
-      LongVector copy, long nullCode, RowSelection selection, LongVector output) {
+      LongVector copy, RowSelection selection, LongVector output) {
     output.reset(selection.getRowCount());
     long[] values = entries.getValues();
     long[] codes = output.getValues();
@@ -81,11 +81,6 @@ public final class InversionReader {
         codes[i] = copy.getValues()[entry];
         // Advances if the entry is the row, without a branch: no entry is beyond it.
         i += (blockStart + rows[i] - (int) (values[entry] >>> 1) - 1) >>> 31;
-      }
-    }
-    for (int i = 0; i < output.getRowCount(); i++) {
-      if (codes[i] == nullCode) {
-        output.setNull(i);
       }
     }
   }

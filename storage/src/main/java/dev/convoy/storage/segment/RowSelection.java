@@ -30,6 +30,10 @@ public final class RowSelection {
    * count.
    */
   public static int intersectRows(int[] rows, int rowCount, int[] others, int otherCount) {
+    if (rowCount > 0 && otherCount > 0 && rows[rowCount - 1] == rowCount - 1 && others[otherCount - 1] < rowCount) {
+      System.arraycopy(others, 0, rows, 0, otherCount);
+      return otherCount;
+    }
     int count = 0;
     for (int i = 0, index = 0; i < otherCount; i++) {
       while (index < rowCount && rows[index] < others[i]) {
@@ -40,6 +44,12 @@ public final class RowSelection {
       }
     }
     return count;
+  }
+
+  /** Appends the indexes {@code [start, end)} to {@code rows[0, count)}, and returns the new count. */
+  public static int appendRange(int start, int end, int[] rows, int count) {
+    System.arraycopy(ALL_ROWS, start, rows, count, end - start);
+    return count + end - start;
   }
 
   public void clear() {
@@ -89,8 +99,7 @@ public final class RowSelection {
     int rowCount = 0;
     for (int i = 0, run = 0, start = 0; i < count; start += (int) runLengths[run++]) {
       if (run == runIndexes[i]) {
-        System.arraycopy(ALL_ROWS, start, rows, rowCount, (int) runLengths[run]);
-        rowCount += (int) runLengths[run];
+rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
         i++;
       }
     }

@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
@@ -15,6 +16,8 @@ import java.util.List;
  */
 public final class RunSummarizer {
   private final List<Statistic> statistics;
+  // By statistic: the selector of a key, or the vector of another result.
+  private final RowSelector[] keySelectors;
   private final LongVector[] results;
   private final LongVector valueCounts = new LongVector(SqlType.BIGINT);
   // For each row, 1 if it starts a run.
@@ -23,20 +26,32 @@ public final class RunSummarizer {
   private final long[] prefixes = new long[Batch.MAX_ROW_COUNT + 1];
   private int runCount;
 
-  /** The columns of {@code statistics} are LONG columns. */
+  /** The columns of {@code statistics} are LONG columns, except for keys. */
   public RunSummarizer(List<Statistic> statistics, List<SqlType> columnTypes) {
     this.statistics = statistics;
-    results =
-        statistics.stream()
-            .map(statistic -> new LongVector(statistic.getType(columnTypes)))
-            .toArray(LongVector[]::new);
+    keySelectors = new RowSelector[statistics.size()];
+    results = new LongVector[statistics.size()];
+    for (int i = 0; i < results.length; i++) {
+      SqlType type = statistics.get(i).getType(columnTypes);
+      if (statistics.get(i).kind() == Statistic.Kind.KEY) {
+        keySelectors[i] = new RowSelector(List.of(type));
+      } else {
+        results[i] = new LongVector(type);
+      }
+    }
   }
 
   /** Returns the statistics of at most one batch of {@code rows}, valid until the next call. */
   public Batch summarizeRuns(Batch rows) {
     findRuns(rows);
+    Vector[] vectors = Arrays.copyOf(results, results.length, Vector[].class);
     for (int i = 0; i < results.length; i++) {
       Statistic statistic = statistics.get(i);
+      if (statistic.kind() == Statistic.Kind.KEY) {
+        Batch keys = new Batch(rows.getRowCount(), rows.getVector(statistic.column()));
+        vectors[i] = keySelectors[i].selectRows(keys, starts, runCount).getVector(0);
+        continue;
+      }
       results[i].reset(runCount);
       if (statistic.kind() == Statistic.Kind.ROW_COUNT) {
         countRows(results[i].getValues());
@@ -45,16 +60,20 @@ public final class RunSummarizer {
             statistic, (LongVector) rows.getVector(statistic.column()).flatten(), results[i]);
       }
     }
-    return new Batch(runCount, Arrays.copyOf(results, results.length, Vector[].class));
+    return new Batch(runCount, vectors);
   }
 
   private void findRuns(Batch rows) {
     Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 0);
     startFlags[0] = 1;
     for (Statistic statistic : statistics) {
-      if (statistic.kind() == Statistic.Kind.KEY
-          && !(rows.getVector(statistic.column()) instanceof ConstantVector)) {
-        flagChanges((LongVector) rows.getVector(statistic.column()).flatten());
+      if (statistic.kind() == Statistic.Kind.KEY) {
+        switch (rows.getVector(statistic.column())) {
+          case ConstantVector _ -> {}
+          case LongVector keys -> flagChanges(keys);
+          // Only LONG columns are clustered.
+          case Vector _ -> Arrays.fill(startFlags, 0, rows.getRowCount(), (byte) 1);
+        }
       }
     }
     runCount = RowFlags.collectRows(startFlags, rows.getRowCount(), starts);
@@ -76,11 +95,7 @@ public final class RunSummarizer {
   private void computeStatistic(Statistic statistic, LongVector column, LongVector result) {
     long[] output = result.getValues();
     switch (statistic.kind()) {
-      case KEY -> {
-        result.clear();
-        result.appendSelected(column, starts, 0, runCount);
-      }
-      case ROW_COUNT -> countRows(output);
+case KEY, ROW_COUNT -> throw new IllegalArgumentException(statistic + " has no measured column");
       case VALUE_COUNT -> countValues(column, output);
       case SUM -> sumValues(column, output);
       case MINIMUM -> findExtremes(column, -1, output);

@@ -297,8 +297,9 @@ public final class Segment implements AutoCloseable {
     return getHeader().clusteringOrdinal();
   }
 
-  public KeySummary getSummary() {
-    return getHeader().summary();
+  /** Returns the summary by the clustering key, which may have no runs, and those by subkeys. */
+  public List<KeySummary> getSummaries() {
+    return getHeader().summaries();
   }
 
   /**

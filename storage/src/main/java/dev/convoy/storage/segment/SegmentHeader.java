@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import java.util.ArrayList;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param blockStarts the first position of each block, and then the row count
  * @param columns the table's columns, the row id and the version
+ * @param summaries the summary by the clustering key, which may have no runs, and those by subkeys
  */
 record SegmentHeader(
     long decodedByteCount,
@@ -20,7 +22,7 @@ record SegmentHeader(
     ValueSet rowIdRanges,
     ColumnHeader[] columns,
     List<Inversions> inversions,
-    KeySummary summary) {
+List<KeySummary> summaries) {
   ColumnHeader getColumn(int storedOrdinal) {
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
@@ -43,8 +45,14 @@ record SegmentHeader(
     Arrays.stream(columns).forEach(column -> column.write(output));
     output.writeVarLong(inversions.size());
     inversions.forEach(pair -> pair.write(output));
-    summary.writeHeader(output);
+summaries.getFirst().writeHeader(output);
     inversions.forEach(pair -> pair.writeCopyLocations(output));
+    // A segment without subkeys omits their section.
+ if (summaries.size() > 1) {output.writeVarLong(summaries.size() - 1L);}
+    for (KeySummary summary : summaries.subList(1, summaries.size())) {
+      output.writeVarLong(summary.subkeyOrdinal());
+      summary.writeHeader(output);
+    }
   }
 
   static SegmentHeader decode(byte[] bytes) {
@@ -63,9 +71,13 @@ record SegmentHeader(
         IntStream.range(0, hasEnded ? 0 : input.readLength())
             .mapToObj(_ -> Inversions.read(input))
             .toList();
-    KeySummary summary = hasEnded ? KeySummary.NONE : KeySummary.readHeader(input);
+    List<KeySummary> summaries = new ArrayList<>(1);
+summaries.add(hasEnded ? KeySummary.NONE : KeySummary.readHeader(input, RowLayout.NONE));
     if (input.getRemaining() > 0) {
       inversions.forEach(pair -> pair.readCopyLocations(input));
+    }
+    for (int remaining = input.getRemaining() == 0 ? 0 : input.readLength(); remaining > 0; remaining--) {
+      summaries.add(KeySummary.readHeader(input, input.readVarInt()));
     }
     return new SegmentHeader(
         decodedByteCount,
@@ -75,6 +87,6 @@ record SegmentHeader(
         rowIdRanges,
         columns,
         inversions,
-        summary);
+summaries);
   }
 }

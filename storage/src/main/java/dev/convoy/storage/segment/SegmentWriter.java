@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -46,6 +47,7 @@ public final class SegmentWriter {
       Batch rows, RowLayout layout, ValueSet rowIdRanges, ByteWriter output) {
     ColumnWriter writer = new ColumnWriter(layout, output);
     List<ColumnHeader> columns = new ArrayList<>();
+    SubkeySummaries subkeys = new SubkeySummaries(layout);
     int valueCount = rows.getColumnCount() - 2;
     for (int i = 0; i < rows.getColumnCount(); i++) {
       ColumnWriter.Role role =
@@ -53,11 +55,15 @@ public final class SegmentWriter {
               ? ColumnWriter.Role.VALUE
               : i == valueCount ? ColumnWriter.Role.ROW_ID : ColumnWriter.Role.VERSION;
       columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
+      if (role == ColumnWriter.Role.VALUE) {
+        subkeys.offerColumn(i, rows.getVector(i).getType(), columns.getLast(), writer.getColumnCodes());
+      }
     }
     List<FlatVector> values =
         IntStream.range(0, valueCount).mapToObj(i -> rows.getVector(i).flatten()).toList();
     List<Inversions> inversions = Inversions.writeAll(values, columns, layout, output);
     KeySummary summary = KeySummary.write(values, layout, output);
+    List<KeySummary> summaries = ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
     int offset = output.getSize();
     new SegmentHeader(
             estimateDecodedBytes(rows),
@@ -67,7 +73,7 @@ public final class SegmentWriter {
             rowIdRanges,
             columns.toArray(ColumnHeader[]::new),
             inversions,
-            summary)
+summaries)
         .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
     output.writeInt(Segment.FORMAT_VERSION);
