@@ -1,5 +1,7 @@
 package dev.convoy.execution.range;
 
+import java.util.Arrays;
+import dev.convoy.types.aggregate.GroupRuns;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -31,11 +33,10 @@ import org.jspecify.annotations.Nullable;
  * ranges of rows, and the left rows stay in their batches.
  */
 final class MergingSelfJoin implements BatchSource {
-  /** With shorter runs, or with runs that interleave more often, sorting is faster. */
+  /** With shorter runs, sorting is faster. */
   private static final int MIN_ROWS_PER_RUN = 8;
 
-  private static final int MIN_ROWS_PER_SPLIT = 32;
-  private static final int EXEMPT_RANGE_COUNT = 32;
+  private static final int EXEMPT_RUN_COUNT = 32;
 
   /** Left rows of one batch with equal keys. */
   private record LeftRun(int group, int start, int end) {}
@@ -45,26 +46,34 @@ final class MergingSelfJoin implements BatchSource {
   private final RangeSelfJoin node;
   private final List<Column> layout;
   private final List<Column> payload;
+  private final int[] payloadIndexes;
+  private final int[] keyIndexes;
+  private final int roleIndex;
+  private final int[] outputIndexes;
   private final GroupIdTable groups;
   private final List<List<RowRange>> rightRuns = new ArrayList<>();
   private final Queue<LeftBatch> leftBatches = new ArrayDeque<>();
   private final RowSelector selector;
-  private final int[] outputIndexes;
+  private final RowSelector keySelector;
+  private final GroupRuns runs = new GroupRuns();
   private final int[] scratch = new int[Batch.MAX_ROW_COUNT];
   private int[] rightStarts = new int[0];
   private @Nullable SelfJoinRanges ranges;
   private int remainingRunCount;
-  private int remainingSplitCount;
 
   private MergingSelfJoin(RangeSelfJoin node, int rowCount) {
     this.node = node;
     layout = node.input().getOutputColumns();
     payload = SelfJoinRanges.getRightColumns(node);
-    groups = new GroupIdTable(ColumnLayout.getTypes(SelfJoinOperator.getKeys(node)));
-    selector = new RowSelector(ColumnLayout.getTypes(layout));
+    List<Column> keys = SelfJoinOperator.getKeys(node);
+    payloadIndexes = ColumnLayout.getIndexes(layout, payload);
+    keyIndexes = ColumnLayout.getIndexes(layout, keys);
+    roleIndex = ColumnLayout.getIndex(layout, node.role());
     outputIndexes = ColumnLayout.getIndexes(layout, node.columns());
-    remainingRunCount = EXEMPT_RANGE_COUNT + rowCount / MIN_ROWS_PER_RUN;
-    remainingSplitCount = EXEMPT_RANGE_COUNT + rowCount / MIN_ROWS_PER_SPLIT;
+    groups = new GroupIdTable(ColumnLayout.getTypes(keys));
+    selector = new RowSelector(ColumnLayout.getTypes(layout));
+    keySelector = new RowSelector(ColumnLayout.getTypes(keys));
+    remainingRunCount = EXEMPT_RUN_COUNT + rowCount / MIN_ROWS_PER_RUN;
   }
 
   /** Returns the join of {@code rows}, or null if they must be sorted. */
@@ -87,60 +96,48 @@ final class MergingSelfJoin implements BatchSource {
   }
 
   private boolean tryAddRuns(Batch batch) {
-    int rowCount = batch.getRowCount();
-    Batch right =
-        new Batch(
-            rowCount,
-            payload.stream()
-                .map(column -> getVector(batch, column).flatten())
-                .toArray(Vector[]::new));
-    if (right.getVector(0).mayHaveNulls()) {
+    Vector[] vectors = new Vector[payloadIndexes.length];
+    Arrays.setAll(vectors, index -> batch.getVector(payloadIndexes[index]).flatten());
+    Batch right = new Batch(batch.getRowCount(), vectors);
+    Batch keys = batch.selectColumns(keyIndexes);
+    Vector roles = batch.getVector(roleIndex);
+    if (vectors[0].mayHaveNulls() || !tryFindRuns(keys.appendColumns(new Batch(batch.getRowCount(), roles)), ((LongVector) vectors[0]).getValues())) {
       return false;
     }
-    Batch keys =
-        batch.selectColumns(ColumnLayout.getIndexes(layout, SelfJoinOperator.getKeys(node)));
-    int[] groupIds = scratch;
-    groups.insertGroups(keys, groupIds);
+    Batch runKeys = keySelector.selectRows(keys, runs.getStarts(), runs.getRunCount());
+    groups.insertGroups(runKeys, runs.getGroupIds());
     while (rightRuns.size() < groups.getGroupCount()) {
       rightRuns.add(new ArrayList<>());
     }
-    long[] positions = ((LongVector) right.getVector(0)).getValues();
-    Vector roleVector = getVector(batch, node.role());
-    int roleStride = roleVector instanceof ConstantVector ? 0 : 1;
-    long[] roles =
-        ((LongVector)
-                (roleVector instanceof ConstantVector constant
-                    ? constant.getSingleRow()
-                    : roleVector.flatten()))
-            .getValues();
     List<LeftRun> leftRuns = new ArrayList<>();
-    int start = 0;
-    while (start < rowCount && remainingRunCount-- > 0) {
-      int group = groupIds[start];
-      long role = roles[start * roleStride];
-      int end = start + 1;
-      while (end < rowCount
-          && groupIds[end] == group
-          && positions[end] >= positions[end - 1]
-          && roles[end * roleStride] == role) {
-        end++;
-      }
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int group = runs.getGroupIds()[run];
+      int start = runs.getStarts()[run];
+      int end = runs.getStarts()[run + 1];
+      long role = (Long) requireNonNull(roles.getValue(start));
       if ((role & RangeSelfJoin.LEFT) != 0) {
         leftRuns.add(new LeftRun(group, start, end));
       }
-      if ((role & RangeSelfJoin.RIGHT) != 0 && canMatch(keys, start)) {
+      if ((role & RangeSelfJoin.RIGHT) != 0 && canMatch(runKeys, run)) {
         rightRuns.get(group).add(new RowRange(right, start, end));
       }
-      start = end;
     }
     if (!leftRuns.isEmpty()) {
       leftBatches.add(new LeftBatch(batch, leftRuns));
     }
-    return start == rowCount;
+    return true;
   }
 
-  private Vector getVector(Batch batch, Column column) {
-    return batch.getVector(ColumnLayout.getIndex(layout, column));
+  /** Returns false if there are too many runs. */
+  private boolean tryFindRuns(Batch keysAndRoles, long[] positions) {
+    RunFinder finder = new RunFinder(keysAndRoles);
+    runs.clear();
+    for (int start = 0, end; start < keysAndRoles.getRowCount(); start = end) {
+      end = NaturalMergeSort.findAscendingEnd(positions, start, finder.findEnd(start));
+      runs.appendRun(0, end - start);
+    }
+    remainingRunCount -= runs.getRunCount();
+    return remainingRunCount >= 0;
   }
 
   private boolean canMatch(Batch keys, int row) {
@@ -153,30 +150,13 @@ final class MergingSelfJoin implements BatchSource {
   }
 
   private boolean tryMergeRightRuns(OperatorContext context) {
-    List<RowRange> merged = new ArrayList<>();
-    Queue<RowRange> pending =
-        new PriorityQueue<>(Comparator.comparingLong(MergingSelfJoin::getFirstPosition));
+    RunMerger merger = new RunMerger();
     rightStarts = new int[rightRuns.size() + 1];
     for (int group = 0; group < rightRuns.size(); group++) {
-      rightStarts[group + 1] = rightStarts[group];
-      pending.addAll(rightRuns.get(group));
-      while (!pending.isEmpty()) {
-        RowRange run = pending.remove();
-        int end =
-            pending.isEmpty()
-                ? run.end()
-                : SortedSearch.findFirstAbove(
-                    getPositions(run), run.start(), run.end(), getFirstPosition(pending.element()));
-        merged.add(new RowRange(run.batch(), run.start(), end));
-        rightStarts[group + 1] += end - run.start();
-        if (end < run.end()) {
-          if (remainingSplitCount-- == 0) {
-            return false;
-          }
-          pending.add(new RowRange(run.batch(), end, run.end()));
-        }
-      }
+      rightStarts[group + 1] = rightStarts[group] + RowRange.countRows(rightRuns.get(group));
+      merger.addKey(rightRuns.get(group));
     }
+    List<RowRange> merged = merger.finishRanges();
     if (merged.isEmpty()) {
       return false;
     }
@@ -191,14 +171,6 @@ final class MergingSelfJoin implements BatchSource {
             layout,
             context);
     return true;
-  }
-
-  private static long[] getPositions(RowRange run) {
-    return ((LongVector) run.getVector(0)).getValues();
-  }
-
-  private static long getFirstPosition(RowRange run) {
-    return getPositions(run)[run.start()];
   }
 
   private RangeAggregator createAggregator(
@@ -225,23 +197,22 @@ final class MergingSelfJoin implements BatchSource {
     if (left == null) {
       return null;
     }
-    SelfJoinRanges matches = requireNonNull(ranges);
+    runs.clear();
+    for (LeftRun run : left.runs) {
+      runs.appendRun(run.group, run.end - run.start);
+    }
+    Batch rows = runs.getStarts()[runs.getRunCount()] == left.batch.getRowCount() ? left.batch : selectLeftRows(left);
+    return rows.selectColumns(outputIndexes).appendColumns(requireNonNull(ranges).aggregateRuns(rows, runs, rightStarts));
+  }
+
+  private Batch selectLeftRows(LeftBatch left) {
     int rowCount = 0;
     for (LeftRun run : left.runs) {
-      matches.setCandidates(
-          rowCount,
-          rowCount + run.end - run.start,
-          rightStarts[run.group],
-          rightStarts[run.group + 1]);
       for (int row = run.start; row < run.end; row++) {
         scratch[rowCount++] = row;
       }
     }
-    Batch rows =
-        rowCount == left.batch.getRowCount()
-            ? left.batch
-            : selector.selectRows(left.batch, scratch, rowCount);
-    return rows.selectColumns(outputIndexes).appendColumns(matches.aggregateRanges(rows));
+    return selector.selectRows(left.batch, scratch, rowCount);
   }
 
   @Override

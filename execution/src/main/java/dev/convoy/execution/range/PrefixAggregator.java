@@ -17,17 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class PrefixAggregator implements RangeAggregator {
   private static final int UNKNOWN_SCALE = -1;
 
+  // Empty for a sum that is 0 without values.
   private final int[] counts;
   private final long @Nullable [] sums;
   private final boolean isEmptyNull;
   private int scale = UNKNOWN_SCALE;
   private long magnitudeBits;
+  private boolean[] filteredFlags = new boolean[0];
 
   private PrefixAggregator(AggregateCall call, int rowCount) {
     boolean isCount = call.name().equals("count");
-    counts = new int[rowCount + 1];
     sums = isCount ? null : new long[rowCount + 1];
     isEmptyNull = !isCount && !call.name().equals("sum_counts");
+    counts = new int[isCount || isEmptyNull ? rowCount + 1 : 0];
   }
 
   /**
@@ -50,12 +52,11 @@ final class PrefixAggregator implements RangeAggregator {
     for (RowRange range : ranges) {
       FlatVector argument = argumentIndex < 0 ? null : range.getVector(argumentIndex);
       int shift = rowCount - range.start();
-      prefixes.addCounts(
-          range,
-          shift,
-          argument,
-          filterIndex < 0 ? null : (LongVector) range.getVector(filterIndex));
-      if (prefixes.sums != null && !prefixes.tryAddSums(range, shift, requireNonNull(argument))) {
+      boolean[] isSkipped = prefixes.findSkippedRows(range, argument, filterIndex < 0 ? null : (LongVector) range.getVector(filterIndex));
+      if (prefixes.counts.length > 0) {
+        prefixes.addCounts(range, shift, isSkipped);
+      }
+      if (prefixes.sums != null && !prefixes.tryAddSums(range, shift, requireNonNull(argument), isSkipped)) {
         return null;
       }
       rowCount = shift + range.end();
@@ -65,56 +66,88 @@ final class PrefixAggregator implements RangeAggregator {
         : null;
   }
 
-  /**
-   * {@code shift} converts the index of a row of {@code range} to its index in the concatenation.
-   */
-  private void addCounts(
-      RowRange range, int shift, @Nullable FlatVector argument, @Nullable LongVector filter) {
-    boolean[] nulls = argument != null && argument.mayHaveNulls() ? argument.getNulls() : null;
+  /** Returns the flags of the rows of {@code range} that are NULL or fail {@code filter}, or null if none does. */
+  private boolean @Nullable [] findSkippedRows(RowRange range, @Nullable FlatVector argument, @Nullable LongVector filter) {
+    boolean[] nulls = argument == null ? null : argument.getNulls();
+    if (filter == null) {
+      return nulls;
+    }
+    if (filteredFlags.length < range.end()) {
+      filteredFlags = new boolean[range.batch().getRowCount()];
+    }
+    for (int row = range.start(); row < range.end(); row++) {
+      filteredFlags[row] = (nulls != null && nulls[row]) || filter.isNull(row) || filter.getValues()[row] == 0;
+    }
+    return filteredFlags;
+  }
+
+  /** {@code shift} converts the index of a row of {@code range} to its index in the concatenation. */
+  private void addCounts(RowRange range, int shift, boolean @Nullable [] isSkipped) {
     int count = counts[range.start() + shift];
     for (int row = range.start(), end = range.end(); row < end; row++) {
-      boolean isCounted =
-          (nulls == null || !nulls[row])
-              && (filter == null || (!filter.isNull(row) && filter.getValues()[row] != 0));
-      count += isCounted ? 1 : 0;
+      count += isSkipped != null && isSkipped[row] ? 0 : 1;
       counts[row + shift + 1] = count;
     }
   }
 
-  private boolean tryAddSums(RowRange range, int shift, FlatVector argument) {
+  private boolean tryAddSums(RowRange range, int shift, FlatVector argument, boolean @Nullable [] isSkipped) {
     if (argument instanceof LongVector longs) {
       scale = longs.getType().scale();
-      addSums(range, shift, longs.getValues());
+      addSums(range, shift, longs.getValues(), isSkipped);
       return true;
     }
-    if (!(argument instanceof NumericVector numerics)) {
-      return false;
+    if (argument instanceof NumericVector numerics && tryAddScales(range, numerics.getScales(), isSkipped)) {
+      addSums(range, shift, numerics.getUnscaled(), isSkipped);
+      return true;
     }
-    byte[] scales = numerics.getScales();
-    for (int row = range.start(), end = range.end(); row < end; row++) {
-      if ((scales[row] != scale || scale == UNKNOWN_SCALE)
-          && counts[row + shift + 1] > counts[row + shift]) {
+    return false;
+  }
+
+  private boolean tryAddScales(RowRange range, byte[] scales, boolean @Nullable [] isSkipped) {
+    int start = range.start();
+    int end = range.end();
+    if (start < end && scale != UNKNOWN_SCALE && scales[start] == scale && Arrays.equals(scales, start, end - 1, scales, start + 1, end)) {
+      return true;
+    }
+    for (int row = start; row < end; row++) {
+      if ((scales[row] != scale || scale == UNKNOWN_SCALE) && (isSkipped == null || !isSkipped[row])) {
         if (scale != UNKNOWN_SCALE || scales[row] == NumericVector.WIDE) {
           return false;
         }
         scale = scales[row];
       }
     }
-    addSums(range, shift, numerics.getUnscaled());
     return true;
   }
 
-  private void addSums(RowRange range, int shift, long[] values) {
+  private void addSums(RowRange range, int shift, long[] values, boolean @Nullable [] isSkipped) {
     long[] prefixSums = requireNonNull(sums);
     long sum = prefixSums[range.start() + shift];
     long bits = 0;
     for (int row = range.start(), end = range.end(); row < end; row++) {
-      long value = values[row] * (counts[row + shift + 1] - counts[row + shift]);
+      long value = isSkipped != null && isSkipped[row] ? 0 : values[row];
       bits |= Math.abs(value);
       sum += value;
       prefixSums[row + shift + 1] = sum;
     }
     magnitudeBits |= bits;
+  }
+
+  private void subtractCounts(int[] starts, int[] ends, int from, int to, long[] results, int shift) {
+    for (int i = from; i < to; i++) {
+      results[i + shift] = (long) counts[ends[i]] - counts[starts[i]];
+    }
+  }
+
+  /** Returns whether a result is 0. */
+  private static boolean subtractSums(long[] prefixSums, int[] starts, int[] ends, int from, int to, long[] results, int shift) {
+    long signs = -1;
+    for (int i = from; i < to; i++) {
+      long sum = prefixSums[ends[i]] - prefixSums[starts[i]];
+      results[i + shift] = sum;
+      signs &= sum | -sum;
+    }
+    return signs >= 0;
   }
 
   @Override
@@ -127,14 +160,12 @@ final class PrefixAggregator implements RangeAggregator {
     } else {
       results = ((LongVector) output).getValues();
     }
-    long[] prefixSums = sums;
-    for (int i = from; i < to; i++) {
-      results[i + shift] =
-          prefixSums == null
-              ? counts[ends[i]] - counts[starts[i]]
-              : prefixSums[ends[i]] - prefixSums[starts[i]];
+    if (sums == null) {
+      subtractCounts(starts, ends, from, to, results, shift);
+      return;
     }
-    for (int i = from; isEmptyNull && i < to; i++) {
+    boolean hasZero = subtractSums(sums, starts, ends, from, to, results, shift);
+    for (int i = from; hasZero && isEmptyNull && i < to; i++) {
       if (results[i + shift] == 0 && counts[ends[i]] == counts[starts[i]]) {
         output.setNull(i + shift);
       }

@@ -12,7 +12,9 @@ record RowRange(Batch batch, int start, int end) {
   }
 
   static int countRows(List<RowRange> ranges) {
-    return ranges.stream().mapToInt(range -> range.end - range.start).sum();
+int rowCount = 0;
+for (RowRange range : ranges) { rowCount += range.end - range.start; }
+return rowCount;
   }
 
   /** Returns one column of all {@code ranges}, in their order. */

@@ -1,5 +1,8 @@
 package dev.convoy.execution.range;
 
+import dev.convoy.types.vector.LongVector;
+import java.util.Arrays;
+import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -104,17 +107,71 @@ final class SelfJoinRanges {
 
   /** Returns the aggregates of the left {@code rows}, whose candidates have been set. */
   Batch aggregateRanges(Batch rows) {
-    int rowCount = rows.getRowCount();
-    for (End end : ends) {
-      SortedSearch.narrowRanges(
-          positions,
-          isDescending,
-          end.value().evaluate(rows).flatten(),
-          end.isStart(),
-          end.isInclusive(),
-          rangeStarts,
-          rangeEnds);
+    narrowRanges(evaluateBounds(rows));
+    return computeResults(rows.getRowCount());
+  }
+
+  /**
+   * Returns the aggregates of the left {@code rows}, whose positions are longs that ascend in each of {@code runs}. The candidates of group g are the right rows {@code [rightStarts[g], rightStarts[g + 1])}.
+   */
+  Batch aggregateRuns(Batch rows, GroupRuns runs, int[] rightStarts) {
+    FlatVector[] bounds = evaluateBounds(rows);
+    int[] starts = runs.getStarts();
+    int[] groupIds = runs.getGroupIds();
+    boolean isMerged = true;
+    for (int run = 0; isMerged && run < runs.getRunCount(); run++) {
+      isMerged = tryMergeRun(bounds, starts[run], starts[run + 1], rightStarts[groupIds[run]], rightStarts[groupIds[run] + 1]);
     }
+    if (!isMerged) {
+      for (int run = 0; run < runs.getRunCount(); run++) {
+        setCandidates(starts[run], starts[run + 1], rightStarts[groupIds[run]], rightStarts[groupIds[run] + 1]);
+      }
+      narrowRanges(bounds);
+    }
+    return computeResults(rows.getRowCount());
+  }
+
+  /** Finds the ranges of the left rows {@code [from, to)} among the right rows {@code [start, end)}, if {@link AscendingSearch} can. */
+  private boolean tryMergeRun(FlatVector[] bounds, int from, int to, int start, int end) {
+    long[] sorted = ((LongVector) positions).getValues();
+    if (start < end && !AscendingSearch.isSmall(sorted, start, end)) {
+      return false;
+    }
+    if (bounds.length < 2) {
+      setCandidates(from, to, start, end);
+    }
+    for (int index = 0; index < bounds.length; index++) {
+      long[] targets = ((LongVector) bounds[index]).getValues();
+      if (bounds[index].mayHaveNulls() || NaturalMergeSort.findAscendingEnd(targets, from, to) < to || !AscendingSearch.isSmall(targets, from, to)) {
+        return false;
+      }
+      End bound = ends.get(index);
+      AscendingSearch.findBoundaries(sorted, start, end, targets, from, to, bound.isStart() == bound.isInclusive() ? 0 : 1, bound.isStart() ? rangeStarts : rangeEnds);
+    }
+    emptyInvertedRanges(from, to);
+    return true;
+  }
+
+  private void emptyInvertedRanges(int from, int to) {
+    for (int row = from; row < to; row++) {
+      rangeEnds[row] = Math.max(rangeStarts[row], rangeEnds[row]);
+    }
+  }
+
+  private FlatVector[] evaluateBounds(Batch rows) {
+    FlatVector[] bounds = new FlatVector[ends.size()];
+    Arrays.setAll(bounds, index -> ends.get(index).value().evaluate(rows).flatten());
+    return bounds;
+  }
+
+  private void narrowRanges(FlatVector[] bounds) {
+    for (int index = 0; index < bounds.length; index++) {
+      End end = ends.get(index);
+      SortedSearch.narrowRanges(positions, isDescending, bounds[index], end.isStart(), end.isInclusive(), rangeStarts, rangeEnds);
+    }
+  }
+
+  private Batch computeResults(int rowCount) {
     for (int index = 0; index < results.length; index++) {
       results[index].clear();
       aggregators.get(index).appendResults(rangeStarts, rangeEnds, 0, rowCount, results[index]);

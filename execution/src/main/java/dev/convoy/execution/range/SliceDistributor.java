@@ -107,8 +107,9 @@ final class SliceDistributor {
   private Batch addReceivers(Batch rows) {
     classifier.classifyRows(rows);
     LongVector receivers = new LongVector(SqlType.BIGINT);
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      receivers.appendLong(requireNonNull(receiverValues.get(classifier.receivers[row])));
+    receivers.reset(rows.getRowCount());
+    for (int run = 0; run < classifier.getRunCount(); run++) {
+      Arrays.fill(receivers.getValues(), classifier.getStart(run), classifier.getStart(run + 1), requireNonNull(receiverValues.get(classifier.getReceiver(run))));
     }
     return rows.appendColumns(new Batch(rows.getRowCount(), receivers));
   }
@@ -213,9 +214,7 @@ final class SliceDistributor {
           int start = row++;
           int distance = distances[buckets[start]];
           if (distance > 0) {
-            while (row < end && slices[row] < slices[start] + distance) {
-              row++;
-            }
+row = SortedSearch.findFirstAbove(slices, start, end, slices[start] + distance - 1);
             starts[count] = start;
             ends[count++] = row;
           }

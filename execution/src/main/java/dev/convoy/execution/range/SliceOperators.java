@@ -43,18 +43,14 @@ public final class SliceOperators {
       RangeSlices node, BatchSource rows, SliceOwners owners, int worker) {
     SliceClassifier classifier = new SliceClassifier(node, owners);
     RowSelector selector = new RowSelector(ColumnLayout.getTypes(node.getOutputColumns()));
-    int[] selected = new int[Batch.MAX_ROW_COUNT];
     return new UnaryOperatorBase(rows) {
       @Override
       public @Nullable Batch readBatch() {
         for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
           classifier.classifyRows(batch);
-          if (classifier.isResident(worker)) {
-            return batch;
-          }
-          int count = classifier.selectRows(batch.getRowCount(), worker, true, selected);
-          if (count > 0) {
-            return selector.selectRows(batch, selected, count);
+          Batch resident = classifier.selectRuns(batch, run -> classifier.isResident(run, worker), selector);
+          if (resident.getRowCount() > 0) {
+            return resident;
           }
         }
         return null;

@@ -1,5 +1,9 @@
 package dev.convoy.execution.range;
 
+import java.util.function.IntPredicate;
+import dev.convoy.plan.catalog.TimeSlices;
+import dev.convoy.types.ImmutableLists;
+import static java.util.Objects.requireNonNull;
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.hash.GroupIdTable;
@@ -37,20 +41,15 @@ final class SliceSummarizer {
   private final List<Column> layout;
   private final SliceClassifier classifier;
   private final RowSelector selector;
-  private final int[] rows = new int[Batch.MAX_ROW_COUNT];
-  private final int[] keyIds = new int[Batch.MAX_ROW_COUNT];
-  private final long[] slices = new long[Batch.MAX_ROW_COUNT];
-  private final long[] groupCodes = new long[Batch.MAX_ROW_COUNT];
-  private final LongVector runCodes = new LongVector(SqlType.BIGINT);
+  private final TimeSlices timeSlices;
+  private final RowSelector keySelector;
+  private final LongVector runSlices = new LongVector(SqlType.BIGINT);
   private final GroupRuns runs = new GroupRuns();
   private Totals totals;
   private boolean isEnded;
 
-  /**
-   * The keys, the groups of a key id and a slice, and a row and the merged states of each group.
-   */
-  private record Totals(
-      GroupIdTable keys, GroupIdTable groups, BatchBuilder rows, List<CallAccumulator> states) {}
+  /** The groups by keys and slice, and a row and the merged states of each group. */
+  private record Totals(GroupIdTable groups, BatchBuilder rows, List<CallAccumulator> states) {}
 
   SliceSummarizer(RangeSlices node, BatchSource input, SliceOwners owners, int worker) {
     this.node = node;
@@ -62,6 +61,8 @@ final class SliceSummarizer {
     order = new RowOrder(layout, definition.order());
     classifier = new SliceClassifier(node, owners);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
+timeSlices = owners.slices;
+keySelector = new RowSelector(ColumnLayout.getTypes(definition.keys()));
     totals = createTotals();
   }
 
@@ -77,20 +78,13 @@ final class SliceSummarizer {
         break;
       }
       classifier.classifyRows(batch);
-      if (!classifier.hasSpreadKeys()) {
-        continue;
-      }
-
       Batch rightRows = selectRightRows(batch);
       if (rightRows.getRowCount() > 0) {
         addRightRows(rightRows);
       }
-      int count =
-          classifier.isResident(worker)
-              ? 0
-              : classifier.selectRows(batch.getRowCount(), worker, false, rows);
-      if (count > 0) {
-        return BatchSource.of(List.of(selector.selectRows(batch, rows, count)));
+      Batch moved = classifier.selectRuns(batch, run -> !classifier.isResident(run, worker), selector);
+      if (moved.getRowCount() > 0) {
+        return BatchSource.of(List.of(moved));
       }
     }
     return totals.groups.getGroupCount() == 0 ? null : new BatchSlicer(removeTotals());
@@ -98,40 +92,34 @@ final class SliceSummarizer {
 
   private Totals createTotals() {
     return new Totals(
-        new GroupIdTable(ColumnLayout.getTypes(definition.keys())),
-        new GroupIdTable(List.of(SqlType.BIGINT)),
+new GroupIdTable(ImmutableLists.concatenate(ColumnLayout.getTypes(definition.keys()), List.of(SqlType.BIGINT))),
         new BatchBuilder(ColumnLayout.getTypes(layout)),
         definition.merges().stream().map(call -> CallAccumulator.create(call, layout)).toList());
   }
 
-  /** Returns the right rows that have a slice, and stores their slices. */
+  /** Returns the right rows that have a slice, and stores their runs. */
   private Batch selectRightRows(Batch batch) {
-    long[] roles = getLongs(batch, definition.role());
-
-    int count = 0;
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      if (classifier.receivers[row] != SliceClassifier.NO_RECEIVER
-          && (roles[row] & RangeSelfJoin.RIGHT) != 0) {
-        slices[count] = classifier.slices[row];
-        rows[count++] = row;
+    Vector roles = batch.getVector(ColumnLayout.getIndex(layout, definition.role()));
+    IntPredicate isSelected = run -> classifier.getReceiver(run) != SliceClassifier.NO_RECEIVER
+        && ((Long) requireNonNull(roles.getValue(classifier.getStart(run))) & RangeSelfJoin.RIGHT) != 0;
+    runs.clear();
+    for (int run = 0; run < classifier.getRunCount(); run++) {
+      if (isSelected.test(run)) {
+        runs.appendRun(0, classifier.getStart(run + 1) - classifier.getStart(run));
       }
     }
-    return count == batch.getRowCount() ? batch : selector.selectRows(batch, rows, count);
+    return classifier.selectRuns(batch, isSelected, selector);
   }
 
-  /** Finds the runs of {@code selected} and their groups . */
+  /** Finds the group of each run of {@code selected}. */
   private void insertGroups(Batch selected) {
-    totals.keys.insertGroups(
-        selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())), keyIds);
-    for (int row = 0; row < selected.getRowCount(); row++) {
-      groupCodes[row] = slices[row] * (2 * MAX_GROUP_COUNT) + keyIds[row];
-    }
-    runs.findRuns(groupCodes, selected.getRowCount());
-    runCodes.clear();
+    long[] positions = getLongs(selected, definition.position());
+    runSlices.clear();
     for (int run = 0; run < runs.getRunCount(); run++) {
-      runCodes.appendLong(groupCodes[runs.getStarts()[run]]);
+      runSlices.appendLong(timeSlices.getSlice(positions[runs.getStarts()[run]]));
     }
-    totals.groups.insertGroups(new Batch(runs.getRunCount(), runCodes), runs.getGroupIds());
+    Batch keys = keySelector.selectRows(selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())), runs.getStarts(), runs.getRunCount());
+    totals.groups.insertGroups(keys.appendColumns(new Batch(runs.getRunCount(), runSlices)), runs.getGroupIds());
   }
 
   /** Replaces the row of each group by the first one in the order of the join. */

@@ -268,7 +268,7 @@ public final class SortedSearch {
   }
 
   /** As {@link #findFirstAtLeast}, in time that grows with the distance from {@code from}. */
-  private static int advance(long[] values, int from, int to, long inversion, long target) {
+  static int advance(long[] values, int from, int to, long inversion, long target) {
     int base = from;
     if (to - base >= LOOKAHEAD_LENGTH) {
       // Where two runs interleave at random, a branch on each value would be mispredicted.
