@@ -30,6 +30,9 @@ abstract sealed class BlockFilter {
   /** Returns false only if the statistics of {@code block} show that no row matches. */
   abstract boolean mayMatchBlock(int block);
 
+  /** Returns true only if the scan may return all rows of {@code block}. */
+  abstract boolean matchesBlock(int block);
+
   /** Removes the rows that do not match from {@code selection}, which has rows of {@code block}. */
   abstract void filterRows(int block, RowSelection selection, int[] scratch);
 
@@ -86,6 +89,7 @@ abstract sealed class BlockFilter {
           || codes.overlaps(reader.getMinimum(block), reader.getMaximum(block));
     }
 
+    @Override
     boolean matchesBlock(int block) {
       return (codes.containsNull() || reader.getNullCount(block) == 0)
           && codes.containsAll(reader.getMinimum(block), reader.getMaximum(block));
@@ -96,10 +100,20 @@ abstract sealed class BlockFilter {
       if (matchesBlock(block) || !reader.storesCodes()) {
         return;
       }
+      long minimum = reader.getMinimum(block);
+      long maximum = reader.getMaximum(block);
+      if (selection.isWholeBlock() && codes.containsAll(minimum, maximum)) {
+        selection.removeRows(scratch, reader.readNullRows(block, scratch));
+        return;
+      }
+      if (selection.isWholeBlock() && codes.containsNull() && !codes.overlaps(minimum, maximum)) {
+        selection.retainRows(scratch, reader.readNullRows(block, scratch));
+        return;
+      }
       ToIntBiFunction<LongVector, int[]> selectCodes =
           (vector, rows) ->
               selector.selectRows(
-                  codes, vector, reader.getMinimum(block), reader.getMaximum(block), rows);
+                  codes, vector, minimum, maximum, rows);
       if (!reader.tryFilterRuns(selection, selectCodes, scratch)) {
         selection.retainRows(scratch, selectCodes.applyAsInt(reader.readCodes(selection), scratch));
       }
@@ -133,6 +147,12 @@ abstract sealed class BlockFilter {
     @Override
     boolean mayMatchBlock(int block) {
       return !hasRanges || mayOverlap(reader.getMinimum(block), reader.getMaximum(block));
+    }
+
+    @Override
+    boolean matchesBlock(int block) {
+      // A runtime filter is only a hint.
+      return true;
     }
 
     private boolean mayOverlap(long minimum, long maximum) {
@@ -177,6 +197,11 @@ abstract sealed class BlockFilter {
 
     ScanFilter.Residual getResidual() {
       return residual;
+    }
+
+    @Override
+    boolean matchesBlock(int block) {
+      return false;
     }
 
     @Override

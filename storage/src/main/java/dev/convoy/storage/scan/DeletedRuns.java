@@ -115,7 +115,7 @@ final class DeletedRuns {
       return;
     }
     long[] codes = readSubkeyCodes(keyRun.block(), keyRun.deletedRows());
-    for (long code : Arrays.stream(codes).distinct().toArray()) {
+    for (long code : codes.length == 1 ? codes : Arrays.stream(codes).distinct().toArray()) {
       int run = Arrays.binarySearch(subkeyCodes.getValues(), keyRun.index(), endRun, code);
       runs.add(new Run(run, keyRun.block(), keyRun.startRow(), keyRun.endRow(), selectRowsOfRun(run, keyRun.deletedRows(), codes)));
     }

@@ -43,6 +43,7 @@ final class SegmentScanner {
 
   private @Nullable StoredSegment stored;
   private boolean readsInversions;
+ private @Nullable CopiedRowReader copiedRows;
 
   // The filters that the current segment needs: those that may run in any order on any row, and the
   // others.
@@ -109,8 +110,8 @@ final class SegmentScanner {
     return true;
   }
 
-  /** Moves to {@code next}, a candidate. */
-  void openSegment(StoredSegment next) {
+  /** Moves to {@code next}, a candidate. Returns a reader of its matching rows, or null if they must be selected by block. */
+  @Nullable CopiedRowReader openSegment(StoredSegment next) {
     Segment segment = next.segment();
     segment.recordScan();
     stored = next;
@@ -130,13 +131,6 @@ final class SegmentScanner {
     pureFilters.addAll(keyFilters);
     InversionFilter inversions = InversionFilter.find(filter, segment);
     readsInversions = inversions != null;
-    if (inversions != null) {
-      inversionReader.open(
-          segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
-      for (ColumnReader reader : readers) {
-        reader.restrictTo(inversionReader);
-      }
-    }
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
         addConjunct(conjunct);
@@ -146,6 +140,41 @@ final class SegmentScanner {
         candidate ->
             candidate instanceof BlockFilter.CodeSet codes && codes.matchesSegment(segment));
     sortFilters();
+    return inversions == null ? null : openInversions(next, inversions);
+  }
+
+  private @Nullable CopiedRowReader openInversions(StoredSegment next, InversionFilter inversions) {
+    Segment segment = next.segment();
+    inversionReader.open(segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
+    if (CopiedRowReader.canRead(filter, inversions.stored()) && tryExcludeInversions(next)) {
+      copiedRows = copiedRows == null ? new CopiedRowReader(filter, inversionReader) : copiedRows;
+      copiedRows.open(segment, inversions.stored());
+      return copiedRows;
+    }
+    for (ColumnReader reader : readers) {
+      reader.restrictTo(inversionReader);
+    }
+    return null;
+  }
+
+  /** Excludes the deleted rows and the blocks without a match. Returns false if a condition divides a block. */
+  private boolean tryExcludeInversions(StoredSegment current) {
+    if (selectsDeletedRows || !orderedFilters.isEmpty()) {
+      return false;
+    }
+    for (int block = 0; block < current.segment().getBlockCount(); block++) {
+      if (!mayMatchBlock(block)) {
+        inversionReader.excludeBlock(block);
+        continue;
+      }
+      for (BlockFilter pureFilter : pureFilters) {
+        if (!pureFilter.matchesBlock(block)) {
+          return false;
+        }
+      }
+      inversionReader.excludeRows(block, scratch, findDeletedRows(current, block));
+    }
+    return true;
   }
 
   private void sortFilters() {

@@ -49,6 +49,7 @@ public final class TableScan implements SplittableScan {
   private List<StoredSegment> segments;
   private @Nullable ScanPrefetcher prefetcher;
   private @Nullable Segment currentSegment;
+  private @Nullable CopiedRowReader copiedRows;
   private BitSet skippedBlocks = NO_BLOCKS;
   // A search for keys reads only the key columns entirely, until two blocks of one segment match.
   private boolean isSearch;
@@ -231,6 +232,10 @@ runCount += summary == null ? segment.getRowCount() : summary.runCount();
       return null;
     }
     do {
+      Batch copied = copiedRows == null ? null : copiedRows.readBatch();
+      if (copied != null) {
+        return copied;
+      }
       selectBatch();
       if (batchSelection.getRowCount() > 0) {
         return reserveIfWide(scanner.readOutput(batchSelection));
@@ -292,13 +297,14 @@ runCount += summary == null ? segment.getRowCount() : summary.runCount();
     if (stored == null) {
       return false;
     }
-    scanner.openSegment(stored);
+    task.checkpoint();
+ copiedRows = scanner.openSegment(stored);
     minBatchRowCount = Math.ceilDiv(BatchSizes.getTargetRowCount(scanner.estimateRowBytes()), 2);
     currentSegment = stored.segment();
     skippedBlocks = skippedBlocksById.getOrDefault(stored.id(), NO_BLOCKS);
     matchingBlockCount = 0;
     nextBlock = 0;
-    blockCount = stored.segment().getBlockCount();
+    blockCount = copiedRows != null ? 0 : stored.segment().getBlockCount();
     return true;
   }
 

@@ -163,6 +163,13 @@ public final class ColumnReader {
     return getDirectoryInt(block, 24);
   }
 
+  /** Writes the ascending NULL rows of a block that also has other rows to {@code rows}, and returns their count. */
+  public int readNullRows(int block, int[] rows) {
+    var _ = loadBlock(block);
+    NullRows.readIndexes(chunk, getNullCount(block), getSegment().getBlockRowCount(block), rows);
+    return getNullCount(block);
+  }
+
   private int getDirectoryInt(int block, int offset) {
     return (int)
         PackedLongs.INTS.get(getDirectory(), block * ColumnHeader.DIRECTORY_ENTRY_BYTES + offset);

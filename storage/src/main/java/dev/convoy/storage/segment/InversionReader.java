@@ -1,5 +1,6 @@
 package dev.convoy.storage.segment;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
@@ -19,23 +20,53 @@ public final class InversionReader {
   // Bit 0 selects the rows in which the earlier column is greater, and bit 1 those in which it is
   // equal.
   private int includedFlags;
+  private final BitSet excludedEntries = new BitSet();
 
   public void open(
       Segment next, Inversions inversions, boolean includesGreater, boolean includesEqual) {
     segment = next;
+excludedEntries.clear();
     copies = inversions.copies();
     includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
     pages.readAll(next, inversions.entries(), inversions.rowCount(), entries);
     firstEntries = new int[next.getBlockCount() + 1];
     for (int block = 1; block < firstEntries.length; block++) {
-      int index =
-          Arrays.binarySearch(
-              entries.getValues(),
-              firstEntries[block - 1],
-              entries.getRowCount(),
-              2L * next.getBlockStart(block));
-      firstEntries[block] = index >= 0 ? index : -index - 1;
+      firstEntries[block] = findEntry(firstEntries[block - 1], entries.getRowCount(), next.getBlockStart(block));
     }
+  }
+
+  /** Returns the first of the entries {@code [from, to)} at or after {@code position}, else {@code to}. */
+  private int findEntry(int from, int to, int position) {
+    int index = Arrays.binarySearch(entries.getValues(), from, to, 2L * position);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /** Makes {@link #retainIncluded} remove the rows of {@code block}. */
+  public void excludeBlock(int block) {
+    excludedEntries.set(firstEntries[block], firstEntries[block + 1]);
+  }
+
+  /** Makes {@link #retainIncluded} remove {@code rows[0, count)} of {@code block}. */
+  public void excludeRows(int block, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      int position = requireNonNull(segment).getBlockStart(block) + rows[i];
+      int entry = findEntry(firstEntries[block], firstEntries[block + 1], position);
+      if (entry < firstEntries[block + 1] && entries.getValues()[entry] >>> 1 == position) {
+        excludedEntries.set(entry);
+      }
+    }
+  }
+
+  /** Keeps the included ones of the entries {@code firstEntry + offsets[0, count)}, and returns their count. */
+  public int retainIncluded(int firstEntry, int[] offsets, int count) {
+    long[] values = entries.getValues();
+    int retainedCount = 0;
+    for (int i = 0; i < count; i++) {
+      int entry = firstEntry + offsets[i];
+      offsets[retainedCount] = offsets[i];
+      retainedCount += excludedEntries.get(entry) ? 0 : (includedFlags >>> (values[entry] & 1)) & 1;
+    }
+    return retainedCount;
   }
 
   /** Writes the included rows of {@code block} to {@code rows}, and returns their count. */

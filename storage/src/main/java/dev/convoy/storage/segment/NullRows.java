@@ -57,6 +57,20 @@ final class NullRows {
     }
   }
 
+  /** Writes the ascending NULL rows to {@code rows[0, nullCount)}. */
+  static void readIndexes(byte[] chunk, int nullCount, int rowCount, int[] rows) {
+    if (isList(nullCount, rowCount)) {
+      for (int i = 0; i < nullCount; i++) {
+        rows[i] = (short) SHORTS.get(chunk, i * Short.BYTES);
+      }
+      return;
+    }
+    for (int row = 0, count = 0; count < nullCount; row++) {
+      rows[count] = row;
+      count += (chunk[row >>> 3] >>> (row & 7)) & 1;
+    }
+  }
+
   /**
    * Sets {@code nulls[i]} to whether {@code rows[i]} is NULL, for {@code count} indexes from {@code
    * offset}. {@code scratch} has a flag per row, which is false before and after.

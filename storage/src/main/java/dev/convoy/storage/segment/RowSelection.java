@@ -139,6 +139,12 @@ rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
       pieceEnds[0] -= count;
       return;
     }
+    if (isDense && gapCount + count <= MAX_GAP_COUNT) {
+      for (int i = 0; i < count; i++) {
+        insertGap(removedRows[i]);
+      }
+      return;
+    }
     int[] current = getRows();
     int retainedCount = 0;
     for (int i = 0, next = 0; i < pieceEnds[0]; i++) {
@@ -151,6 +157,15 @@ rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
     }
     pieceEnds[0] = retainedCount;
     isDense = false;
+  }
+
+  private void insertGap(int row) {
+    int index = -Arrays.binarySearch(gaps, 0, gapCount, row) - 1;
+    if (index >= 0) {
+      System.arraycopy(gaps, index, gaps, index + 1, gapCount++ - index);
+      gaps[index] = row;
+      pieceEnds[0]--;
+    }
   }
 
   /** Appends {@code piece}, a selection with one piece. */
@@ -177,7 +192,7 @@ rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
     return getPieceStart(pieceCount);
   }
 
-  boolean isWholeBlock() {
+  public boolean isWholeBlock() {
     return isDense && gapCount == 0;
   }
 
