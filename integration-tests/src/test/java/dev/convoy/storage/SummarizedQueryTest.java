@@ -56,13 +56,14 @@ final class SummarizedQueryTest {
       new SqlClient(convoy).execute("ANALYZE summarized_sales, summarized_stores");
       for (String sql : QUERIES.lines().toList()) {
         QueryOutcome expected = QueryOutcome.execute(reference, sql).sortRows();
-assertThat((Throwable) expected.error()).isNull();
-for (String usesIndexes : List.of("off", "on")) {
-new SqlClient(convoy).execute("SET convoy.enable_indexes = " + usesIndexes);
-QueryOutcome actual = QueryOutcome.execute(convoy, sql).sortRows();
-        assertThat(actual.isEquivalent(expected))
-            .as(() -> sql + "\n" + actual.describeDifference(expected))
-            .isTrue();}
+        assertThat((Throwable) expected.error()).isNull();
+        for (String usesIndexes : List.of("off", "on")) {
+          new SqlClient(convoy).execute("SET convoy.enable_indexes = " + usesIndexes);
+          QueryOutcome actual = QueryOutcome.execute(convoy, sql).sortRows();
+          assertThat(actual.isEquivalent(expected))
+              .as(() -> sql + "\n" + actual.describeDifference(expected))
+              .isTrue();
+        }
       }
       for (Connection connection : List.of(reference, convoy)) {
         new SqlClient(connection).execute("DROP TABLE summarized_sales, summarized_stores");

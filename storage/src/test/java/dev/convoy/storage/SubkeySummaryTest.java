@@ -41,7 +41,14 @@ final class SubkeySummaryTest {
   private static final int CATEGORY = 3;
   private static final int AMOUNT = 4;
   private static final TableDescriptor INDEX =
-      TestShard.createTable(List.of(), List.of(DAY), SqlType.INTEGER, SqlType.DATE, SqlType.TEXT, SqlType.INTEGER, SqlType.createNumeric(12, 2))
+      TestShard.createTable(
+              List.of(),
+              List.of(DAY),
+              SqlType.INTEGER,
+              SqlType.DATE,
+              SqlType.TEXT,
+              SqlType.INTEGER,
+              SqlType.createNumeric(12, 2))
           .withSchema(IndexDescriptor.STORAGE_SCHEMA);
   private static final int ROWS_PER_DAY = 12_000;
   private static final int ROWS_PER_WRITE = 9_000;
@@ -65,13 +72,18 @@ final class SubkeySummaryTest {
   void writeRows(@TempDir Path directory) {
     shard = new TestShard(directory);
     for (int start = 0; start < 3 * ROWS_PER_DAY; start += ROWS_PER_WRITE) {
-      shard.write(INDEX, createRows(start, start + ROWS_PER_WRITE, SubkeySummaryTest::createRandomRow));
+      shard.write(
+          INDEX, createRows(start, start + ROWS_PER_WRITE, SubkeySummaryTest::createRandomRow));
       if (shard.version == 3) {
         shard.compactFully();
       }
     }
     long[] deletedRowIds =
-        shard.scan(ScanRequest.createUnfiltered(INDEX, List.of(KEY, DAY, LABEL, CATEGORY, AMOUNT, TableDescriptor.ROW_ID_ORDINAL)))
+        shard
+            .scan(
+                ScanRequest.createUnfiltered(
+                    INDEX,
+                    List.of(KEY, DAY, LABEL, CATEGORY, AMOUNT, TableDescriptor.ROW_ID_ORDINAL)))
             .stream()
             .filter(SubkeySummaryTest::isDeleted)
             .mapToLong(row -> (Long) row.getLast())
@@ -97,10 +109,17 @@ final class SubkeySummaryTest {
   void summarizesMeasuresByTextSubkey() {
     for (List<Integer> keys : List.of(List.of(KEY, LABEL), List.of(DAY, LABEL), List.of(KEY))) {
       List<Statistic> statistics = createCounts(keys);
-      EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM).forEach(kind -> statistics.add(new Statistic(kind, AMOUNT)));
+      EnumSet.range(Statistic.Kind.VALUE_COUNT, Statistic.Kind.MAXIMUM)
+          .forEach(kind -> statistics.add(new Statistic(kind, AMOUNT)));
       checkRuns(statistics, _ -> Constant.TRUE);
       checkRuns(statistics, columns -> new IsNull(columns.get(LABEL)));
-      checkRuns(statistics, columns -> new Comparison(ComparisonOperator.EQUAL, columns.get(LABEL), new Constant(SqlType.TEXT, "label 1")));
+      checkRuns(
+          statistics,
+          columns ->
+              new Comparison(
+                  ComparisonOperator.EQUAL,
+                  columns.get(LABEL),
+                  new Constant(SqlType.TEXT, "label 1")));
     }
   }
 
@@ -110,8 +129,17 @@ final class SubkeySummaryTest {
       List<Statistic> statistics = createCounts(keys);
       checkRuns(statistics, _ -> Constant.TRUE);
       checkRuns(statistics, columns -> new IsNull(columns.get(CATEGORY)));
-      checkRuns(statistics, columns -> new Comparison(ComparisonOperator.GREATER, columns.get(CATEGORY), new Constant(SqlType.INTEGER, 300L)));
-      checkRuns(statistics, columns -> new Comparison(ComparisonOperator.LESS, columns.get(CATEGORY), columns.get(KEY)));
+      checkRuns(
+          statistics,
+          columns ->
+              new Comparison(
+                  ComparisonOperator.GREATER,
+                  columns.get(CATEGORY),
+                  new Constant(SqlType.INTEGER, 300L)));
+      checkRuns(
+          statistics,
+          columns ->
+              new Comparison(ComparisonOperator.LESS, columns.get(CATEGORY), columns.get(KEY)));
     }
   }
 
@@ -127,7 +155,11 @@ final class SubkeySummaryTest {
     for (long version : new long[] {2, shard.version - 1, shard.version}) {
       List<List<Object>> singleRowRuns =
           readRows(shard.startScan(request, version)).stream()
-              .map(row -> statistics.stream().map(statistic -> computeStatistic(statistic, row)).toList())
+              .map(
+                  row ->
+                      statistics.stream()
+                          .map(statistic -> computeStatistic(statistic, row))
+                          .toList())
               .toList();
       SplittableScan scan = (SplittableScan) shard.startScan(request, version);
       assertThat(scan.estimateRowsPerRun(statistics)).isGreaterThan(4);
@@ -145,7 +177,8 @@ final class SubkeySummaryTest {
     };
   }
 
-  private static Map<List<Object>, BigDecimal> mergeRuns(List<List<Object>> runs, List<Statistic> statistics) {
+  private static Map<List<Object>, BigDecimal> mergeRuns(
+      List<List<Object>> runs, List<Statistic> statistics) {
     int keyCount = statistics.indexOf(Statistic.ROW_COUNT);
     Map<List<Object>, BigDecimal> merged = new HashMap<>();
     for (List<Object> run : runs) {

@@ -18,6 +18,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.SplittableScan;
 import dev.convoy.storage.scan.SummaryScan;
 import dev.convoy.storage.segment.Statistic;
@@ -221,6 +222,23 @@ final class SummaryScanTest {
                       TABLE,
                       columns -> new Comparison(operator, columns.get(DAY), columns.get(DUE_DAY)))),
               expected);
+          // Both output columns have copies.
+          ScanRequest all = ScanRequest.createUnfiltered(TABLE, List.of(KEY, AMOUNT, DAY, DUE_DAY));
+          Column day = all.columns().get(2);
+          Expression filter =
+              new And(
+                  List.of(
+                      new Comparison(operator, day, all.columns().get(3)),
+                      new Comparison(
+                          ComparisonOperator.NOT_EQUAL, day, new Constant(SqlType.DATE, 1L))));
+          assertSameRows(
+              shard.scan(
+                  new ScanRequest(
+                      TABLE, all.columns(), all.ordinals(), 2, filter, List.of(), all.context())),
+              expected.stream()
+                  .filter(row -> !row.get(DAY).equals(1L))
+                  .map(row -> createRow(row.get(KEY), row.get(AMOUNT)))
+                  .toList());
           assertThat(
                   shard.scan(
                       requestMatches(

@@ -1,7 +1,5 @@
 package dev.convoy.execution.range;
 
-import java.util.Arrays;
-import dev.convoy.types.aggregate.GroupRuns;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.execution.ColumnLayout;
@@ -13,17 +11,16 @@ import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +98,10 @@ final class MergingSelfJoin implements BatchSource {
     Batch right = new Batch(batch.getRowCount(), vectors);
     Batch keys = batch.selectColumns(keyIndexes);
     Vector roles = batch.getVector(roleIndex);
-    if (vectors[0].mayHaveNulls() || !tryFindRuns(keys.appendColumns(new Batch(batch.getRowCount(), roles)), ((LongVector) vectors[0]).getValues())) {
+    if (vectors[0].mayHaveNulls()
+        || !tryFindRuns(
+            keys.appendColumns(new Batch(batch.getRowCount(), roles)),
+            ((LongVector) vectors[0]).getValues())) {
       return false;
     }
     Batch runKeys = keySelector.selectRows(keys, runs.getStarts(), runs.getRunCount());
@@ -201,8 +201,12 @@ final class MergingSelfJoin implements BatchSource {
     for (LeftRun run : left.runs) {
       runs.appendRun(run.group, run.end - run.start);
     }
-    Batch rows = runs.getStarts()[runs.getRunCount()] == left.batch.getRowCount() ? left.batch : selectLeftRows(left);
-    return rows.selectColumns(outputIndexes).appendColumns(requireNonNull(ranges).aggregateRuns(rows, runs, rightStarts));
+    Batch rows =
+        runs.getStarts()[runs.getRunCount()] == left.batch.getRowCount()
+            ? left.batch
+            : selectLeftRows(left);
+    return rows.selectColumns(outputIndexes)
+        .appendColumns(requireNonNull(ranges).aggregateRuns(rows, runs, rightStarts));
   }
 
   private Batch selectLeftRows(LeftBatch left) {

@@ -1,9 +1,11 @@
 package dev.convoy.execution.range;
 
 import java.util.Arrays;
+
 /**
- * Sorts ranges of longs that consist of few ascending runs, in place, and records where each came from. It divides a range at the
- * run boundary that is nearest to its middle, so that a long run is moved few times, however many short runs there are.
+ * Sorts ranges of longs that consist of few ascending runs, in place, and records where each came
+ * from. It divides a range at the run boundary that is nearest to its middle, so that a long run is
+ * moved few times, however many short runs there are.
  */
 final class NaturalMergeSort {
   private final long[] keys;
@@ -37,7 +39,10 @@ final class NaturalMergeSort {
     mergeRuns(0, runCount);
   }
 
-  /** Returns the end of the longest ascending prefix of {@code values[start, end)}, which is not empty. */
+  /**
+   * Returns the end of the longest ascending prefix of {@code values[start, end)}, which is not
+   * empty.
+   */
   static int findAscendingEnd(long[] values, int start, int end) {
     for (int index = start + 1; index < end; index++) {
       if (values[index] < values[index - 1]) {
@@ -54,7 +59,8 @@ final class NaturalMergeSort {
     int middle = (runStarts[firstRun] + runStarts[endRun]) >>> 1;
     int found = Arrays.binarySearch(runStarts, firstRun + 1, endRun - 1, middle);
     int splitRun = found >= 0 ? found : -found - 1;
-    if (splitRun > firstRun + 1 && middle - runStarts[splitRun - 1] < runStarts[splitRun] - middle) {
+    if (splitRun > firstRun + 1
+        && middle - runStarts[splitRun - 1] < runStarts[splitRun] - middle) {
       splitRun--;
     }
     mergeRuns(firstRun, splitRun);

@@ -52,11 +52,14 @@ final class PrefixAggregator implements RangeAggregator {
     for (RowRange range : ranges) {
       FlatVector argument = argumentIndex < 0 ? null : range.getVector(argumentIndex);
       int shift = rowCount - range.start();
-      boolean[] isSkipped = prefixes.findSkippedRows(range, argument, filterIndex < 0 ? null : (LongVector) range.getVector(filterIndex));
+      boolean[] isSkipped =
+          prefixes.findSkippedRows(
+              range, argument, filterIndex < 0 ? null : (LongVector) range.getVector(filterIndex));
       if (prefixes.counts.length > 0) {
         prefixes.addCounts(range, shift, isSkipped);
       }
-      if (prefixes.sums != null && !prefixes.tryAddSums(range, shift, requireNonNull(argument), isSkipped)) {
+      if (prefixes.sums != null
+          && !prefixes.tryAddSums(range, shift, requireNonNull(argument), isSkipped)) {
         return null;
       }
       rowCount = shift + range.end();
@@ -66,8 +69,12 @@ final class PrefixAggregator implements RangeAggregator {
         : null;
   }
 
-  /** Returns the flags of the rows of {@code range} that are NULL or fail {@code filter}, or null if none does. */
-  private boolean @Nullable [] findSkippedRows(RowRange range, @Nullable FlatVector argument, @Nullable LongVector filter) {
+  /**
+   * Returns the flags of the rows of {@code range} that are NULL or fail {@code filter}, or null if
+   * none does.
+   */
+  private boolean @Nullable [] findSkippedRows(
+      RowRange range, @Nullable FlatVector argument, @Nullable LongVector filter) {
     boolean[] nulls = argument == null ? null : argument.getNulls();
     if (filter == null) {
       return nulls;
@@ -76,12 +83,15 @@ final class PrefixAggregator implements RangeAggregator {
       filteredFlags = new boolean[range.batch().getRowCount()];
     }
     for (int row = range.start(); row < range.end(); row++) {
-      filteredFlags[row] = (nulls != null && nulls[row]) || filter.isNull(row) || filter.getValues()[row] == 0;
+      filteredFlags[row] =
+          (nulls != null && nulls[row]) || filter.isNull(row) || filter.getValues()[row] == 0;
     }
     return filteredFlags;
   }
 
-  /** {@code shift} converts the index of a row of {@code range} to its index in the concatenation. */
+  /**
+   * {@code shift} converts the index of a row of {@code range} to its index in the concatenation.
+   */
   private void addCounts(RowRange range, int shift, boolean @Nullable [] isSkipped) {
     int count = counts[range.start() + shift];
     for (int row = range.start(), end = range.end(); row < end; row++) {
@@ -90,13 +100,15 @@ final class PrefixAggregator implements RangeAggregator {
     }
   }
 
-  private boolean tryAddSums(RowRange range, int shift, FlatVector argument, boolean @Nullable [] isSkipped) {
+  private boolean tryAddSums(
+      RowRange range, int shift, FlatVector argument, boolean @Nullable [] isSkipped) {
     if (argument instanceof LongVector longs) {
       scale = longs.getType().scale();
       addSums(range, shift, longs.getValues(), isSkipped);
       return true;
     }
-    if (argument instanceof NumericVector numerics && tryAddScales(range, numerics.getScales(), isSkipped)) {
+    if (argument instanceof NumericVector numerics
+        && tryAddScales(range, numerics.getScales(), isSkipped)) {
       addSums(range, shift, numerics.getUnscaled(), isSkipped);
       return true;
     }
@@ -106,11 +118,15 @@ final class PrefixAggregator implements RangeAggregator {
   private boolean tryAddScales(RowRange range, byte[] scales, boolean @Nullable [] isSkipped) {
     int start = range.start();
     int end = range.end();
-    if (start < end && scale != UNKNOWN_SCALE && scales[start] == scale && Arrays.equals(scales, start, end - 1, scales, start + 1, end)) {
+    if (start < end
+        && scale != UNKNOWN_SCALE
+        && scales[start] == scale
+        && Arrays.equals(scales, start, end - 1, scales, start + 1, end)) {
       return true;
     }
     for (int row = start; row < end; row++) {
-      if ((scales[row] != scale || scale == UNKNOWN_SCALE) && (isSkipped == null || !isSkipped[row])) {
+      if ((scales[row] != scale || scale == UNKNOWN_SCALE)
+          && (isSkipped == null || !isSkipped[row])) {
         if (scale != UNKNOWN_SCALE || scales[row] == NumericVector.WIDE) {
           return false;
         }
@@ -133,14 +149,16 @@ final class PrefixAggregator implements RangeAggregator {
     magnitudeBits |= bits;
   }
 
-  private void subtractCounts(int[] starts, int[] ends, int from, int to, long[] results, int shift) {
+  private void subtractCounts(
+      int[] starts, int[] ends, int from, int to, long[] results, int shift) {
     for (int i = from; i < to; i++) {
       results[i + shift] = (long) counts[ends[i]] - counts[starts[i]];
     }
   }
 
   /** Returns whether a result is 0. */
-  private static boolean subtractSums(long[] prefixSums, int[] starts, int[] ends, int from, int to, long[] results, int shift) {
+  private static boolean subtractSums(
+      long[] prefixSums, int[] starts, int[] ends, int from, int to, long[] results, int shift) {
     long signs = -1;
     for (int i = from; i < to; i++) {
       long sum = prefixSums[ends[i]] - prefixSums[starts[i]];

@@ -12,9 +12,11 @@ record RowRange(Batch batch, int start, int end) {
   }
 
   static int countRows(List<RowRange> ranges) {
-int rowCount = 0;
-for (RowRange range : ranges) { rowCount += range.end - range.start; }
-return rowCount;
+    int rowCount = 0;
+    for (RowRange range : ranges) {
+      rowCount += range.end - range.start;
+    }
+    return rowCount;
   }
 
   /** Returns one column of all {@code ranges}, in their order. */

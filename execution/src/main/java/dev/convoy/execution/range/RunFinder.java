@@ -1,13 +1,16 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.types.vector.Vector;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.Batch;
-import java.util.Arrays;
-import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DictionaryVector;
-/** Finds the runs of consecutive rows that are equal in all columns of one batch. NULLs are equal. */
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.Vector;
+import java.util.Arrays;
+
+/**
+ * Finds the runs of consecutive rows that are equal in all columns of one batch. NULLs are equal.
+ */
 final class RunFinder {
   /** A vectorized search pays only for runs of more rows. */
   private static final int MAX_SHORT_RUN_LENGTH = 8;
@@ -22,7 +25,9 @@ final class RunFinder {
     ends = new int[batch.getColumnCount()];
   }
 
-  /** Returns the end of a run from {@code start}, which must not be less than in the previous call. */
+  /**
+   * Returns the end of a run from {@code start}, which must not be less than in the previous call.
+   */
   int findEnd(int start) {
     int end = batch.getRowCount();
     for (int column = 0; column < ends.length; column++) {
@@ -37,7 +42,8 @@ final class RunFinder {
   private static int findEnd(Vector vector, int start, int rowCount) {
     return switch (vector) {
       case ConstantVector _ -> rowCount;
-      case LongVector longs when !longs.mayHaveNulls() -> findEnd(longs.getValues(), start, rowCount);
+      case LongVector longs when !longs.mayHaveNulls() ->
+          findEnd(longs.getValues(), start, rowCount);
       case DictionaryVector encoded -> {
         int[] indexes = encoded.getIndexes();
         int offset = Arrays.mismatch(indexes, start, rowCount - 1, indexes, start + 1, rowCount);
@@ -45,7 +51,9 @@ final class RunFinder {
       }
       case FlatVector flat -> {
         int end = start + 1;
-        while (end < rowCount && flat.isNull(end) == flat.isNull(start) && (flat.isNull(end) || flat.compareRows(start, flat, end) == 0)) {
+        while (end < rowCount
+            && flat.isNull(end) == flat.isNull(start)
+            && (flat.isNull(end) || flat.compareRows(start, flat, end) == 0)) {
           end++;
         }
         yield end;

@@ -1,16 +1,18 @@
 package dev.convoy.execution.range;
 
-import java.util.PriorityQueue;
-import java.util.ArrayList;
-import java.util.Queue;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.Batch;
-import java.util.List;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
 /**
- * Orders the rows of one key after another by position, the first column. It takes <em>runs</em> with ascending positions,
- * and splits them into ranges of rows. Only the rows of runs that interleave too often for that are copied.
+ * Orders the rows of one key after another by position, the first column. It takes <em>runs</em>
+ * with ascending positions, and splits them into ranges of rows. Only the rows of runs that
+ * interleave too often for that are copied.
  */
 final class RunMerger {
   /** Copying this many rows costs about as much as one more range. */
@@ -35,7 +37,8 @@ final class RunMerger {
     }
   }
 
-  private final Queue<Cursor> pending = new PriorityQueue<>((left, right) -> Long.compare(left.getPosition(), right.getPosition()));
+  private final Queue<Cursor> pending =
+      new PriorityQueue<>((left, right) -> Long.compare(left.getPosition(), right.getPosition()));
   private final List<RowRange> merged = new ArrayList<>();
   private final List<RowRange> copiedRuns = new ArrayList<>();
 
@@ -83,9 +86,14 @@ final class RunMerger {
   /** Stops early if the ranges become too short. */
   private void splitPendingRuns() {
     int rowCount = 0;
-    for (int splitCount = 0; !pending.isEmpty() && splitCount <= EXEMPT_SPLIT_COUNT + rowCount / ROWS_PER_SPLIT; ) {
+    for (int splitCount = 0;
+        !pending.isEmpty() && splitCount <= EXEMPT_SPLIT_COUNT + rowCount / ROWS_PER_SPLIT; ) {
       Cursor first = pending.remove();
-      int end = pending.isEmpty() ? first.run.end() : SortedSearch.findFirstAbove(first.positions, first.start, first.run.end(), pending.element().getPosition());
+      int end =
+          pending.isEmpty()
+              ? first.run.end()
+              : SortedSearch.findFirstAbove(
+                  first.positions, first.start, first.run.end(), pending.element().getPosition());
       merged.add(new RowRange(first.run.batch(), first.start, end));
       rowCount += end - first.start;
       first.start = end;
@@ -108,16 +116,21 @@ final class RunMerger {
     List<SqlType> types = copiedRuns.getFirst().batch().getTypes();
     LongVector positions = (LongVector) RowRange.concatenateColumn(copiedRuns, 0, types.getFirst());
     NaturalMergeSort sort = new NaturalMergeSort(positions.getValues(), copiedRowCount);
-    copyIndexes.forEach(index -> sort.sortRange(merged.get(index).start(), merged.get(index).end()));
+    copyIndexes.forEach(
+        index -> sort.sortRange(merged.get(index).start(), merged.get(index).end()));
     FlatVector[] vectors = new FlatVector[types.size()];
     vectors[0] = positions;
     for (int column = 1; column < vectors.length; column++) {
       SqlType type = types.get(column);
       vectors[column] = FlatVector.create(type);
-      vectors[column].appendSelected(RowRange.concatenateColumn(copiedRuns, column, type), sort.getRows(), 0, copiedRowCount);
+      vectors[column].appendSelected(
+          RowRange.concatenateColumn(copiedRuns, column, type), sort.getRows(), 0, copiedRowCount);
     }
     Batch sorted = new Batch(copiedRowCount, vectors);
-    copyIndexes.forEach(index -> merged.set(index, new RowRange(sorted, merged.get(index).start(), merged.get(index).end())));
+    copyIndexes.forEach(
+        index ->
+            merged.set(
+                index, new RowRange(sorted, merged.get(index).start(), merged.get(index).end())));
     return merged;
   }
 }

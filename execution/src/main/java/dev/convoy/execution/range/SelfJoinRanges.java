@@ -1,17 +1,17 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.types.vector.LongVector;
-import java.util.Arrays;
-import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.evaluation.CompiledExpression;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,7 +112,9 @@ final class SelfJoinRanges {
   }
 
   /**
-   * Returns the aggregates of the left {@code rows}, whose positions are longs that ascend in each of {@code runs}. The candidates of group g are the right rows {@code [rightStarts[g], rightStarts[g + 1])}.
+   * Returns the aggregates of the left {@code rows}, whose positions are longs that ascend in each
+   * of {@code runs}. The candidates of group g are the right rows {@code [rightStarts[g],
+   * rightStarts[g + 1])}.
    */
   Batch aggregateRuns(Batch rows, GroupRuns runs, int[] rightStarts) {
     FlatVector[] bounds = evaluateBounds(rows);
@@ -120,18 +122,31 @@ final class SelfJoinRanges {
     int[] groupIds = runs.getGroupIds();
     boolean isMerged = true;
     for (int run = 0; isMerged && run < runs.getRunCount(); run++) {
-      isMerged = tryMergeRun(bounds, starts[run], starts[run + 1], rightStarts[groupIds[run]], rightStarts[groupIds[run] + 1]);
+      isMerged =
+          tryMergeRun(
+              bounds,
+              starts[run],
+              starts[run + 1],
+              rightStarts[groupIds[run]],
+              rightStarts[groupIds[run] + 1]);
     }
     if (!isMerged) {
       for (int run = 0; run < runs.getRunCount(); run++) {
-        setCandidates(starts[run], starts[run + 1], rightStarts[groupIds[run]], rightStarts[groupIds[run] + 1]);
+        setCandidates(
+            starts[run],
+            starts[run + 1],
+            rightStarts[groupIds[run]],
+            rightStarts[groupIds[run] + 1]);
       }
       narrowRanges(bounds);
     }
     return computeResults(rows.getRowCount());
   }
 
-  /** Finds the ranges of the left rows {@code [from, to)} among the right rows {@code [start, end)}, if {@link AscendingSearch} can. */
+  /**
+   * Finds the ranges of the left rows {@code [from, to)} among the right rows {@code [start, end)},
+   * if {@link AscendingSearch} can.
+   */
   private boolean tryMergeRun(FlatVector[] bounds, int from, int to, int start, int end) {
     long[] sorted = ((LongVector) positions).getValues();
     if (start < end && !AscendingSearch.isSmall(sorted, start, end)) {
@@ -142,11 +157,21 @@ final class SelfJoinRanges {
     }
     for (int index = 0; index < bounds.length; index++) {
       long[] targets = ((LongVector) bounds[index]).getValues();
-      if (bounds[index].mayHaveNulls() || NaturalMergeSort.findAscendingEnd(targets, from, to) < to || !AscendingSearch.isSmall(targets, from, to)) {
+      if (bounds[index].mayHaveNulls()
+          || NaturalMergeSort.findAscendingEnd(targets, from, to) < to
+          || !AscendingSearch.isSmall(targets, from, to)) {
         return false;
       }
       End bound = ends.get(index);
-      AscendingSearch.findBoundaries(sorted, start, end, targets, from, to, bound.isStart() == bound.isInclusive() ? 0 : 1, bound.isStart() ? rangeStarts : rangeEnds);
+      AscendingSearch.findBoundaries(
+          sorted,
+          start,
+          end,
+          targets,
+          from,
+          to,
+          bound.isStart() == bound.isInclusive() ? 0 : 1,
+          bound.isStart() ? rangeStarts : rangeEnds);
     }
     emptyInvertedRanges(from, to);
     return true;
@@ -167,7 +192,14 @@ final class SelfJoinRanges {
   private void narrowRanges(FlatVector[] bounds) {
     for (int index = 0; index < bounds.length; index++) {
       End end = ends.get(index);
-      SortedSearch.narrowRanges(positions, isDescending, bounds[index], end.isStart(), end.isInclusive(), rangeStarts, rangeEnds);
+      SortedSearch.narrowRanges(
+          positions,
+          isDescending,
+          bounds[index],
+          end.isStart(),
+          end.isInclusive(),
+          rangeStarts,
+          rangeEnds);
     }
   }
 

@@ -1,24 +1,26 @@
 package dev.convoy.execution.range;
 
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.types.vector.VectorHasher;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.Vector;
-import dev.convoy.types.vector.ConstantVector;
-import java.util.function.IntPredicate;
-import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.plan.catalog.SpreadKeyHashes;
-import dev.convoy.types.vector.RowSelector;
-import java.util.List;
 import dev.convoy.plan.catalog.TimeSlices;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.aggregate.GroupRuns;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.ConstantVector;
+import dev.convoy.types.vector.DictionaryVector;
+import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowSelector;
+import dev.convoy.types.vector.Vector;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.List;
+import java.util.function.IntPredicate;
+
 /**
- * Divides a batch into runs, for {@link RangeSlices}. The rows of a run have either no slice, or equal keys, role and slice.
+ * Divides a batch into runs, for {@link RangeSlices}. The rows of a run have either no slice, or
+ * equal keys, role and slice.
  */
 final class SliceClassifier {
   /** The receiver of a row that has no slice, and stays where it is. */
@@ -39,7 +41,9 @@ final class SliceClassifier {
     this.owners = owners;
     timeSlices = owners.slices;
     spreadKeys = new SpreadKeyHashes(definition.spreadKeys());
-    keyAndRoleIndexes = ColumnLayout.getIndexes(layout, ImmutableLists.concatenate(definition.keys(), List.of(definition.role())));
+    keyAndRoleIndexes =
+        ColumnLayout.getIndexes(
+            layout, ImmutableLists.concatenate(definition.keys(), List.of(definition.role())));
     positionIndex = ColumnLayout.getIndex(layout, definition.position());
   }
 
@@ -62,7 +66,8 @@ final class SliceClassifier {
     return switch (keys) {
       case FlatVector flat -> VectorHasher.hashRow(flat, row);
       case ConstantVector constant -> VectorHasher.hashRow(constant.getSingleRow(), 0);
-      case DictionaryVector encoded -> VectorHasher.hashRow(encoded.getDictionary(), encoded.getIndexes()[row]);
+      case DictionaryVector encoded ->
+          VectorHasher.hashRow(encoded.getDictionary(), encoded.getIndexes()[row]);
     };
   }
 
@@ -79,7 +84,9 @@ final class SliceClassifier {
       }
       int sliceEnd = findSliceEnd(positions, row, end);
       skipRows(row);
-      runs.appendRun(owners.getWorker(keyHash, timeSlices.getSlice(positions.getValues()[row])), sliceEnd - row);
+      runs.appendRun(
+          owners.getWorker(keyHash, timeSlices.getSlice(positions.getValues()[row])),
+          sliceEnd - row);
       row = sliceEnd;
     }
   }
@@ -116,7 +123,9 @@ final class SliceClassifier {
     return getReceiver(run) == NO_RECEIVER || getReceiver(run) == worker;
   }
 
-  /** Returns the runs of {@code batch}, which was classified last, that {@code isSelected} accepts. */
+  /**
+   * Returns the runs of {@code batch}, which was classified last, that {@code isSelected} accepts.
+   */
   Batch selectRuns(Batch batch, IntPredicate isSelected, RowSelector selector) {
     int count = 0;
     for (int run = 0; run < getRunCount(); run++) {

@@ -109,7 +109,11 @@ final class SliceDistributor {
     LongVector receivers = new LongVector(SqlType.BIGINT);
     receivers.reset(rows.getRowCount());
     for (int run = 0; run < classifier.getRunCount(); run++) {
-      Arrays.fill(receivers.getValues(), classifier.getStart(run), classifier.getStart(run + 1), requireNonNull(receiverValues.get(classifier.getReceiver(run))));
+      Arrays.fill(
+          receivers.getValues(),
+          classifier.getStart(run),
+          classifier.getStart(run + 1),
+          requireNonNull(receiverValues.get(classifier.getReceiver(run))));
     }
     return rows.appendColumns(new Batch(rows.getRowCount(), receivers));
   }
@@ -214,7 +218,7 @@ final class SliceDistributor {
           int start = row++;
           int distance = distances[buckets[start]];
           if (distance > 0) {
-row = SortedSearch.findFirstAbove(slices, start, end, slices[start] + distance - 1);
+            row = SortedSearch.findFirstAbove(slices, start, end, slices[start] + distance - 1);
             starts[count] = start;
             ends[count++] = row;
           }

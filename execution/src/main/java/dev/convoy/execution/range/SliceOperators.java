@@ -48,7 +48,8 @@ public final class SliceOperators {
       public @Nullable Batch readBatch() {
         for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
           classifier.classifyRows(batch);
-          Batch resident = classifier.selectRuns(batch, run -> classifier.isResident(run, worker), selector);
+          Batch resident =
+              classifier.selectRuns(batch, run -> classifier.isResident(run, worker), selector);
           if (resident.getRowCount() > 0) {
             return resident;
           }

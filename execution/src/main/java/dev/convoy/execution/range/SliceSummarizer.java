@@ -1,18 +1,18 @@
 package dev.convoy.execution.range;
 
-import java.util.function.IntPredicate;
-import dev.convoy.plan.catalog.TimeSlices;
-import dev.convoy.types.ImmutableLists;
 import static java.util.Objects.requireNonNull;
+
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.aggregate.CallAccumulator;
 import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.execution.sort.RowOrder;
+import dev.convoy.plan.catalog.TimeSlices;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.RangeSelfJoin;
 import dev.convoy.plan.node.RangeSlices;
+import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
@@ -24,6 +24,7 @@ import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +62,8 @@ final class SliceSummarizer {
     order = new RowOrder(layout, definition.order());
     classifier = new SliceClassifier(node, owners);
     selector = new RowSelector(ColumnLayout.getTypes(layout));
-timeSlices = owners.slices;
-keySelector = new RowSelector(ColumnLayout.getTypes(definition.keys()));
+    timeSlices = owners.slices;
+    keySelector = new RowSelector(ColumnLayout.getTypes(definition.keys()));
     totals = createTotals();
   }
 
@@ -82,7 +83,8 @@ keySelector = new RowSelector(ColumnLayout.getTypes(definition.keys()));
       if (rightRows.getRowCount() > 0) {
         addRightRows(rightRows);
       }
-      Batch moved = classifier.selectRuns(batch, run -> !classifier.isResident(run, worker), selector);
+      Batch moved =
+          classifier.selectRuns(batch, run -> !classifier.isResident(run, worker), selector);
       if (moved.getRowCount() > 0) {
         return BatchSource.of(List.of(moved));
       }
@@ -92,7 +94,9 @@ keySelector = new RowSelector(ColumnLayout.getTypes(definition.keys()));
 
   private Totals createTotals() {
     return new Totals(
-new GroupIdTable(ImmutableLists.concatenate(ColumnLayout.getTypes(definition.keys()), List.of(SqlType.BIGINT))),
+        new GroupIdTable(
+            ImmutableLists.concatenate(
+                ColumnLayout.getTypes(definition.keys()), List.of(SqlType.BIGINT))),
         new BatchBuilder(ColumnLayout.getTypes(layout)),
         definition.merges().stream().map(call -> CallAccumulator.create(call, layout)).toList());
   }
@@ -100,8 +104,12 @@ new GroupIdTable(ImmutableLists.concatenate(ColumnLayout.getTypes(definition.key
   /** Returns the right rows that have a slice, and stores their runs. */
   private Batch selectRightRows(Batch batch) {
     Vector roles = batch.getVector(ColumnLayout.getIndex(layout, definition.role()));
-    IntPredicate isSelected = run -> classifier.getReceiver(run) != SliceClassifier.NO_RECEIVER
-        && ((Long) requireNonNull(roles.getValue(classifier.getStart(run))) & RangeSelfJoin.RIGHT) != 0;
+    IntPredicate isSelected =
+        run ->
+            classifier.getReceiver(run) != SliceClassifier.NO_RECEIVER
+                && ((Long) requireNonNull(roles.getValue(classifier.getStart(run)))
+                        & RangeSelfJoin.RIGHT)
+                    != 0;
     runs.clear();
     for (int run = 0; run < classifier.getRunCount(); run++) {
       if (isSelected.test(run)) {
@@ -118,8 +126,13 @@ new GroupIdTable(ImmutableLists.concatenate(ColumnLayout.getTypes(definition.key
     for (int run = 0; run < runs.getRunCount(); run++) {
       runSlices.appendLong(timeSlices.getSlice(positions[runs.getStarts()[run]]));
     }
-    Batch keys = keySelector.selectRows(selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())), runs.getStarts(), runs.getRunCount());
-    totals.groups.insertGroups(keys.appendColumns(new Batch(runs.getRunCount(), runSlices)), runs.getGroupIds());
+    Batch keys =
+        keySelector.selectRows(
+            selected.selectColumns(ColumnLayout.getIndexes(layout, definition.keys())),
+            runs.getStarts(),
+            runs.getRunCount());
+    totals.groups.insertGroups(
+        keys.appendColumns(new Batch(runs.getRunCount(), runSlices)), runs.getGroupIds());
   }
 
   /** Replaces the row of each group by the first one in the order of the join. */

@@ -1,10 +1,7 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.node.AggregateCall;
-import dev.convoy.types.PhysicalType;
-import dev.convoy.types.SqlType;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
+
 import dev.convoy.optimizer.cost.ColumnEstimate;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.FilterEstimator;
@@ -19,12 +16,14 @@ import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /** Costs the scan of an index, from the statistics of its table. */
 final class IndexScanPlanner {
@@ -46,17 +45,24 @@ final class IndexScanPlanner {
   private IndexScanPlanner() {}
 
   /**
-   * Returns the work of {@code aggregate} and of the scan {@code rows}, relative to reading single rows: less than 1 if the summaries of an index answer it.
+   * Returns the work of {@code aggregate} and of the scan {@code rows}, relative to reading single
+   * rows: less than 1 if the summaries of an index answer it.
    */
-  static double estimateSummaryFraction(Aggregate aggregate, Candidate rows, double groupCount, CostModel model) {
+  static double estimateSummaryFraction(
+      Aggregate aggregate, Candidate rows, double groupCount, CostModel model) {
     IndexMatcher.Match match = rows.index;
-    if (match == null || !aggregate.aggregates().stream().allMatch(IndexScanPlanner::isSummarized)) {
+    if (match == null
+        || !aggregate.aggregates().stream().allMatch(IndexScanPlanner::isSummarized)) {
       return 1;
     }
     List<Column> subkeys =
-        Stream.concat(aggregate.keys().stream(),
-                Expressions.getColumns(match.scan().filter()).stream().filter(column -> !column.equals(match.findSortColumn())))
-            .filter(column -> !column.equals(match.findKeyColumn()) && column.type().kind() != TypeKind.DATE)
+        Stream.concat(
+                aggregate.keys().stream(),
+                Expressions.getColumns(match.scan().filter()).stream()
+                    .filter(column -> !column.equals(match.findSortColumn())))
+            .filter(
+                column ->
+                    !column.equals(match.findKeyColumn()) && column.type().kind() != TypeKind.DATE)
             .distinct()
             .toList();
     if (subkeys.isEmpty()) {
@@ -68,21 +74,31 @@ final class IndexScanPlanner {
         || !maySummarizeBy(subkeys.getFirst().type())) {
       return 1;
     }
-    double runLength = Math.min(rows.estimate.rowCount(), CLUSTER_ROW_COUNT * model.getWorkerCount()) / groupCount;
+    double runLength =
+        Math.min(rows.estimate.rowCount(), CLUSTER_ROW_COUNT * model.getWorkerCount()) / groupCount;
     return runLength >= MIN_SUBKEY_RUN_LENGTH ? SUMMARY_FRACTION : 1;
   }
 
   private static boolean isSummarized(AggregateCall call) {
-    return Set.of("count", "sum", "min", "max").contains(call.name()) && !call.isDistinct() && call.filter() == null;
+    return Set.of("count", "sum", "min", "max").contains(call.name())
+        && !call.isDistinct()
+        && call.filter() == null;
   }
 
   private static boolean maySummarizeBy(SqlType subkeyType) {
-    return subkeyType.isInteger() || subkeyType.kind() == TypeKind.BOOLEAN || subkeyType.getPhysicalType() == PhysicalType.TEXT;
+    return subkeyType.isInteger()
+        || subkeyType.kind() == TypeKind.BOOLEAN
+        || subkeyType.getPhysicalType() == PhysicalType.TEXT;
   }
 
   /** Returns the index scan {@code rows} at {@code fraction} of its cost. */
   static Candidate scaleCost(Candidate rows, double fraction) {
-    return Candidate.createIndexScan(requireNonNull(rows.index), rows.distribution, rows.estimate, rows.busiestFraction, fraction * rows.ownCost);
+    return Candidate.createIndexScan(
+        requireNonNull(rows.index),
+        rows.distribution,
+        rows.estimate,
+        rows.busiestFraction,
+        fraction * rows.ownCost);
   }
 
   /**

@@ -318,7 +318,8 @@ public final class KeyedPlanner {
 
   private static Candidate addAggregate(
       Aggregate aggregate, Candidate rows, RelationEstimate estimate, CostModel model) {
-    double fraction = IndexScanPlanner.estimateSummaryFraction(aggregate, rows, estimate.rowCount(), model);
+    double fraction =
+        IndexScanPlanner.estimateSummaryFraction(aggregate, rows, estimate.rowCount(), model);
     Candidate input = fraction < 1 ? IndexScanPlanner.scaleCost(rows, fraction) : rows;
     double rowCount = input.estimate.rowCount() * fraction;
     double work = CostModel.getAccumulateWork(rowCount, aggregate.aggregates().size());

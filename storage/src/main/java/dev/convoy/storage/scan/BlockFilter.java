@@ -111,9 +111,7 @@ abstract sealed class BlockFilter {
         return;
       }
       ToIntBiFunction<LongVector, int[]> selectCodes =
-          (vector, rows) ->
-              selector.selectRows(
-                  codes, vector, minimum, maximum, rows);
+          (vector, rows) -> selector.selectRows(codes, vector, minimum, maximum, rows);
       if (!reader.tryFilterRuns(selection, selectCodes, scratch)) {
         selection.retainRows(scratch, selectCodes.applyAsInt(reader.readCodes(selection), scratch));
       }

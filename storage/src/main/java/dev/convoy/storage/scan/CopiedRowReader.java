@@ -1,22 +1,25 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.storage.segment.PageReader;
-import dev.convoy.types.vector.RowSelector;
-import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.InversionReader;
-import dev.convoy.types.SqlType;
 import dev.convoy.storage.segment.Inversions;
+import dev.convoy.storage.segment.PageReader;
+import dev.convoy.storage.segment.RowSelection;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.LongVector;
+import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.List;
-import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.segment.ColumnHeader;
-import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.storage.segment.RowSelection;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Returns the rows that the {@link Inversions} of a segment list, from the copies of their columns. It works on pages of listed rows, because a block has too few of them. Not thread-safe.
+ * Returns the rows that the {@link Inversions} of a segment list, from the copies of their columns.
+ * It works on pages of listed rows, because a block has too few of them. Not thread-safe.
  */
 final class CopiedRowReader {
   private final ScanFilter filter;
@@ -33,7 +36,8 @@ final class CopiedRowReader {
     this.filter = filter;
     this.inversions = inversions;
     ScanRequest request = filter.getRequest();
-    List<SqlType> types = request.columns().stream().limit(request.outputCount()).map(Column::type).toList();
+    List<SqlType> types =
+        request.columns().stream().limit(request.outputCount()).map(Column::type).toList();
     pages = types.stream().map(PageReader::new).toArray(PageReader[]::new);
     headers = new ColumnHeader[pages.length];
     selector = new RowSelector(types);
@@ -83,13 +87,21 @@ final class CopiedRowReader {
     return new Batch(Math.min(Batch.MAX_ROW_COUNT, entryCount - pageStart), vectors);
   }
 
-  /** Writes the rows that pass the key filters on output columns to {@code selectedRows}, and returns their count. */
+  /**
+   * Writes the rows that pass the key filters on output columns to {@code selectedRows}, and
+   * returns their count.
+   */
   private int applyKeyFilters(Batch page) {
     int count = RowSelection.appendRange(0, page.getRowCount(), selectedRows, 0);
     for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
       int column = filter.getColumnIndex(keyFilter.column());
       if (column < pages.length) {
-        count = RowSelection.intersectRows(selectedRows, count, matchingRows, keyFilter.filter().selectRows(page.getVector(column), matchingRows));
+        count =
+            RowSelection.intersectRows(
+                selectedRows,
+                count,
+                matchingRows,
+                keyFilter.filter().selectRows(page.getVector(column), matchingRows));
       }
     }
     return count;

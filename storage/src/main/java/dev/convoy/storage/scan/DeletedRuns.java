@@ -1,11 +1,11 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.storage.segment.RowLayout;
-import dev.convoy.storage.segment.KeySummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.PageReader;
+import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
@@ -44,9 +44,12 @@ final class DeletedRuns {
   // By stored ordinal: the values of the deleted rows of all runs, in order.
   private final Map<Integer, LongVector> deletedValues = new HashMap<>();
   private @Nullable Segment segment;
- private int subkeyOrdinal = RowLayout.NONE;
+  private int subkeyOrdinal = RowLayout.NONE;
 
-  /** A run with deleted rows. {@code [startRow, endRow)} are the rows of its key, whatever their subkey. Rows are numbered within the block. */
+  /**
+   * A run with deleted rows. {@code [startRow, endRow)} are the rows of its key, whatever their
+   * subkey. Rows are numbered within the block.
+   */
   private record Run(int index, int block, int startRow, int endRow, int[] deletedRows) {}
 
   DeletedRuns(ScanFilter filter, Visibility visibility) {
@@ -59,7 +62,8 @@ final class DeletedRuns {
    *
    * @param firstRuns the first run of each block, and then the run count
    */
-  void openSegment(StoredSegment stored, KeySummary summary, int[] firstRuns, BitSet blocks, int[] scratch) {
+  void openSegment(
+      StoredSegment stored, KeySummary summary, int[] firstRuns, BitSet blocks, int[] scratch) {
     Segment next = stored.segment();
     segment = next;
     runs.clear();
@@ -67,10 +71,15 @@ final class DeletedRuns {
     if (stored.marks().isEmpty()) {
       return;
     }
-    pages.readAll(next, requireNonNull(summary.findChunk(Statistic.ROW_COUNT)), summary.runCount(), rowCounts);
+    pages.readAll(
+        next,
+        requireNonNull(summary.findChunk(Statistic.ROW_COUNT)),
+        summary.runCount(),
+        rowCounts);
     subkeyOrdinal = summary.subkeyOrdinal();
     if (subkeyOrdinal != RowLayout.NONE) {
-      pages.readAll(next, summary.getKeyChunk(next.getClusteringOrdinal()), summary.runCount(), keys);
+      pages.readAll(
+          next, summary.getKeyChunk(next.getClusteringOrdinal()), summary.runCount(), keys);
       pages.readAll(next, summary.getKeyChunk(subkeyOrdinal), summary.runCount(), subkeyCodes);
       var _ = openReader(subkeyOrdinal);
     }
@@ -97,13 +106,18 @@ final class DeletedRuns {
       int startRow = endRow;
       do {
         endRow += (int) rowCounts.getValues()[run++];
-      } while (subkeyOrdinal != RowLayout.NONE && run < endRun && keys.getValues()[run] == keys.getValues()[startRun]);
+      } while (subkeyOrdinal != RowLayout.NONE
+          && run < endRun
+          && keys.getValues()[run] == keys.getValues()[startRun]);
       int first = next;
       while (next < deletedRows.length && deletedRows[next] < endRow) {
         next++;
       }
       if (next > first) {
-        addKeyRun(new Run(startRun, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next)), run);
+        addKeyRun(
+            new Run(
+                startRun, block, startRow, endRow, Arrays.copyOfRange(deletedRows, first, next)),
+            run);
       }
     }
   }
@@ -117,7 +131,13 @@ final class DeletedRuns {
     long[] codes = readSubkeyCodes(keyRun.block(), keyRun.deletedRows());
     for (long code : codes.length == 1 ? codes : Arrays.stream(codes).distinct().toArray()) {
       int run = Arrays.binarySearch(subkeyCodes.getValues(), keyRun.index(), endRun, code);
-      runs.add(new Run(run, keyRun.block(), keyRun.startRow(), keyRun.endRow(), selectRowsOfRun(run, keyRun.deletedRows(), codes)));
+      runs.add(
+          new Run(
+              run,
+              keyRun.block(),
+              keyRun.startRow(),
+              keyRun.endRow(),
+              selectRowsOfRun(run, keyRun.deletedRows(), codes)));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.PageReader;

@@ -43,7 +43,7 @@ final class SegmentScanner {
 
   private @Nullable StoredSegment stored;
   private boolean readsInversions;
- private @Nullable CopiedRowReader copiedRows;
+  private @Nullable CopiedRowReader copiedRows;
 
   // The filters that the current segment needs: those that may run in any order on any row, and the
   // others.
@@ -110,7 +110,10 @@ final class SegmentScanner {
     return true;
   }
 
-  /** Moves to {@code next}, a candidate. Returns a reader of its matching rows, or null if they must be selected by block. */
+  /**
+   * Moves to {@code next}, a candidate. Returns a reader of its matching rows, or null if they must
+   * be selected by block.
+   */
   @Nullable CopiedRowReader openSegment(StoredSegment next) {
     Segment segment = next.segment();
     segment.recordScan();
@@ -145,7 +148,8 @@ final class SegmentScanner {
 
   private @Nullable CopiedRowReader openInversions(StoredSegment next, InversionFilter inversions) {
     Segment segment = next.segment();
-    inversionReader.open(segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
+    inversionReader.open(
+        segment, inversions.stored(), inversions.includesGreater(), inversions.includesEqual());
     if (CopiedRowReader.canRead(filter, inversions.stored()) && tryExcludeInversions(next)) {
       copiedRows = copiedRows == null ? new CopiedRowReader(filter, inversionReader) : copiedRows;
       copiedRows.open(segment, inversions.stored());
@@ -157,7 +161,10 @@ final class SegmentScanner {
     return null;
   }
 
-  /** Excludes the deleted rows and the blocks without a match. Returns false if a condition divides a block. */
+  /**
+   * Excludes the deleted rows and the blocks without a match. Returns false if a condition divides
+   * a block.
+   */
   private boolean tryExcludeInversions(StoredSegment current) {
     if (selectsDeletedRows || !orderedFilters.isEmpty()) {
       return false;

@@ -1,10 +1,10 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.storage.segment.ColumnFormat;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.expression.Column;
 import dev.convoy.storage.segment.Chunk;
+import dev.convoy.storage.segment.ColumnFormat;
 import dev.convoy.storage.segment.ColumnHeader;
 import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the stored runs of one scan, segment after segment. A block is <em>covered</em> if it has
- * few deleted rows and none that is too new, its ranges decide the filters, and only the summary's keys vary among the requested keys. Filters on the summary's keys are applied to the runs. Not
+ * few deleted rows and none that is too new, its ranges decide the filters, and only the summary's
+ * keys vary among the requested keys. Filters on the summary's keys are applied to the runs. Not
  * thread-safe.
  */
 final class SummaryReader {
@@ -108,7 +109,9 @@ final class SummaryReader {
       return false;
     }
     for (ScanFilter.Residual residual : filter.getResiduals()) {
-      if (!residual.isPure() || !Arrays.stream(residual.getColumnIndexes()).allMatch(index -> candidate.hasKey(filter.getStoredOrdinals()[index]))) {
+      if (!residual.isPure()
+          || !Arrays.stream(residual.getColumnIndexes())
+              .allMatch(index -> candidate.hasKey(filter.getStoredOrdinals()[index]))) {
         return false;
       }
     }
@@ -139,8 +142,8 @@ final class SummaryReader {
   }
 
   /**
-   * Returns the filtered columns, but the keys of {@code candidate}, whose range in {@code segment} leaves the
-   * filter open.
+   * Returns the filtered columns, but the keys of {@code candidate}, whose range in {@code segment}
+   * leaves the filter open.
    */
   private List<Integer> listUndecidedOrdinals(Segment segment, KeySummary candidate) {
     List<Integer> ordinals = new ArrayList<>(0);
@@ -172,13 +175,13 @@ final class SummaryReader {
   }
 
   /**
-   * Moves to a segment for which {@link #findSummary} has a result. Returns the blocks that are covered or have
-   * no match.
+   * Moves to a segment for which {@link #findSummary} has a result. Returns the blocks that are
+   * covered or have no match.
    */
   BitSet openSegment(StoredSegment stored) {
     Segment segment = stored.segment();
     segment.recordScan();
-summary = requireNonNull(findSummary(segment));
+    summary = requireNonNull(findSummary(segment));
     readBlockStarts(segment);
     coveredBlocks.clear();
     for (int block = 0; block < segment.getBlockCount(); block++) {
@@ -205,7 +208,9 @@ summary = requireNonNull(findSummary(segment));
     keyReaders.clear();
     for (int ordinal : new int[] {segment.getClusteringOrdinal(), summary.subkeyOrdinal()}) {
       if (ordinal != RowLayout.NONE && !coveredBlocks.isEmpty()) {
-        RunKeyReader reader = keyReadersByOrdinal.computeIfAbsent(ordinal, _ -> new RunKeyReader(filter.createReader(ordinal)));
+        RunKeyReader reader =
+            keyReadersByOrdinal.computeIfAbsent(
+                ordinal, _ -> new RunKeyReader(filter.createReader(ordinal)));
         reader.open(segment, summary);
         keyReaders.add(reader);
       }
@@ -266,25 +271,41 @@ summary = requireNonNull(findSummary(segment));
     int count = 0;
     for (int block = coveredBlocks.nextSetBit(0); block >= 0; ) {
       int endBlock = coveredBlocks.nextClearBit(block);
-      count = RowSelection.appendRange(getPageIndex(block, runCount), getPageIndex(endBlock, runCount), selectedRuns, count);
+      count =
+          RowSelection.appendRange(
+              getPageIndex(block, runCount), getPageIndex(endBlock, runCount), selectedRuns, count);
       block = coveredBlocks.nextSetBit(endBlock);
     }
     for (RunKeyReader keys : keyReaders) {
       ValueSet values = valueSetsByOrdinal.get(keys.getStoredOrdinal());
       if (values != null) {
-        count = retainMatchingRuns(count, valueSelector.selectRows(values, (LongVector) keys.getPage(), Long.MIN_VALUE, Long.MAX_VALUE, matchingRuns));
+        count =
+            retainMatchingRuns(
+                count,
+                valueSelector.selectRows(
+                    values,
+                    (LongVector) keys.getPage(),
+                    Long.MIN_VALUE,
+                    Long.MAX_VALUE,
+                    matchingRuns));
       }
     }
     int[] ordinals = filter.getStoredOrdinals();
     for (ScanRequest.ColumnKeyFilter keyFilter : filter.getRequest().keyFilters()) {
       int ordinal = ordinals[filter.getColumnIndex(keyFilter.column())];
       if (count > 0 && summary.hasKey(ordinal)) {
-        count = retainMatchingRuns(count, keyFilter.filter().selectRows(getKeyPage(ordinal), matchingRuns));
+        count =
+            retainMatchingRuns(
+                count, keyFilter.filter().selectRows(getKeyPage(ordinal), matchingRuns));
       }
     }
     for (ScanFilter.Residual residual : filter.getResiduals()) {
-      Vector[] keys = Arrays.stream(residual.getColumnIndexes()).mapToObj(index -> getKeyPage(ordinals[index])).toArray(Vector[]::new);
-      count = retainMatchingRuns(count, residual.selectRows(new Batch(runCount, keys), matchingRuns));
+      Vector[] keys =
+          Arrays.stream(residual.getColumnIndexes())
+              .mapToObj(index -> getKeyPage(ordinals[index]))
+              .toArray(Vector[]::new);
+      count =
+          retainMatchingRuns(count, residual.selectRows(new Batch(runCount, keys), matchingRuns));
     }
     return count;
   }

@@ -1,11 +1,11 @@
 package dev.convoy.storage.scan;
 
-import dev.convoy.storage.segment.KeySummary;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.storage.segment.ColumnReader;
+import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
@@ -187,8 +187,8 @@ public final class TableScan implements SplittableScan {
       Segment segment = stored.segment();
       if (scanner.mayMatchRanges(segment)) {
         rowCount += segment.getRowCount();
-KeySummary summary = summaries.findSummary(segment);
-runCount += summary == null ? segment.getRowCount() : summary.runCount();
+        KeySummary summary = summaries.findSummary(segment);
+        runCount += summary == null ? segment.getRowCount() : summary.runCount();
       }
     }
     return rowCount / runCount;
@@ -202,7 +202,9 @@ runCount += summary == null ? segment.getRowCount() : summary.runCount();
     SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
     Map<Boolean, List<StoredSegment>> bySummary =
         segments.stream()
-            .collect(Collectors.partitioningBy(stored -> summaries.findSummary(stored.segment()) != null));
+            .collect(
+                Collectors.partitioningBy(
+                    stored -> summaries.findSummary(stored.segment()) != null));
     List<StoredSegment> remaining = new ArrayList<>(requireNonNull(bySummary.get(false)));
     segments = remaining;
     ScanPrefetcher summarized =
@@ -232,9 +234,12 @@ runCount += summary == null ? segment.getRowCount() : summary.runCount();
       return null;
     }
     do {
-      Batch copied = copiedRows == null ? null : copiedRows.readBatch();
-      if (copied != null) {
-        return copied;
+      if (copiedRows != null) {
+        task.checkpoint();
+        Batch copied = copiedRows.readBatch();
+        if (copied != null) {
+          return copied;
+        }
       }
       selectBatch();
       if (batchSelection.getRowCount() > 0) {
@@ -297,8 +302,7 @@ runCount += summary == null ? segment.getRowCount() : summary.runCount();
     if (stored == null) {
       return false;
     }
-    task.checkpoint();
- copiedRows = scanner.openSegment(stored);
+    copiedRows = scanner.openSegment(stored);
     minBatchRowCount = Math.ceilDiv(BatchSizes.getTargetRowCount(scanner.estimateRowBytes()), 2);
     currentSegment = stored.segment();
     skippedBlocks = skippedBlocksById.getOrDefault(stored.id(), NO_BLOCKS);

@@ -1,8 +1,8 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.LongVector;
 
 /**
  * Describes one column of a segment.
@@ -53,12 +53,14 @@ public record ColumnHeader(
 
   /** Makes the rows of {@code codes} NULL that hold {@link #getNullCode}. */
   public void decodeNulls(LongVector codes) {
+    if (!hasNulls) {
+      return;
+    }
     long[] values = codes.getValues();
+    boolean[] nulls = codes.getWritableNulls();
     long nullCode = getNullCode();
-    for (int row = 0; hasNulls && row < codes.getRowCount(); row++) {
-      if (values[row] == nullCode) {
-        codes.setNull(row);
-      }
+    for (int row = 0, rowCount = codes.getRowCount(); row < rowCount; row++) {
+      nulls[row] = values[row] == nullCode;
     }
   }
 

@@ -163,7 +163,10 @@ public final class ColumnReader {
     return getDirectoryInt(block, 24);
   }
 
-  /** Writes the ascending NULL rows of a block that also has other rows to {@code rows}, and returns their count. */
+  /**
+   * Writes the ascending NULL rows of a block that also has other rows to {@code rows}, and returns
+   * their count.
+   */
   public int readNullRows(int block, int[] rows) {
     var _ = loadBlock(block);
     NullRows.readIndexes(chunk, getNullCount(block), getSegment().getBlockRowCount(block), rows);
@@ -266,7 +269,7 @@ public final class ColumnReader {
     }
     if (inversions != null) {
       inversions.selectCopiedCodes(blockCodes, selection, selectedCodes);
-getHeader().decodeNulls(selectedCodes);
+      getHeader().decodeNulls(selectedCodes);
       return selectedCodes;
     }
     if (selection.isDense()) {

@@ -1,11 +1,11 @@
 package dev.convoy.storage.segment;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -25,17 +25,21 @@ public final class InversionReader {
   public void open(
       Segment next, Inversions inversions, boolean includesGreater, boolean includesEqual) {
     segment = next;
-excludedEntries.clear();
+    excludedEntries.clear();
     copies = inversions.copies();
     includedFlags = (includesGreater ? 1 : 0) | (includesEqual ? 2 : 0);
     pages.readAll(next, inversions.entries(), inversions.rowCount(), entries);
     firstEntries = new int[next.getBlockCount() + 1];
     for (int block = 1; block < firstEntries.length; block++) {
-      firstEntries[block] = findEntry(firstEntries[block - 1], entries.getRowCount(), next.getBlockStart(block));
+      firstEntries[block] =
+          findEntry(firstEntries[block - 1], entries.getRowCount(), next.getBlockStart(block));
     }
   }
 
-  /** Returns the first of the entries {@code [from, to)} at or after {@code position}, else {@code to}. */
+  /**
+   * Returns the first of the entries {@code [from, to)} at or after {@code position}, else {@code
+   * to}.
+   */
   private int findEntry(int from, int to, int position) {
     int index = Arrays.binarySearch(entries.getValues(), from, to, 2L * position);
     return index >= 0 ? index : -index - 1;
@@ -57,7 +61,10 @@ excludedEntries.clear();
     }
   }
 
-  /** Keeps the included ones of the entries {@code firstEntry + offsets[0, count)}, and returns their count. */
+  /**
+   * Keeps the included ones of the entries {@code firstEntry + offsets[0, count)}, and returns
+   * their count.
+   */
   public int retainIncluded(int firstEntry, int[] offsets, int count) {
     long[] values = entries.getValues();
     int retainedCount = 0;
@@ -94,8 +101,7 @@ excludedEntries.clear();
    * Sets {@code output} to the codes that {@code copy} has for {@code selection}, whose rows are
    * all listed.
    */
-  void selectCopiedCodes(
-      LongVector copy, RowSelection selection, LongVector output) {
+  void selectCopiedCodes(LongVector copy, RowSelection selection, LongVector output) {
     output.reset(selection.getRowCount());
     long[] values = entries.getValues();
     long[] codes = output.getValues();

@@ -1,6 +1,7 @@
 package dev.convoy.storage.segment;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
@@ -20,12 +21,15 @@ import org.jspecify.annotations.Nullable;
  * The stored statistics of each run of a segment's clustering key. Runs end with their block, and
  * so with their day. A block with a NULL key has none.
  *
- * @param subkeyOrdinal {@link RowLayout#NONE}, or a column by which each run of the clustering key is divided further, as if its rows were sorted by that column. Its NULL is stored as {@link ColumnHeader#getNullCode}.
+ * @param subkeyOrdinal {@link RowLayout#NONE}, or a column by which each run of the clustering key
+ *     is divided further, as if its rows were sorted by that column. Its NULL is stored as {@link
+ *     ColumnHeader#getNullCode}.
  * @param blockRunCounts pages with the number of runs of each block
  * @param chunks pages with one value per run, for statistics of stored ordinals. NULL is stored as
  *     0.
  */
-public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, Map<Statistic, Chunk> chunks) {
+public record KeySummary(
+    int subkeyOrdinal, int runCount, Chunk blockRunCounts, Map<Statistic, Chunk> chunks) {
   public static final KeySummary NONE = new KeySummary(RowLayout.NONE, 0, Chunk.NONE, Map.of());
 
   // From this mean run length on, numeric columns get counts and sums.
@@ -43,17 +47,36 @@ public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, 
       return NONE;
     }
     boolean hasLongRuns = runLength >= LONG_RUN_LENGTH;
-    List<Statistic> measures = chooseMeasures(columns, layout.clusteringOrdinal(), hasLongRuns, hasLongRuns);
+    List<Statistic> measures =
+        chooseMeasures(columns, layout.clusteringOrdinal(), hasLongRuns, hasLongRuns);
     return writeRuns(columns, layout, layout.rows(), RowLayout.NONE, measures, output);
   }
 
-  /** {@code rows} are those of {@code layout}, with each run sorted by the subkey's codes in {@code columns}. */
-  static KeySummary writeBySubkey(List<FlatVector> columns, RowLayout layout, int[] rows, int subkeyOrdinal, int runLength, ByteWriter output) {
-    List<Statistic> measures = runLength < LONG_RUN_LENGTH ? List.of() : chooseMeasures(columns, layout.clusteringOrdinal(), false, true);
+  /**
+   * {@code rows} are those of {@code layout}, with each run sorted by the subkey's codes in {@code
+   * columns}.
+   */
+  static KeySummary writeBySubkey(
+      List<FlatVector> columns,
+      RowLayout layout,
+      int[] rows,
+      int subkeyOrdinal,
+      int runLength,
+      ByteWriter output) {
+    List<Statistic> measures =
+        runLength < LONG_RUN_LENGTH
+            ? List.of()
+            : chooseMeasures(columns, layout.clusteringOrdinal(), false, true);
     return writeRuns(columns, layout, rows, subkeyOrdinal, measures, output);
   }
 
-  private static KeySummary writeRuns(List<FlatVector> columns, RowLayout layout, int[] rows, int subkeyOrdinal, List<Statistic> measures, ByteWriter output) {
+  private static KeySummary writeRuns(
+      List<FlatVector> columns,
+      RowLayout layout,
+      int[] rows,
+      int subkeyOrdinal,
+      List<Statistic> measures,
+      ByteWriter output) {
     List<Statistic> statistics = new ArrayList<>();
     statistics.add(new Statistic(Statistic.Kind.KEY, layout.clusteringOrdinal()));
     if (subkeyOrdinal != RowLayout.NONE) {
@@ -84,11 +107,15 @@ public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, 
   }
 
   static boolean isSameKey(LongVector keys, int row, int otherRow) {
-    return keys.isNull(row) == keys.isNull(otherRow) && (keys.isNull(row) || keys.getValues()[row] == keys.getValues()[otherRow]);
+    return keys.isNull(row) == keys.isNull(otherRow)
+        && (keys.isNull(row) || keys.getValues()[row] == keys.getValues()[otherRow]);
   }
 
   private static List<Statistic> chooseMeasures(
-      List<FlatVector> columns, int keyOrdinal, boolean includesIntegers, boolean includesExtremes) {
+      List<FlatVector> columns,
+      int keyOrdinal,
+      boolean includesIntegers,
+      boolean includesExtremes) {
     List<Statistic> statistics = new ArrayList<>();
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       FlatVector column = columns.get(ordinal);
@@ -112,7 +139,11 @@ public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, 
   }
 
   private static BatchBuilder summarizeBlocks(
-      List<FlatVector> columns, RowLayout layout, int[] rows, List<Statistic> statistics, long[] runCounts) {
+      List<FlatVector> columns,
+      RowLayout layout,
+      int[] rows,
+      List<Statistic> statistics,
+      long[] runCounts) {
     List<SqlType> types = columns.stream().map(FlatVector::getType).toList();
     int[] ordinals =
         statistics.stream()
@@ -150,7 +181,10 @@ public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, 
     return equalsRowCount ? chunks.get(Statistic.ROW_COUNT) : chunk;
   }
 
-  /** Returns whether all rows of a run are equal in the column {@code storedOrdinal}, and its value is stored. */
+  /**
+   * Returns whether all rows of a run are equal in the column {@code storedOrdinal}, and its value
+   * is stored.
+   */
   public boolean hasKey(int storedOrdinal) {
     return chunks.containsKey(new Statistic(Statistic.Kind.KEY, storedOrdinal));
   }
@@ -173,7 +207,8 @@ public record KeySummary(int subkeyOrdinal, int runCount, Chunk blockRunCounts, 
   }
 
   static KeySummary readHeader(ByteReader input, int subkeyOrdinal) {
-    KeySummary summary = new KeySummary(subkeyOrdinal, input.readVarInt(), Chunk.read(input), new HashMap<>());
+    KeySummary summary =
+        new KeySummary(subkeyOrdinal, input.readVarInt(), Chunk.read(input), new HashMap<>());
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       summary.chunks.put(
           new Statistic(Statistic.Kind.values()[input.readByte()], input.readVarInt()),

@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
  * @param orderOrdinal the column that rows are sorted by first, or {@link #NONE}
  * @param clusteringOrdinal the column that days are clustered by, or {@link #NONE}
  */
-public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clusteringOrdinal, boolean isIndex) {
+public record RowLayout(
+    int[] rows, int[] blockEnds, int orderOrdinal, int clusteringOrdinal, boolean isIndex) {
   public static final int NONE = -1;
   private static final int MIN_DAY_ROW_COUNT = 1024;
   // Ordering each key's rows by the next best key speeds up grouping by both by about 20%. It is
@@ -89,7 +90,9 @@ public record RowLayout(int[] rows, int[] blockEnds, int orderOrdinal, int clust
     return new RowLayout(
         rows,
         blockEnds.build().toArray(),
-        keys.isEmpty() ? NONE : keys.getFirst(), clusteringOrdinal, false);
+        keys.isEmpty() ? NONE : keys.getFirst(),
+        clusteringOrdinal,
+        false);
   }
 
   /** {@code sortOrdinal} is a date or timestamp column, or else the key, which is column 0. */

@@ -30,7 +30,10 @@ public final class RowSelection {
    * count.
    */
   public static int intersectRows(int[] rows, int rowCount, int[] others, int otherCount) {
-    if (rowCount > 0 && otherCount > 0 && rows[rowCount - 1] == rowCount - 1 && others[otherCount - 1] < rowCount) {
+    if (rowCount > 0
+        && otherCount > 0
+        && rows[rowCount - 1] == rowCount - 1
+        && others[otherCount - 1] < rowCount) {
       System.arraycopy(others, 0, rows, 0, otherCount);
       return otherCount;
     }
@@ -46,7 +49,9 @@ public final class RowSelection {
     return count;
   }
 
-  /** Appends the indexes {@code [start, end)} to {@code rows[0, count)}, and returns the new count. */
+  /**
+   * Appends the indexes {@code [start, end)} to {@code rows[0, count)}, and returns the new count.
+   */
   public static int appendRange(int start, int end, int[] rows, int count) {
     System.arraycopy(ALL_ROWS, start, rows, count, end - start);
     return count + end - start;
@@ -99,7 +104,7 @@ public final class RowSelection {
     int rowCount = 0;
     for (int i = 0, run = 0, start = 0; i < count; start += (int) runLengths[run++]) {
       if (run == runIndexes[i]) {
-rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
+        rowCount = appendRange(start, start + (int) runLengths[run], rows, rowCount);
         i++;
       }
     }

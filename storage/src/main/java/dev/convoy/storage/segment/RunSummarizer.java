@@ -1,11 +1,11 @@
 package dev.convoy.storage.segment;
 
-import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.RowFlags;
+import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -95,7 +95,8 @@ public final class RunSummarizer {
   private void computeStatistic(Statistic statistic, LongVector column, LongVector result) {
     long[] output = result.getValues();
     switch (statistic.kind()) {
-case KEY, ROW_COUNT -> throw new IllegalArgumentException(statistic + " has no measured column");
+      case KEY, ROW_COUNT ->
+          throw new IllegalArgumentException(statistic + " has no measured column");
       case VALUE_COUNT -> countValues(column, output);
       case SUM -> sumValues(column, output);
       case MINIMUM -> findExtremes(column, -1, output);

@@ -1,8 +1,8 @@
 package dev.convoy.storage.segment;
 
-import java.util.ArrayList;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +22,7 @@ record SegmentHeader(
     ValueSet rowIdRanges,
     ColumnHeader[] columns,
     List<Inversions> inversions,
-List<KeySummary> summaries) {
+    List<KeySummary> summaries) {
   ColumnHeader getColumn(int storedOrdinal) {
     return switch (storedOrdinal) {
       case Segment.ROW_ID_ORDINAL -> columns[columns.length - 2];
@@ -45,10 +45,12 @@ List<KeySummary> summaries) {
     Arrays.stream(columns).forEach(column -> column.write(output));
     output.writeVarLong(inversions.size());
     inversions.forEach(pair -> pair.write(output));
-summaries.getFirst().writeHeader(output);
+    summaries.getFirst().writeHeader(output);
     inversions.forEach(pair -> pair.writeCopyLocations(output));
     // A segment without subkeys omits their section.
- if (summaries.size() > 1) {output.writeVarLong(summaries.size() - 1L);}
+    if (summaries.size() > 1) {
+      output.writeVarLong(summaries.size() - 1L);
+    }
     for (KeySummary summary : summaries.subList(1, summaries.size())) {
       output.writeVarLong(summary.subkeyOrdinal());
       summary.writeHeader(output);
@@ -72,11 +74,13 @@ summaries.getFirst().writeHeader(output);
             .mapToObj(_ -> Inversions.read(input))
             .toList();
     List<KeySummary> summaries = new ArrayList<>(1);
-summaries.add(hasEnded ? KeySummary.NONE : KeySummary.readHeader(input, RowLayout.NONE));
+    summaries.add(hasEnded ? KeySummary.NONE : KeySummary.readHeader(input, RowLayout.NONE));
     if (input.getRemaining() > 0) {
       inversions.forEach(pair -> pair.readCopyLocations(input));
     }
-    for (int remaining = input.getRemaining() == 0 ? 0 : input.readLength(); remaining > 0; remaining--) {
+    for (int remaining = input.getRemaining() == 0 ? 0 : input.readLength();
+        remaining > 0;
+        remaining--) {
       summaries.add(KeySummary.readHeader(input, input.readVarInt()));
     }
     return new SegmentHeader(
@@ -87,6 +91,6 @@ summaries.add(hasEnded ? KeySummary.NONE : KeySummary.readHeader(input, RowLayou
         rowIdRanges,
         columns,
         inversions,
-summaries);
+        summaries);
   }
 }

@@ -56,14 +56,16 @@ public final class SegmentWriter {
               : i == valueCount ? ColumnWriter.Role.ROW_ID : ColumnWriter.Role.VERSION;
       columns.add(writer.writeColumn(rows.getVector(i).flatten(), role));
       if (role == ColumnWriter.Role.VALUE) {
-        subkeys.offerColumn(i, rows.getVector(i).getType(), columns.getLast(), writer.getColumnCodes());
+        subkeys.offerColumn(
+            i, rows.getVector(i).getType(), columns.getLast(), writer.getColumnCodes());
       }
     }
     List<FlatVector> values =
         IntStream.range(0, valueCount).mapToObj(i -> rows.getVector(i).flatten()).toList();
     List<Inversions> inversions = Inversions.writeAll(values, columns, layout, output);
     KeySummary summary = KeySummary.write(values, layout, output);
-    List<KeySummary> summaries = ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
+    List<KeySummary> summaries =
+        ImmutableLists.concatenate(List.of(summary), subkeys.writeAll(values, summary, output));
     int offset = output.getSize();
     new SegmentHeader(
             estimateDecodedBytes(rows),
@@ -73,7 +75,7 @@ public final class SegmentWriter {
             rowIdRanges,
             columns.toArray(ColumnHeader[]::new),
             inversions,
-summaries)
+            summaries)
         .write(output);
     output.writeInt(Chunk.finish(output, offset).length());
     output.writeInt(Segment.FORMAT_VERSION);

@@ -60,8 +60,7 @@ final class SubkeySummaries {
       return List.of();
     }
     int[] keyRuns = new int[rowCount];
-    int[] keyRunStarts =
-        findKeyRuns((LongVector) columns.get(layout.clusteringOrdinal()), keyRuns);
+    int[] keyRunStarts = findKeyRuns((LongVector) columns.get(layout.clusteringOrdinal()), keyRuns);
     List<KeySummary> summaries = new ArrayList<>();
     for (Candidate candidate : candidates) {
       LongVector codes = encodeNulls(candidate, columns.get(candidate.ordinal));
@@ -85,7 +84,8 @@ final class SubkeySummaries {
     int position = 0;
     for (int blockEnd : layout.blockEnds()) {
       for (int blockStart = position; position < blockEnd; position++) {
-        if (position == blockStart || !KeySummary.isSameKey(keys, rows[position], rows[position - 1])) {
+        if (position == blockStart
+            || !KeySummary.isSameKey(keys, rows[position], rows[position - 1])) {
           starts.add(position);
           run++;
         }
