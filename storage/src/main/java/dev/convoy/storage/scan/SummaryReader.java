@@ -42,8 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class SummaryReader {
   private final ScanFilter filter;
   private final Visibility visibility;
-  private final List<Statistic> statistics;
-  // The same statistics of stored ordinals.
+  // The requested statistics, of stored ordinals.
   private final List<Statistic> storedStatistics;
   private final List<SqlType> types;
   private final Map<Integer, ValueSet> valueSetsByOrdinal = new HashMap<>();
@@ -68,7 +67,6 @@ final class SummaryReader {
   SummaryReader(ScanFilter filter, Visibility visibility, List<Statistic> statistics) {
     this.filter = filter;
     this.visibility = visibility;
-    this.statistics = statistics;
     int[] ordinals = filter.getStoredOrdinals();
     storedStatistics =
         statistics.stream()
