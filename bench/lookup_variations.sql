@@ -21,6 +21,11 @@ SELECT count(*), sum(i.amount * r.rate) FROM invoices i LEFT JOIN fx_rates r ON 
   AND r.rate_date = (SELECT max(q.rate_date) FROM fx_rates q WHERE q.currency = r.currency AND q.rate_date <= i.issued_on)
 WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}';
 
+-- name: rate_not_before_all
+SELECT count(*), sum(i.amount * r.rate) FROM invoices i JOIN fx_rates r ON r.currency = i.currency AND r.rate_date <= i.issued_on
+WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}'
+  AND r.rate_date >= ALL (SELECT q.rate_date FROM fx_rates q WHERE q.currency = r.currency AND q.rate_date <= i.issued_on);
+
 -- name: rate_without_later_rate
 SELECT count(*), sum(i.amount * r.rate) FROM invoices i JOIN fx_rates r ON r.currency = i.currency AND r.rate_date <= i.issued_on
 WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}'
@@ -103,6 +108,36 @@ FROM shipments s WHERE s.ship_date = DATE '{day}';
 SELECT count(*), sum(CASE WHEN a.valid_from - s.shipped_at < s.shipped_at - b.valid_from THEN a.price ELSE b.price END) FROM shipments s,
   LATERAL (SELECT * FROM fuel_prices f WHERE f.valid_from <= s.shipped_at ORDER BY valid_from DESC LIMIT 1) b,
   LATERAL (SELECT * FROM fuel_prices f WHERE f.valid_from > s.shipped_at ORDER BY valid_from LIMIT 1) a
+WHERE s.ship_date = DATE '{day}';
+
+-- name: float_tolerance
+SELECT count(*) FROM invoices a WHERE a.issued_on = DATE '{day}' AND EXISTS (SELECT 1 FROM invoices b
+  WHERE b.customer_id = a.customer_id AND b.issued_on = a.issued_on AND b.invoice_id <> a.invoice_id
+    AND abs(b.amount::float8 - a.amount::float8) <= 0.055);
+
+-- name: float_tolerance_rewritten
+SELECT count(*) FROM invoices a WHERE a.issued_on = DATE '{day}' AND EXISTS (SELECT 1 FROM invoices b
+  WHERE b.customer_id = a.customer_id AND b.issued_on = a.issued_on AND b.invoice_id <> a.invoice_id
+    AND b.amount::float8 BETWEEN a.amount::float8 - 0.055 AND a.amount::float8 + 0.055);
+
+-- name: float_band
+SELECT count(*), sum(w.class_id) FROM shipments s JOIN weight_classes w ON abs(w.weight - s.weight_kg) < 1.25
+WHERE s.ship_date = DATE '{day}';
+
+-- name: nearest_float
+SELECT count(*), sum(w.class_id) FROM shipments s,
+  LATERAL (SELECT class_id FROM weight_classes w ORDER BY abs(w.weight - s.weight_kg) LIMIT 1) w
+WHERE s.ship_date = DATE '{day}';
+
+-- name: nearest_float_with_ties
+SELECT count(*), sum(w.class_id) FROM shipments s,
+  LATERAL (SELECT class_id FROM weight_classes w ORDER BY abs(w.weight - s.weight_kg), class_id LIMIT 1) w
+WHERE s.ship_date = DATE '{day}';
+
+-- name: nearest_float_with_ties_rewritten
+SELECT count(*), sum(CASE WHEN a.weight - s.weight_kg < s.weight_kg - b.weight THEN a.class_id ELSE b.class_id END) FROM shipments s,
+  LATERAL (SELECT * FROM weight_classes w WHERE w.weight <= s.weight_kg ORDER BY weight DESC LIMIT 1) b,
+  LATERAL (SELECT * FROM weight_classes w WHERE w.weight > s.weight_kg ORDER BY weight LIMIT 1) a
 WHERE s.ship_date = DATE '{day}';
 
 -- name: longest_prefix

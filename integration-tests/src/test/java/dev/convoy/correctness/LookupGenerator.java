@@ -161,6 +161,9 @@ final class LookupGenerator {
                 "i.%1$s <= o.%1$s AND NOT EXISTS (SELECT 1%2$s AND q.%1$s "
                     + pick(">", ">", "<", ">=")
                     + " i.%1$s)",
+                "i.%1$s <= o.%1$s AND i.%1$s "
+                    + pick(">=", ">=", ">", "<=")
+                    + " ALL (SELECT q.%1$s%2$s)",
                 "NOT EXISTS (SELECT 1%2$s AND q.%1$s > i.%1$s)")
             .formatted(position, candidates);
   }
@@ -183,6 +186,9 @@ final class LookupGenerator {
         "i.n - o.n",
         "o.x - i.n",
         "i.d - o.d",
+        "i.n::float8 - o.n::float8",
+        "o.x::real - i.n::real",
+        "i.y::real - CASE o.k WHEN 0 THEN 1e17 WHEN 2 THEN 'Infinity' WHEN 3 THEN 'NaN' ELSE o.n::float8 END",
         "extract(epoch FROM o.t - i.t)");
   }
 

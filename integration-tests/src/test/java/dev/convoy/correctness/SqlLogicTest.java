@@ -49,6 +49,7 @@ final class SqlLogicTest {
             "type_resolution",
             "staging",
             "range_correlation",
+            "lookups",
             "regular_expressions",
             "binding",
             "recursion",

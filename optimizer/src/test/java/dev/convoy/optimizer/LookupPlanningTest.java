@@ -29,6 +29,9 @@ final class LookupPlanningTest {
         "SELECT max(p.cost - s.cost) FROM s JOIN shipments p ON abs(extract(epoch FROM p.shipped_at - s.shipped_at)) < 0.1",
         "SELECT max(l.distance_km * s.cost) FROM s LEFT JOIN lanes l ON s.customer_id BETWEEN l.lane_id AND l.distance_km",
         "SELECT sum((SELECT i.amount FROM invoices i WHERE i.customer_id = s.customer_id ORDER BY abs(i.amount - s.cost) LIMIT 1)) FROM s",
+        "SELECT max(p.cost - s.cost) FROM s JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at > s.shipped_at WHERE p.shipped_at <= ALL (SELECT q.shipped_at FROM shipments q WHERE q.lane_id = s.lane_id AND q.shipped_at > s.shipped_at)",
+        "SELECT max(i.invoice_id - s.lane_id) FROM s JOIN invoices i ON abs(i.amount::float8 - s.cost::float8) < 1e-6",
+        "SELECT sum((SELECT i.invoice_id FROM invoices i WHERE i.customer_id = s.customer_id ORDER BY abs(i.amount::float8 - s.cost::float8), 1 LIMIT 1)) FROM s",
         "SELECT max(c.credit_limit - s.cost) FROM s JOIN customers c ON s.tracking_code LIKE c.name || '%'",
         "SELECT s.shipment_id, avg(p.cost) FROM s JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at GROUP BY 1",
         "SELECT max(n) FROM s, LATERAL (SELECT count(*) AS n FROM shipments p WHERE p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at GROUP BY p.status) g"

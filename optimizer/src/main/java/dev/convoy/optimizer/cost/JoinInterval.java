@@ -1,10 +1,12 @@
 package dev.convoy.optimizer.cost;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Two conjuncts of a join that put a value of one input, the <em>point</em>, between two values of
  * the other. All three are stored as longs and cannot fail. A conjunct may also accept a NULL
- * bound.
+ * bound. A floating-point band is represented by its buckets.
  */
 public record JoinInterval(
     boolean isPointLeft,
@@ -81,6 +83,16 @@ public record JoinInterval(
               && (operands.size() == 1 || operands.contains(new IsNull(oriented.right())))) {
             bounds.add(new Bound(conjunct, oriented, value));
           }
+          RoundedBound end = operands.size() == 1 ? RoundedBound.find(oriented) : null;
+          if (end != null) {
+            Expression point = end.createBucket(oriented.left());
+            ShiftedValue bucket = end.getOutermostBucket(oriented.operator().isUpperBound());
+            if (isPosition(point, points) && isPosition(bucket.base(), intervals)) {
+              bounds.add(
+                  new Bound(
+                      conjunct, new Comparison(oriented.operator(), point, bucket.base()), bucket));
+            }
+          }
         }
       }
     }
@@ -130,6 +142,12 @@ public record JoinInterval(
   /** The estimated least and greatest stored value of an expression; NaN if they are unknown. */
   public record StoredRange(double minimum, double maximum) {
     public static StoredRange estimate(Expression value, RelationEstimate input) {
+      if (value instanceof Call call
+          && call.function().name().equals("float_bucket")
+          && call.arguments().getLast() instanceof Constant(_, Double width)) {
+        StoredRange range = estimate(call.arguments().getFirst(), input);
+        return new StoredRange(range.minimum / width, range.maximum / width);
+      }
       if (!((value instanceof Cast cast ? cast.operand() : value) instanceof Column column)
           || !Double.isFinite(input.getColumn(column).getSpan())) {
         return new StoredRange(Double.NaN, Double.NaN);

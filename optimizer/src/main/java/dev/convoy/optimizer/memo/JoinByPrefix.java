@@ -2,8 +2,8 @@ package dev.convoy.optimizer.memo;
 
 import dev.convoy.optimizer.cost.JoinEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
+import dev.convoy.optimizer.rewrite.PrefixTest;
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -16,27 +16,14 @@ import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.With;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a join on {@code text LIKE pattern}, {@code starts_with(text, prefix)} or {@code left(text,
- * n) = prefix} a key: the prefix, which for a pattern is the part before its first wildcard or
- * escape. Each text is looked up once for each length that a prefix has.
+ * Gives a join on a {@link PrefixTest} a key: the prefix. Each text is looked up once for each
+ * length that a prefix has.
  */
 final class JoinByPrefix implements ExplorationRule {
-
-  /**
-   * A conjunct that implies that {@code text} starts with {@code prefix}. Where {@code isExact} is
-   * true, the converse holds too.
-   */
-  private record PrefixTest(
-      Expression conjunct, Expression text, Expression prefix, Expression isExact) {}
-
   @Override
   public List<PlanNode> deriveAlternatives(PlanNode expression, Memo memo) {
     PairwiseJoin pairwise = PairwiseJoin.find(expression, memo);
@@ -44,7 +31,7 @@ final class JoinByPrefix implements ExplorationRule {
       return List.of();
     }
     for (Expression conjunct : pairwise.getConjuncts()) {
-      PrefixTest test = findTest(conjunct, memo);
+      PrefixTest test = PrefixTest.find(conjunct, memo.context.expressions());
       for (boolean isTextLeft : new boolean[] {true, false}) {
         if (test != null
             && isOperand(test.text(), isTextLeft ? pairwise.left() : pairwise.right())
@@ -56,60 +43,6 @@ final class JoinByPrefix implements ExplorationRule {
       }
     }
     return List.of();
-  }
-
-  private static @Nullable PrefixTest findTest(Expression conjunct, Memo memo) {
-    List<Expression> operands = conjunct.getOperands();
-    if (isCall(conjunct, "starts_with") || isCall(conjunct, "^@")) {
-      return new PrefixTest(conjunct, operands.getFirst(), operands.getLast(), Constant.TRUE);
-    }
-    if (isCall(conjunct, "~~")) {
-      Expression prefix = operands.getLast();
-      for (String special : List.of("%", "_", "\\")) {
-        prefix =
-            memo.createTotalCall(
-                "split_part",
-                prefix,
-                new Constant(SqlType.TEXT, special),
-                new Constant(SqlType.INTEGER, 1L));
-      }
-      return new PrefixTest(
-          conjunct,
-          operands.getFirst(),
-          prefix,
-          new Comparison(
-              ComparisonOperator.EQUAL,
-              operands.getLast(),
-              memo.createTotalCall("||", prefix, new Constant(SqlType.TEXT, "%"))));
-    }
-    return conjunct instanceof Comparison comparison
-            && comparison.operator() == ComparisonOperator.EQUAL
-        ? Stream.of(operands, operands.reversed())
-            .filter(pair -> isLeadingPart(pair.getFirst()))
-            .map(
-                pair ->
-                    new PrefixTest(
-                        conjunct,
-                        pair.getFirst().getOperands().getFirst(),
-                        pair.getLast(),
-                        Constant.FALSE))
-            .findFirst()
-            .orElse(null)
-        : null;
-  }
-
-  private static boolean isLeadingPart(Expression value) {
-    return isCall(value, "left")
-        || (value instanceof Call call
-            && Set.of("substring", "substr").contains(call.function().name())
-            && call.arguments().get(1) instanceof Constant(_, Long start)
-            && start == 1);
-  }
-
-  private static boolean isCall(Expression expression, String name) {
-    return expression instanceof Call call
-        && call.function().name().equals(name)
-        && call.arguments().size() == 2;
   }
 
   private static boolean isOperand(Expression value, RelationEstimate side) {

@@ -6,12 +6,13 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.PhysicalType;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A difference of two exact numbers or times, or its absolute value.
+ * A difference of two exact numbers or times, or the absolute difference of two numbers or times.
  *
  * @param difference {@code minuend - subtrahend}
  * @param isInSeconds whether the difference, an interval, is converted by {@code extract(epoch
@@ -33,6 +34,7 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
             && call.arguments().size() == 2
             && call.arguments().stream().allMatch(Predicates::isPure)
             && (call.arguments().stream().allMatch(RangeCorrelation::isTime)
+                || (signed != null && isFloatingPoint(call))
                 || call.arguments().stream()
                     .allMatch(operand -> RangeAnalysis.isExactNumber(operand.type())))
         ? new Distance(call, signed != null, interval != null)
@@ -44,6 +46,18 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
     return expression instanceof Call call && functionNames.contains(call.function().name())
         ? call.arguments().getLast()
         : null;
+  }
+
+  private static boolean isFloatingPoint(Expression value) {
+    return value.type().getPhysicalType() == PhysicalType.DOUBLE;
+  }
+
+  /**
+   * Returns whether the difference is rounded, so that unequal values on one side can be equally
+   * distant.
+   */
+  boolean isRounded() {
+    return isFloatingPoint(difference);
   }
 
   Expression getMinuend() {

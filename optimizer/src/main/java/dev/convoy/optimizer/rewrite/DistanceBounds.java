@@ -116,10 +116,19 @@ final class DistanceBounds {
         Distance.find(
             value instanceof Cast cast
                     && !cast.isExplicit()
-                    && cast.type().kind() == TypeKind.NUMERIC
+                    && (cast.type().kind() == TypeKind.NUMERIC
+                        || cast.operand().type().kind() == TypeKind.REAL)
                 ? cast.operand()
                 : value);
     List<Expression> operands = distance == null ? null : distance.divideOperands(innerColumns);
+    if (distance != null && operands != null && distance.isRounded()) {
+      return operator.isUpperBound()
+          ? createRoundedRange(
+              operands,
+              getInclusiveLimit(distance.difference().type(), operator, number.doubleValue()),
+              context)
+          : expression;
+    }
     BigDecimal limit = new BigDecimal(number.toString()).stripTrailingZeros();
     if (distance == null
         || operands == null
@@ -134,6 +143,38 @@ final class DistanceBounds {
       return new And(List.of(backward, forward));
     }
     return operands.getFirst().equals(distance.getMinuend()) ? forward : backward;
+  }
+
+  /**
+   * Returns the greatest value of the floating-point {@code type} that is {@code operator limit}.
+   */
+  private static Constant getInclusiveLimit(
+      SqlType type, ComparisonOperator operator, double limit) {
+    double inclusive = Predicates.isInclusive(operator) ? limit : Math.nextDown(limit);
+    float rounded = (float) inclusive;
+    return new Constant(
+        type,
+        type.kind() == TypeKind.DOUBLE
+            ? inclusive
+            : rounded > inclusive ? Math.nextDown(rounded) : rounded);
+  }
+
+  /**
+   * Returns {@code abs(inner - outer) <= limit} for floating-point {@code operands} as bounds of
+   * the inner one. {@code limit} has the type of the difference.
+   */
+  static Expression createRoundedRange(
+      List<Expression> operands, Expression limit, RewriteContext context) {
+    return new And(
+        List.of(
+            context.factory.createComparison(
+                ComparisonOperator.GREATER_OR_EQUAL,
+                operands.getFirst(),
+                context.createCall("distance_start", operands.getLast(), limit)),
+            context.factory.createComparison(
+                ComparisonOperator.LESS_OR_EQUAL,
+                operands.getFirst(),
+                context.createCall("distance_end", operands.getLast(), limit))));
   }
 
   /** Returns {@code inner - outer operator limit} as a bound of the inner operand. */

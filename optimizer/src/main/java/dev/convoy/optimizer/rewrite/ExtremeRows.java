@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.rewrite;
 
+import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
@@ -30,8 +31,9 @@ import java.util.Set;
  * NOT EXISTS (SELECT FROM T q WHERE P(q) AND q.t &gt; r.t)  =  r.t = (SELECT max(q.t) FROM T q WHERE P(q))
  * </pre>
  *
- * Requires that r is itself a candidate: a row of T for which P(r) holds and r.t is not NULL.
- * Otherwise r.t may exceed the maximum.
+ * {@code r.t >= ALL (...)} without NULLs is the same anti join. Requires that r is itself a
+ * candidate: a row of T for which P(r) holds and r.t is not NULL. Otherwise r.t may exceed the
+ * maximum.
  */
 final class ExtremeRows {
   private final RewriteContext context;
@@ -44,14 +46,15 @@ final class ExtremeRows {
   Optional<PlanNode> findEquivalent(PlanNode node) {
     if (!(node instanceof Apply apply)
         || apply.kind() != JoinKind.ANTI
-        || !apply.condition().equals(Constant.TRUE)
+        || !Predicates.isPure(apply.condition())
         || !(apply.right() instanceof Filter(Scan scan, Expression predicate))
         || !Predicates.isPure(predicate)) {
       return Optional.empty();
     }
     Correlation correlation =
         Correlation.classify(
-            Expressions.getConjuncts(predicate), context.properties.getOutputColumns(scan));
+            Expressions.getConjuncts(new And(List.of(predicate, apply.condition()))),
+            context.properties.getOutputColumns(scan));
     List<Expression> facts = new ArrayList<>();
     List<Scan> outerScans = new ArrayList<>();
     collectFacts(apply.left(), facts, outerScans);

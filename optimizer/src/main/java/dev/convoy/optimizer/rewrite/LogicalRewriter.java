@@ -63,6 +63,7 @@ public final class LogicalRewriter {
         List.<UnaryOperator<PlanNode>>of(
             new DistanceBounds(context)::rewrite,
             placeSubquery,
+            new PrefixBindings(context)::rewrite,
             node -> new FirstOfBranches(context).rewrite(new NearestRows(context).rewrite(node)))) {
       PlanNode rewritten = Plans.rewriteBottomUp(plan, rule);
       plan = Plans.isSameNode(rewritten, plan) ? plan : normalize(rewritten, required, context);

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.optimizer.cost.RoundedBound;
 import dev.convoy.optimizer.cost.ShiftedValue;
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Column;
@@ -17,22 +20,44 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.ImmutableLists;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.function.CoercionContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces the input of a correlated {@code ORDER BY abs(p - s) LIMIT n} to the n rows before the
  * outer value s and the n rows after it, which as-of joins find, and to n of the rows whose
- * distance is NULL.
+ * distance is NULL. Rounding can give more than n floating-point values on one side the same
+ * distance. If further sort keys decide among those, the least distance is found first, and then
+ * the first row within it.
  */
 final class NearestRows {
+  /**
+   * A {@code limit} whose first sort key is a {@code distance} that {@code project} computes from
+   * the inner and the outer one of {@code operands}.
+   */
+  private record Search(
+      Limit limit,
+      Project project,
+      Distance distance,
+      List<Expression> operands,
+      boolean returnsNullDistances) {
+    boolean hasRoundedTies() {
+      return distance.isRounded() && limit.order().size() > 1;
+    }
+  }
+
   private final RewriteContext context;
 
   NearestRows(RewriteContext context) {
@@ -40,7 +65,43 @@ final class NearestRows {
   }
 
   PlanNode rewrite(PlanNode node) {
-    return node instanceof Apply apply ? reduceMinimum(apply) : reduceLimit(node);
+    return switch (node) {
+      case Apply apply when Plans.findScalarAggregate(apply) != null -> reduceMinimum(apply);
+      case Apply apply -> reduceRoundedTies(apply);
+      default -> {
+        Search search = findSearch(node, true);
+        yield search == null || search.hasRoundedTies() ? node : reduceLimit(search, null);
+      }
+    };
+  }
+
+  private PlanNode reduceRoundedTies(Apply apply) {
+    Search search =
+        findSearch(apply.right() instanceof Project top ? top.input() : apply.right(), true);
+    if (search == null
+        || !search.hasRoundedTies()
+        || Limits.findReadCount(search.limit()).orElse(0) != 1
+        || search.limit().order().getFirst().isNullsFirst()
+        || !context.isComputable(search.operands().getLast(), apply.left())) {
+      return apply;
+    }
+    PlanCopier.Copy rows = PlanCopier.copy(search.project(), context.ids);
+    AggregateCall minimum =
+        context.createAggregate("min", rows.getColumn(search.limit().order().getFirst().column()));
+    PlanNode outerRows =
+        reduceMinimum(
+            new Apply(
+                JoinKind.LEFT,
+                apply.left(),
+                Plans.createAggregate(rows.plan(), List.of(), List.of(minimum)),
+                Constant.TRUE,
+                null,
+                apply.guard()));
+    PlanNode first = reduceLimit(search, minimum.output());
+    return apply.withInputs(
+        List.of(
+            new FirstOfBranches(context).rewrite(outerRows),
+            apply.right() instanceof Project top ? Plans.replaceFirstInput(top, first) : first));
   }
 
   /** {@code min(abs(p - s))} is the distance of the nearest row. */
@@ -60,38 +121,47 @@ final class NearestRows {
             Predicates.createBigint(1),
             Predicates.ZERO,
             false);
-    PlanNode reduced = reduceLimit(first);
-    return Plans.isSameNode(reduced, first)
+    Search search = findSearch(first, false);
+    return search == null
         ? apply
         : new Apply(
             JoinKind.LEFT,
             apply.left(),
-            new Project(reduced, List.of(new Assignment(calls.getFirst().output(), value))),
+            new Project(
+                reduceLimit(search, null),
+                List.of(new Assignment(calls.getFirst().output(), value))),
             Constant.TRUE,
             null,
             apply.guard());
   }
 
-  private PlanNode reduceLimit(PlanNode node) {
+  private @Nullable Search findSearch(PlanNode node, boolean returnsNullDistances) {
     if (!(node instanceof Limit limit)
         || limit.order().isEmpty()
         || Limits.findReadCount(limit).orElse(0) == 0
         || !(limit.input() instanceof Project project)
         || !context.properties.isCorrelated(project)
         || !RangeJoins.isRepeatable(project)) {
-      return node;
+      return null;
     }
     SortKey first = limit.order().getFirst();
-    Expression sortValue =
-        Plans.getDefinitions(project).getOrDefault(first.column(), first.column());
-    Distance distance = Distance.find(sortValue);
+    Distance distance =
+        Distance.find(Plans.getDefinitions(project).getOrDefault(first.column(), first.column()));
     List<Expression> operands =
         distance == null || !distance.isAbsolute() || first.isDescending()
             ? null
             : distance.divideOperands(context.properties.getOutputColumns(project.input()));
-    if (distance == null || operands == null || operands.getLast() instanceof Constant) {
-      return node;
-    }
+    return distance == null || operands == null || operands.getLast() instanceof Constant
+        ? null
+        : new Search(limit, project, distance, operands, returnsNullDistances);
+  }
+
+  /** {@code minimum} is the outer column that holds the least distance, if there is one. */
+  private PlanNode reduceLimit(Search search, @Nullable Column minimum) {
+    Limit limit = search.limit();
+    Project project = search.project();
+    SortKey first = limit.order().getFirst();
+    Expression sortValue = requireNonNull(Plans.getDefinitions(project).get(first.column()));
     Projection projection =
         context.createProjection(
             Plans.appendComputed(
@@ -102,35 +172,48 @@ final class NearestRows {
                         .filter(item -> !item.column().equals(first.column()))
                         .toList()),
                 UnaryOperator.identity()));
-    Expression inner = operands.getFirst();
-    Expression outer = operands.getLast();
-    Column position = projection.addColumn("position", inner);
+    Expression inner = search.operands().getFirst();
+    Expression outer = search.operands().getLast();
+    Expression widened = search.distance().isRounded() ? widenToDouble(inner) : inner;
+    Column position = projection.addColumn("position", widened);
     PlanNode rows = projection.build();
     List<PlanNode> branches = new ArrayList<>();
-    for (ComparisonOperator operator :
-        List.of(ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.GREATER)) {
-      Expression side = context.factory.createComparison(operator, inner, outer);
+    if (minimum == null) {
+      for (ComparisonOperator operator :
+          List.of(ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.GREATER)) {
+        Expression side =
+            context.factory.createComparison(
+                operator, widened, search.distance().isRounded() ? clampToFinite(outer) : outer);
+        branches.add(
+            selectLeading(
+                limit,
+                new Filter(
+                    removeBounds(
+                        rows,
+                        bound ->
+                            isLooser(bound, side)
+                                || (isRoundedBound(bound, search)
+                                    && bound.operator().isUpperBound() == operator.isUpperBound())),
+                    side),
+                List.of(new SortKey(position, operator.isUpperBound(), false))));
+      }
+      if (search.returnsNullDistances()) {
+        addNullBranches(search, rows, branches);
+      }
+    } else {
+      // The least distance is that of a row within the band, if there is one.
+      PlanNode unbounded = removeBounds(rows, bound -> isRoundedBound(bound, search));
       branches.add(
           selectLeading(
               limit,
-              new Filter(removeLooserBounds(rows, side), side),
-              List.of(new SortKey(position, operator.isUpperBound(), false))));
+              new Filter(
+                  unbounded,
+                  DistanceBounds.createRoundedRange(search.operands(), minimum, context)),
+              List.of()));
+      branches.add(new Filter(selectLeading(limit, rows, List.of()), new IsNull(minimum)));
     }
-    Set<Column> nonNullColumns =
-        new HashSet<>(context.properties.getNonNullColumns(project.input()));
-    if (project.input() instanceof Filter filter) {
-      Nullability.addRejected(filter.predicate(), nonNullColumns);
-    }
-    if (!Nullability.isNonNull(inner, nonNullColumns)) {
-      branches.add(
-          new Filter(
-              selectLeading(limit, new Filter(rows, new IsNull(inner)), List.of()),
-              Predicates.createIsNotNull(outer)));
-    }
-    if (!Nullability.isNonNull(outer, nonNullColumns)) {
-      branches.add(new Filter(selectLeading(limit, rows, List.of()), new IsNull(outer)));
-    }
-    Expression rank = distance.isInSeconds() ? createMicrosecondDistance(inner, outer) : sortValue;
+    Expression rank =
+        search.distance().isInSeconds() ? createMicrosecondDistance(inner, outer) : sortValue;
     SortKey key =
         new SortKey(context.ids.createColumn("distance", rank.type()), false, first.isNullsFirst());
     return new Limit(
@@ -141,6 +224,50 @@ final class NearestRows {
         limit.count(),
         limit.offset(),
         false);
+  }
+
+  private void addNullBranches(Search search, PlanNode rows, List<PlanNode> branches) {
+    Expression inner = search.operands().getFirst();
+    Expression outer = search.operands().getLast();
+    Set<Column> nonNullColumns =
+        new HashSet<>(context.properties.getNonNullColumns(search.project().input()));
+    if (search.project().input() instanceof Filter filter) {
+      Nullability.addRejected(filter.predicate(), nonNullColumns);
+    }
+    if (!Nullability.isNonNull(inner, nonNullColumns)) {
+      branches.add(
+          new Filter(
+              selectLeading(search.limit(), new Filter(rows, new IsNull(inner)), List.of()),
+              Predicates.createIsNotNull(outer)));
+    }
+    if (!Nullability.isNonNull(outer, nonNullColumns)) {
+      branches.add(new Filter(selectLeading(search.limit(), rows, List.of()), new IsNull(outer)));
+    }
+  }
+
+  private Expression widenToDouble(Expression value) {
+    return context.factory.coerce(value, SqlType.DOUBLE, CoercionContext.IMPLICIT);
+  }
+
+  /**
+   * An infinity is farthest from itself, at a distance of NaN, so the finite values must be on a
+   * side of their own.
+   */
+  private Expression clampToFinite(Expression value) {
+    return context.createCall(
+        "clamp_magnitude", value, new Constant(SqlType.DOUBLE, Double.MAX_VALUE));
+  }
+
+  /**
+   * Returns whether {@code bound} is an end of a floating-point band around the outer value of
+   * {@code search}.
+   */
+  private boolean isRoundedBound(Comparison bound, Search search) {
+    RoundedBound end = RoundedBound.find(bound);
+    return end != null
+        && bound.left().equals(widenToDouble(search.operands().getFirst()))
+        && end.center().equals(widenToDouble(search.operands().getLast()))
+        && end.limitType().equals(search.distance().difference().type());
   }
 
   /** Returns a bigint that sorts like the seconds between two timestamps. */
@@ -182,13 +309,13 @@ final class NearestRows {
   }
 
   /**
-   * Drops the end of a band around the outer value that {@code side} implies, because an as-of join
-   * has one bound in each direction.
+   * Drops the ends of a band around the outer value that are {@code isImplied}, because an as-of
+   * join has one bound in each direction.
    */
-  private static PlanNode removeLooserBounds(PlanNode rows, Expression side) {
+  private static PlanNode removeBounds(PlanNode rows, Predicate<Comparison> isImplied) {
     return switch (rows) {
       case Project project ->
-          Plans.replaceFirstInput(rows, removeLooserBounds(project.input(), side));
+          Plans.replaceFirstInput(rows, removeBounds(project.input(), isImplied));
       case Filter filter ->
           Plans.createFilter(
               filter.input(),
@@ -196,8 +323,8 @@ final class NearestRows {
                   .filter(
                       conjunct ->
                           !(conjunct instanceof Comparison bound
-                              && (isLooser(bound, side)
-                                  || isLooser(Predicates.commute(bound), side))))
+                              && (isImplied.test(bound)
+                                  || isImplied.test(Predicates.commute(bound)))))
                   .toList());
       default -> rows;
     };

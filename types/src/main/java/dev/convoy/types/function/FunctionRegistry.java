@@ -15,6 +15,7 @@ public final class FunctionRegistry {
   static {
     ArithmeticOperators.register(TABLE);
     MathFunctions.register(TABLE);
+    DistanceFunctions.register(TABLE);
     StringFunctions.register(TABLE);
     PatternFunctions.register(TABLE);
     DateTimeOperators.register(TABLE);

@@ -134,7 +134,7 @@ final class StringFunctions {
             call ->
                 call.hasValue(1) && call.getLong(1) >= 0
                     ? TextPaths.createSubstring(0, call.getLong(1))
-                    : null);
+                    : TextPaths.createVariablePrefix());
     table
         .define(
             "right",

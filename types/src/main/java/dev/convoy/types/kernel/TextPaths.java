@@ -85,6 +85,33 @@ public final class TextPaths {
     };
   }
 
+  /**
+   * Returns as many leading code points of the first argument as the second says. Declines a
+   * negative count.
+   */
+  public static FastPath createVariablePrefix() {
+    FlatOperand textOperand = new FlatOperand();
+    FlatOperand lengthOperand = new FlatOperand();
+    return (arguments, result) -> {
+      TextVector source = (TextVector) textOperand.flatten(arguments[0]);
+      long[] lengths = lengthOperand.getLongs(arguments[1]);
+      int[] starts = source.getOffsets();
+      byte[] target = ((TextVector) result).reserveBytes(starts[result.getRowCount()]);
+      int[] targetOffsets = ((TextVector) result).getOffsets();
+      for (int row = 0; row < result.getRowCount(); row++) {
+        if (lengths[row] < 0) {
+          return false;
+        }
+        int byteCount =
+            skipCodePoints(source.getBytes(), starts[row], starts[row + 1], lengths[row])
+                - starts[row];
+        System.arraycopy(source.getBytes(), starts[row], target, targetOffsets[row], byteCount);
+        targetOffsets[row + 1] = targetOffsets[row] + byteCount;
+      }
+      return true;
+    };
+  }
+
   /** Changes the case of the 26 ASCII letters that start at {@code sourceBase}. */
   public static FastPath createCaseShift(char sourceBase) {
     return (arguments, result) -> {
