@@ -58,6 +58,9 @@ final class QueryGenerator {
     if (random.nextInt(8) == 0) {
       return new LookupGenerator(random, expressions).createStatement();
     }
+    if (random.nextInt(6) == 0) {
+      return new DimensionReportGenerator(random, expressions).createStatement();
+    }
     if (random.nextInt(15) == 0) {
       return new BindingGenerator(random, expressions).createStatement();
     }

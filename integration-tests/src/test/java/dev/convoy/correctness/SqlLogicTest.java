@@ -50,6 +50,7 @@ final class SqlLogicTest {
             "staging",
             "range_correlation",
             "lookups",
+            "reports",
             "regular_expressions",
             "binding",
             "recursion",

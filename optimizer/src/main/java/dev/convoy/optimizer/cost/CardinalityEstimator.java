@@ -250,7 +250,11 @@ public final class CardinalityEstimator {
                   input.rowCount() / rowCount,
                   rowCount,
                   aggregate.keys().stream().anyMatch(key -> input.getColumn(key).isSkewed()))
-              : ColumnEstimate.createUniform(call.output().type(), rowCount));
+              : ColumnEstimate.createUniform(
+                  call.output().type(),
+                  call.name().equals("min") || call.name().equals("max")
+                      ? Math.min(rowCount, input.getDistinctCount(call.arguments()))
+                      : rowCount));
     }
     return new RelationEstimate(rowCount, columns);
   }

@@ -256,7 +256,13 @@ public final class FilterEstimator {
         Double.isNaN(fraction)
             ? 1
             : Math.clamp(fraction, Math.min(1 / original.distinctCount(), 0.1), 1);
-    restricted.put(column, narrowed.withDistinctCount(narrowed.distinctCount() * kept));
+    // A few frequent integers can hold most of the rows.
+    double valueCount =
+        column.type().isInteger() && narrowed.getSpan() >= 0
+            ? narrowed.getSpan() + 1
+            : Double.POSITIVE_INFINITY;
+    restricted.put(
+        column, narrowed.withDistinctCount(Math.min(narrowed.distinctCount() * kept, valueCount)));
     blockFraction *= original.isClustered() ? kept : 1;
     return kept;
   }

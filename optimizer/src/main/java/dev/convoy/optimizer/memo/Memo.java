@@ -15,6 +15,7 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Choice;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeSelfJoin;
@@ -116,13 +117,32 @@ final class Memo {
     Group group =
         new Group(
             node,
-            adjustment.apply(
-                correctEstimate(node, estimator.estimateNode(node, estimates), inputs)),
+            adjustment.apply(correctEstimate(node, estimateNode(node, estimates), inputs)),
             inputs);
     groups.put(node, group);
     groupCount++;
     addExpression(group, node);
     return group;
+  }
+
+  /**
+   * Frequent values in each column of a composite key do not repeat a row if that key is unique.
+   */
+  private RelationEstimate estimateNode(PlanNode node, List<RelationEstimate> inputs) {
+    RelationEstimate estimate = estimator.estimateNode(node, inputs);
+    if (node instanceof Join join
+        && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)) {
+      for (int side = 0; side < (join.kind() == JoinKind.INNER ? 2 : 1); side++) {
+        double rowCount = inputs.get(side).rowCount();
+        if (estimate.rowCount() > 2 * rowCount
+            && context
+                .properties()
+                .hasAtMostOneMatch(join.getInputs().get(1 - side), join.condition())) {
+          estimate = estimate.withRowCount(rowCount);
+        }
+      }
+    }
+    return estimate;
   }
 
   /**

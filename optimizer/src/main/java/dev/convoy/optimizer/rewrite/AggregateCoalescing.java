@@ -1,14 +1,19 @@
 package dev.convoy.optimizer.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
@@ -22,7 +27,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Computes scalar aggregates over the same rows, with the same correlation, in one Apply. */
+/**
+ * Computes scalar aggregates over the same rows, or columns of the same single row, with the same
+ * correlation, in one Apply.
+ */
 final class AggregateCoalescing {
   private final RewriteContext context;
 
@@ -37,17 +45,39 @@ final class AggregateCoalescing {
         : absorb(apply.left(), apply, aggregate).orElse(apply);
   }
 
+  /** Merges {@code node} into an earlier Apply if both look up the same row. */
+  PlanNode coalesceLookup(PlanNode node) {
+    return node instanceof Apply apply && apply.kind() == JoinKind.LEFT && isLookup(apply)
+        ? absorb(apply.left(), apply, apply.right()).orElse(node)
+        : node;
+  }
+
+  private boolean isLookup(Apply apply) {
+    return (apply.kind() == JoinKind.LEFT || apply.kind() == JoinKind.INNER)
+        && apply.condition().equals(Constant.TRUE)
+        && !(apply.right() instanceof Aggregate)
+        && context.properties.isUnique(apply.right(), Set.of())
+        && !context.properties.canFail(apply.right())
+        && !context.properties.isVolatile(apply.right());
+  }
+
+  private Optional<PlanNode> mergeSubqueries(Apply earlier, PlanNode added) {
+    if (added instanceof Aggregate aggregate) {
+      return Plans.findScalarAggregate(earlier) instanceof Aggregate existing
+          ? new Merger().mergeAggregates(existing, aggregate)
+          : Optional.empty();
+    }
+    return isLookup(earlier) ? new Merger().mergeLookups(earlier.right(), added) : Optional.empty();
+  }
+
   /** Returns {@code node} with the outputs of {@code added}, if an Apply in it can compute them. */
-  private Optional<PlanNode> absorb(PlanNode node, Apply apply, Aggregate added) {
+  private Optional<PlanNode> absorb(PlanNode node, Apply apply, PlanNode added) {
     if (node.getInputs().isEmpty() || definesInputOf(node, added)) {
       return Optional.empty();
     }
-    if (node instanceof Apply earlier
-        && earlier.guard().equals(apply.guard())
-        && Plans.findScalarAggregate(earlier) instanceof Aggregate existing) {
+    if (node instanceof Apply earlier && earlier.guard().equals(apply.guard())) {
       Optional<PlanNode> merged =
-          new Merger()
-              .mergeAggregates(existing, added)
+          mergeSubqueries(earlier, added)
               .map(right -> earlier.withInputs(List.of(earlier.left(), right)));
       if (merged.isPresent()) {
         return merged;
@@ -105,6 +135,19 @@ final class AggregateCoalescing {
               });
     }
 
+    Optional<PlanNode> mergeLookups(PlanNode first, PlanNode second) {
+      return merge(first, second, false)
+          .map(
+              rows ->
+                  Plans.appendColumns(
+                      rows,
+                      second.getOutputColumns().stream()
+                          .filter(renames::containsKey)
+                          .map(
+                              column -> new Assignment(column, requireNonNull(renames.get(column))))
+                          .toList()));
+    }
+
     private List<AggregateCall> addFilter(
         List<AggregateCall> calls, List<Expression> conjuncts, Projection projection) {
       return conjuncts.isEmpty()
@@ -146,6 +189,16 @@ final class AggregateCoalescing {
                         getConjuncts(left.predicate()),
                         getConjuncts(right.predicate()),
                         allowsDifference));
+      }
+      if (first instanceof Limit left && second instanceof Limit right) {
+        return merge(left.input(), right.input(), false)
+            .filter(
+                _ ->
+                    NodeExpressions.mapColumns(
+                            right, column -> renames.getOrDefault(column, column))
+                        .withInputs(left.getInputs())
+                        .equals(left))
+            .map(input -> left.withInputs(List.of(input)));
       }
       if (first instanceof Join left
           && second instanceof Join right

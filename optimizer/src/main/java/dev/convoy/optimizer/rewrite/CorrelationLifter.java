@@ -141,9 +141,9 @@ final class CorrelationLifter {
                   keys.isEmpty()
                       ? limit.withInputs(List.of(input))
                       : Limits.applyPerKey(limit, input, keys, context));
+      case UnionAll union -> liftUnion(union);
       case Scan _,
           Values _,
-          UnionAll _,
           RecursiveUnion _,
           WorkTableScan _,
           Expand _,
@@ -226,6 +226,57 @@ final class CorrelationLifter {
                       rebuilder.apply(projection.build(), Correlation.getInnerKeys(equalities)),
                       ImmutableLists.concatenate(correlation.outerConjuncts(), equalities)));
             });
+  }
+
+  /**
+   * Requires that each branch has equalities with the same outer values, and no other correlation.
+   */
+  private Optional<Lifted> liftUnion(UnionAll union) {
+    List<Comparison> keys = new ArrayList<>();
+    List<PlanNode> branches = new ArrayList<>();
+    List<List<Column>> branchColumns = new ArrayList<>();
+    for (int index = 0; index < union.inputs().size(); index++) {
+      Lifted branch = lift(union.inputs().get(index)).orElse(null);
+      if (branch == null || !branch.conjuncts().stream().allMatch(Predicates::isPure)) {
+        return Optional.empty();
+      }
+      Projection rows = context.createProjection(branch.plan());
+      List<Comparison> equalities =
+          new ArrayList<>(
+              Correlation.classify(branch.conjuncts(), properties.getOutputColumns(branch.plan()))
+                  .projectEqualities(rows));
+      if (index == 0) {
+        equalities.forEach(
+            key ->
+                keys.add(
+                    new Comparison(
+                        key.operator(), context.copyColumn((Column) key.left()), key.right())));
+      }
+      List<Column> sources = new ArrayList<>();
+      for (Comparison key : keys) {
+        equalities.stream()
+            .filter(
+                own ->
+                    own.operator() == key.operator()
+                        && own.right().equals(key.right())
+                        && own.left().type().equals(key.left().type()))
+            .findFirst()
+            .filter(equalities::remove)
+            .ifPresent(own -> sources.add((Column) own.left()));
+      }
+      if (sources.size() != keys.size() || sources.size() != branch.conjuncts().size()) {
+        return Optional.empty();
+      }
+      branches.add(rows.build());
+      branchColumns.add(ImmutableLists.concatenate(union.inputColumns().get(index), sources));
+    }
+    return Optional.of(
+        new Lifted(
+            new UnionAll(
+                List.copyOf(branches),
+                ImmutableLists.concatenate(union.columns(), Correlation.getInnerKeys(keys)),
+                List.copyOf(branchColumns)),
+            List.copyOf(keys)));
   }
 
   private Optional<Lifted> liftApply(Apply apply) {

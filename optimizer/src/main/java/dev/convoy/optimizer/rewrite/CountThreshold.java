@@ -62,11 +62,7 @@ final class CountThreshold {
         if (threshold > 0 && range.isPresent() && RangeJoins.isRepeatable(aggregate)) {
           conjuncts.remove(conjunct);
           PlanNode left =
-              filterByThreshold(
-                  apply.left(),
-                  range.get(),
-                  threshold,
-                  operator.isLowerBound() || operator == ComparisonOperator.NOT_EQUAL);
+              filterByThreshold(apply.left(), range.get(), threshold, keepsReached(operator));
           // Pruning removes the original Apply unless the count is read elsewhere.
           return Plans.createFilter(Plans.replaceFirstInput(apply, left), conjuncts);
         }
@@ -79,13 +75,20 @@ final class CountThreshold {
    * Returns k such that the comparison means "count is at least k" or its negation; 0 if there is
    * none.
    */
-  private static long getThreshold(ComparisonOperator operator, long value) {
+  static long getThreshold(ComparisonOperator operator, long value) {
     return switch (operator) {
       case LESS, GREATER_OR_EQUAL -> value;
       case LESS_OR_EQUAL, GREATER -> value + 1;
       case EQUAL, NOT_EQUAL -> value == 0 ? 1 : 0;
       case NOT_DISTINCT, IDENTICAL -> 0;
     };
+  }
+
+  /**
+   * Returns whether a comparison by {@code operator} is true for the counts from its threshold on.
+   */
+  static boolean keepsReached(ComparisonOperator operator) {
+    return operator.isLowerBound() || operator == ComparisonOperator.NOT_EQUAL;
   }
 
   private PlanNode filterByThreshold(

@@ -103,6 +103,13 @@ final class FormGenerator {
                               joins.createGroupJoin(outerRows, variant, aggregate.aggregates())));
               CommonTotals.createGroupJoin(outerRows, range, aggregate.aggregates(), context)
                   .ifPresent(plan -> forms.add(1, new Form(CommonTotals.STRATEGIES, plan)));
+              UniqueKeyJoin.findOuterKey(outerRows, range.equalities(), context)
+                  .filter(_ -> !properties.canFail(range.inner()))
+                  .map(
+                      key ->
+                          UniqueKeyJoin.createPlan(
+                              outerRows, key, range, aggregate.aggregates(), context))
+                  .ifPresent(plan -> forms.add(new Form(UniqueKeyJoin.STRATEGIES, plan)));
               return forms;
             });
   }
@@ -180,9 +187,10 @@ final class FormGenerator {
       addJoinForms(inner, correlation, forms);
     } else {
       // For <>, the first or second inner row of a key usually matches, so the plain join is linear
-      // too.
-      if (correlation.inequalities().getFirst().operator() == ComparisonOperator.NOT_EQUAL
-          && !correlation.equalities().isEmpty()) {
+      // too. So it is if each inner row meets at most one outer row.
+      if ((correlation.inequalities().getFirst().operator() == ComparisonOperator.NOT_EQUAL
+              && !correlation.equalities().isEmpty())
+          || UniqueKeyJoin.findOuterKey(outerRows, correlation.equalities(), context).isPresent()) {
         addJoinForms(inner, correlation, forms);
       }
       addSummaryForms(inner, correlation, forms);

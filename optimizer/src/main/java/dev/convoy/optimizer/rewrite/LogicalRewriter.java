@@ -34,6 +34,8 @@ public final class LogicalRewriter {
     if (!Plans.isSameNode(late, plan)) {
       plan = ColumnPruning.pruneColumns(late, required, context);
     }
+    plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
+    plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
     plan = rewriteLookups(plan, required, context);
     if (Plans.containsMatch(plan, Apply.class::isInstance)) {
       plan = normalize(new SubqueryNormalizer(context).rewrite(plan), required, context);
@@ -61,14 +63,20 @@ public final class LogicalRewriter {
     PlanNode plan = original;
     for (UnaryOperator<PlanNode> rule :
         List.<UnaryOperator<PlanNode>>of(
+            new AggregateCoalescing(context)::coalesceLookup,
             new DistanceBounds(context)::rewrite,
             placeSubquery,
             new PrefixBindings(context)::rewrite,
             node -> new FirstOfBranches(context).rewrite(new NearestRows(context).rewrite(node)))) {
-      PlanNode rewritten = Plans.rewriteBottomUp(plan, rule);
-      plan = Plans.isSameNode(rewritten, plan) ? plan : normalize(rewritten, required, context);
+      plan = applyRule(plan, rule, required, context);
     }
     return plan;
+  }
+
+  private static PlanNode applyRule(
+      PlanNode plan, UnaryOperator<PlanNode> rule, List<Column> required, RewriteContext context) {
+    PlanNode rewritten = Plans.rewriteBottomUp(plan, rule);
+    return Plans.isSameNode(rewritten, plan) ? plan : normalize(rewritten, required, context);
   }
 
   private static PlanNode normalize(PlanNode plan, List<Column> required, RewriteContext context) {

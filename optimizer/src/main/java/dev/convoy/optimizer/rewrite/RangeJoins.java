@@ -147,8 +147,17 @@ final class RangeJoins {
             List.copyOf(
                 NodeExpressions.getReadColumns(
                     Plans.createAggregate(inputs.right(), List.of(), calls))));
+    PlanNode reduced =
+        reduceCommonRows(inputs, common -> new TopNPerKey(common, keys, List.of(), 1));
+    // A join without keys sorts on one worker, whereas all workers remove the duplicates of a day.
     return inputs.createGroupJoin(
-        reduceCommonRows(inputs, common -> new TopNPerKey(common, keys, List.of(), 1)), calls);
+        inputs.keys().isEmpty() && correlation.hasCoarsePosition()
+            ? Plans.createAggregate(
+                reduced,
+                ImmutableLists.concatenate(keys, List.of(inputs.ranges().getFirst().position())),
+                List.of())
+            : reduced,
+        calls);
   }
 
   /** Returns whether two evaluations of {@code plan} give the same rows. */
