@@ -1,5 +1,6 @@
 package dev.convoy.runtime;
 
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
@@ -7,7 +8,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Grants CPU permits to waiting threads. Foreground tasks precede background tasks, which together
- * keep a fixed share of the CPU however many they are. In each queue the lowest deadline is first.
+ * keep a fixed share of the CPU however many they are. Urgent tasks precede foreground tasks,
+ * which after a burst keep half of the CPU. In each queue the lowest deadline is first.
  */
 final class CpuScheduler {
   static final long TIME_SLICE_NANOS = 2_000_000;
@@ -15,6 +17,7 @@ final class CpuScheduler {
   private static final int FOREGROUND_WEIGHT = 9;
 
   private static final long MAX_BACKGROUND_DEBT_NANOS = 100_000_000;
+  private static final long URGENT_BURST_NANOS = 50_000_000;
   private static final long STALL_NANOS = 15_000_000;
   private static final int MAX_EXTRA_PERMIT_COUNT = 2;
   private static final Comparator<Waiter> ORDER =
@@ -23,9 +26,12 @@ final class CpuScheduler {
 
   private final int permitCount;
   private final Executor watchExecutor;
+  private final PriorityQueue<Waiter> urgent = new PriorityQueue<>(ORDER);
   private final PriorityQueue<Waiter> foreground = new PriorityQueue<>(ORDER);
   private final PriorityQueue<Waiter> background = new PriorityQueue<>(ORDER);
   private long backgroundCreditNanos;
+  // The time that urgent tasks have taken from waiting foreground tasks, less what those had since.
+  private long urgentDebtNanos;
   private long requestCount;
   private int runningCount;
   private long progressCount;
@@ -34,8 +40,22 @@ final class CpuScheduler {
   private long measurementNanos = changeNanos;
   private long busyNanos;
 
+  enum Tier {
+    URGENT,
+    FOREGROUND,
+    BACKGROUND
+  }
+
   /** The queue of a task, and its position there. */
-  record Rank(boolean isBackground, long deadline) {}
+  record Rank(Tier tier, long deadline) {
+    Rank(boolean isBackground, long deadline) {
+      this(isBackground ? Tier.BACKGROUND : Tier.FOREGROUND, deadline);
+    }
+
+    boolean isBackground() {
+      return tier == Tier.BACKGROUND;
+    }
+  }
 
   /** A queued request for a permit. */
   private record Waiter(Rank rank, long sequenceNumber, Runnable grantListener) {}
@@ -55,7 +75,7 @@ final class CpuScheduler {
       addRunning(1);
       return true;
     }
-    (rank.isBackground() ? background : foreground)
+    getQueue(rank)
         .add(new Waiter(rank, requestCount++, grantListener));
     if (!isWatching) {
       isWatching = true;
@@ -66,9 +86,9 @@ final class CpuScheduler {
 
   /** Moves the request with {@code grantListener}, if it is queued, ahead of all others. */
   synchronized void promoteRequest(Runnable grantListener) {
-    if (foreground.removeIf(waiter -> waiter.grantListener().equals(grantListener))
-        || background.removeIf(waiter -> waiter.grantListener().equals(grantListener))) {
-      foreground.add(new Waiter(new Rank(false, Long.MIN_VALUE), requestCount++, grantListener));
+    Predicate<Waiter> isRequest = waiter -> waiter.grantListener().equals(grantListener);
+    if (urgent.removeIf(isRequest) || foreground.removeIf(isRequest) || background.removeIf(isRequest)) {
+      urgent.add(new Waiter(new Rank(Tier.URGENT, Long.MIN_VALUE), requestCount++, grantListener));
     }
   }
 
@@ -88,7 +108,12 @@ final class CpuScheduler {
   /** Accounts for {@code nanos} during which a task of {@code rank} has held a permit. */
   synchronized void recordSlice(Rank rank, long nanos) {
     progressCount++;
-    if (!(rank.isBackground() ? foreground : background).isEmpty()) {
+    if (rank.tier() == Tier.FOREGROUND) {
+      urgentDebtNanos = Math.max(0, urgentDebtNanos - nanos);
+    } else if (rank.tier() == Tier.URGENT && !foreground.isEmpty()) {
+      urgentDebtNanos = Math.min(2 * URGENT_BURST_NANOS, urgentDebtNanos + nanos);
+    }
+    if (!(rank.isBackground() ? selectInteractiveQueue() : background).isEmpty()) {
       backgroundCreditNanos =
           Math.clamp(
               backgroundCreditNanos + (rank.isBackground() ? -nanos : nanos / FOREGROUND_WEIGHT),
@@ -99,10 +124,14 @@ final class CpuScheduler {
 
   /** Returns whether a running task of {@code rank} must pass its permit on. */
   synchronized boolean shouldYield(Rank rank) {
-    Waiter first = (rank.isBackground() ? background : foreground).peek();
+    Waiter first = getQueue(rank).peek();
     return runningCount > permitCount
         || (first != null && first.rank().deadline() < rank.deadline())
-        || (rank.isBackground() ? !foreground.isEmpty() : isBackgroundDue());
+        || switch (rank.tier()) {
+          case URGENT -> isBackgroundDue() || (isUrgentBurstOver() && !foreground.isEmpty());
+          case FOREGROUND -> isBackgroundDue() || (!isUrgentBurstOver() && !urgent.isEmpty());
+          case BACKGROUND -> !selectInteractiveQueue().isEmpty();
+        };
   }
 
   synchronized int getRunnableCount() {
@@ -120,7 +149,7 @@ final class CpuScheduler {
   }
 
   private int getWaitingCount() {
-    return foreground.size() + background.size();
+    return urgent.size() + foreground.size() + background.size();
   }
 
   private boolean isBackgroundDue() {
@@ -128,7 +157,25 @@ final class CpuScheduler {
   }
 
   private PriorityQueue<Waiter> selectQueue() {
-    return foreground.isEmpty() || isBackgroundDue() ? background : foreground;
+    PriorityQueue<Waiter> interactive = selectInteractiveQueue();
+    return interactive.isEmpty() || isBackgroundDue() ? background : interactive;
+  }
+
+  /** Returns the urgent or the foreground queue. It is empty only if both are. */
+  private PriorityQueue<Waiter> selectInteractiveQueue() {
+    return urgent.isEmpty() || (isUrgentBurstOver() && !foreground.isEmpty()) ? foreground : urgent;
+  }
+
+  private boolean isUrgentBurstOver() {
+    return urgentDebtNanos > URGENT_BURST_NANOS;
+  }
+
+  private PriorityQueue<Waiter> getQueue(Rank rank) {
+    return switch (rank.tier()) {
+      case URGENT -> urgent;
+      case FOREGROUND -> foreground;
+      case BACKGROUND -> background;
+    };
   }
 
   /**
@@ -143,10 +190,11 @@ final class CpuScheduler {
           isWatching = false;
           return;
         }
-        int extraCount = MAX_EXTRA_PERMIT_COUNT - (foreground.isEmpty() ? 1 : 0);
+        PriorityQueue<Waiter> interactive = selectInteractiveQueue();
+        int extraCount = MAX_EXTRA_PERMIT_COUNT - (interactive.isEmpty() ? 1 : 0);
         if (progressCount == seenProgressCount && runningCount < permitCount + extraCount) {
           addRunning(1);
-          (foreground.isEmpty() ? background : foreground).remove().grantListener().run();
+          (interactive.isEmpty() ? background : interactive).remove().grantListener().run();
         }
         seenProgressCount = progressCount;
       }

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** The CPU permit of one task. Used by one thread at a time. */
 public final class TaskContext {
   private static final long URGENT_CPU_NANOS = 50_000_000;
-  private static final long URGENT_BOOST_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final QueryResources query;
   private final CpuScheduler scheduler;
@@ -190,7 +189,7 @@ public final class TaskContext {
 
   private CpuScheduler.Rank computeRank() {
     return isUrgent && cpuNanos < URGENT_CPU_NANOS
-        ? new CpuScheduler.Rank(false, query.getDeadline() - URGENT_BOOST_NANOS)
+        ? new CpuScheduler.Rank(CpuScheduler.Tier.URGENT, query.getDeadline())
         : new CpuScheduler.Rank(query.isBackground(), query.getDeadline());
   }
 

@@ -33,17 +33,17 @@ class CpuSchedulerTest {
     for (int i = 0; i < 200; i++) {
       requestPermit(BACKGROUND);
     }
-    int backgroundSliceCount = 0;
-    for (int slice = 0; slice < 1000; slice++) {
-      Rank running = granted.getLast();
-      backgroundSliceCount += running.isBackground() ? 1 : 0;
-      scheduler.recordSlice(running, CpuScheduler.TIME_SLICE_NANOS);
-      if (scheduler.shouldYield(running)) {
-        scheduler.releasePermit();
-        requestPermit(running);
-      }
+    assertThat(countSlices(BACKGROUND, 1000)).isBetween(95, 105);
+  }
+
+  @Test
+  void foregroundKeepsHalfOfTheCpuAfterABurstOfUrgentTasks() {
+    for (int i = 0; i < 50; i++) {
+      requestPermit(new Rank(CpuScheduler.Tier.URGENT, 200));
     }
-    assertThat(backgroundSliceCount).isBetween(95, 105);
+    requestPermit(FOREGROUND);
+    assertThat(countSlices(FOREGROUND, 25)).isZero();
+    assertThat(countSlices(FOREGROUND, 1000)).isBetween(495, 505);
   }
 
   @Test
@@ -71,6 +71,21 @@ class CpuSchedulerTest {
     assertThat(watched.shouldYield(FOREGROUND)).isFalse();
     watched.releasePermit();
     assertThat(watched.getRunnableCount()).isZero();
+  }
+
+  /** Runs {@code sliceCount} slices of endless tasks, and returns how many {@code rank} got. */
+  private int countSlices(Rank rank, int sliceCount) {
+    int count = 0;
+    for (int slice = 0; slice < sliceCount; slice++) {
+      Rank running = granted.getLast();
+      count += running.equals(rank) ? 1 : 0;
+      scheduler.recordSlice(running, CpuScheduler.TIME_SLICE_NANOS);
+      if (scheduler.shouldYield(running)) {
+        scheduler.releasePermit();
+        requestPermit(running);
+      }
+    }
+    return count;
   }
 
   private void requestPermit(Rank rank) {
