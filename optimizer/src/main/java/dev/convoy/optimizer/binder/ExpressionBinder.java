@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.types.numeric.Decimals;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
 final class ExpressionBinder {
-  private static final int MAX_LITERAL_SCALE = 16_383;
-  private static final int MAX_LITERAL_INTEGER_DIGIT_COUNT = 131_072;
 
   private final Scope scope;
   private final BindingContext context;
@@ -143,16 +142,7 @@ final class ExpressionBinder {
   }
 
   private static Constant parseNumber(String text) {
-    BigDecimal value;
-    try {
-      value = new BigDecimal(text);
-    } catch (NumberFormatException _) {
-      throw createNumericOverflow();
-    }
-    if (value.scale() > MAX_LITERAL_SCALE
-        || (long) value.precision() - value.scale() > MAX_LITERAL_INTEGER_DIGIT_COUNT) {
-      throw createNumericOverflow();
-    }
+    BigDecimal value = Decimals.parseText(text);
     boolean isInteger =
         text.chars().allMatch(character -> character == '-' || Character.isDigit(character));
     int bitCount = value.unscaledValue().bitLength();
@@ -160,12 +150,7 @@ final class ExpressionBinder {
       return new Constant(
           bitCount < Integer.SIZE ? SqlType.INTEGER : SqlType.BIGINT, value.longValue());
     }
-    BigDecimal scaled = value.setScale(Math.max(value.scale(), 0));
-    return new Constant(TypeCoercion.getNumericType(scaled), scaled);
-  }
-
-  private static SqlException createNumericOverflow() {
-    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format");
+    return new Constant(TypeCoercion.getNumericType(value), value);
   }
 
   Column bindScalarSubquery(Query query, QueryBinder.Usage usage) {

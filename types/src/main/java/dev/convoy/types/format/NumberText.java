@@ -28,7 +28,6 @@ final class NumberText {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
   private static final Pattern SPECIAL = Pattern.compile("(?i)[+-]?(nan|inf|infinity)");
-  private static final int MAX_NUMBER_LENGTH = 150_000;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -128,14 +127,7 @@ final class NumberText {
     if (!DECIMAL.matcher(number).matches()) {
       throw TextFormat.createSyntaxError(SqlType.NUMERIC, text);
     }
-    if (number.length() > MAX_NUMBER_LENGTH) {
-      throw NumberRanges.createOutOfRange(type);
-    }
-    try {
-      return Decimals.constrain(Decimals.checkRange(new BigDecimal(number)), type);
-    } catch (NumberFormatException e) {
-      throw createOutOfRange(type, text);
-    }
+    return Decimals.constrain(Decimals.parseText(number), type);
   }
 
   static double parseFloat(SqlType type, String text) {

@@ -1,5 +1,6 @@
 package dev.convoy.types.numeric;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.math.BigDecimal;
@@ -127,6 +128,7 @@ public final class DecimalPowers {
     for (int i = 1;
         term.signum() != 0 && term.scale() - term.precision() < context.getPrecision();
         i++) {
+      Cancellation.checkCancellation();
       term = term.multiply(reduced).divide(BigDecimal.valueOf(i), context);
       sum = sum.add(term, context);
     }
@@ -137,8 +139,11 @@ public final class DecimalPowers {
   }
 
   /** Refines a double estimate by Halley's iteration, which triples the correct digits. */
-  private static BigDecimal computeLn(BigDecimal value, int digitCount) {
-    MathContext context = new MathContext(digitCount + value.precision());
+  private static BigDecimal computeLn(BigDecimal exactValue, int digitCount) {
+    // The logarithm of a value near 1 depends on the digits after its run of zeros or nines.
+    int extraDigitCount = GUARD_DIGITS + Math.max(0, -estimateLnWeight(exactValue));
+    MathContext context = new MathContext(digitCount + Math.min(exactValue.precision(), extraDigitCount));
+    BigDecimal value = exactValue.round(context);
     BigDecimal estimate = BigDecimal.valueOf(estimateLog10(value) / LOG10_E);
     for (int correctDigitCount = 8;
         correctDigitCount < context.getPrecision();

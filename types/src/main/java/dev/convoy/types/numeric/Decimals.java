@@ -1,5 +1,6 @@
 package dev.convoy.types.numeric;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -15,6 +16,8 @@ public final class Decimals {
   static final int MAX_RESULT_SCALE = 1000;
   static final int MAX_INTEGER_DIGITS = 131_072;
   private static final int MAX_SCALE = 16_383;
+  private static final int MAX_TEXT_LENGTH = 150_000;
+  private static final int MAX_DIRECT_LENGTH = 2000;
 
   /** PostgreSQL chooses scales from its representation, which has four digits per group. */
   static final int GROUP_DIGITS = 4;
@@ -22,6 +25,41 @@ public final class Decimals {
   private static final int GROUP_BITS = 14;
 
   private Decimals() {}
+
+  /**
+   * Parses a valid number in less than the quadratic time of {@link BigDecimal#BigDecimal(String)},
+   * and gives it a non-negative scale. Raises 22003 past the limits of numeric.
+   */
+  public static BigDecimal parseText(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw createOverflow();
+    }
+    try {
+      return checkRange(text.length() <= MAX_DIRECT_LENGTH ? new BigDecimal(text) : parseLongText(text));
+    } catch (NumberFormatException | ArithmeticException exponentOverflow) {
+      throw createOverflow();
+    }
+  }
+
+  private static BigDecimal parseLongText(String text) {
+    int exponentIndex = Math.max(text.indexOf('e'), text.indexOf('E'));
+    int end = exponentIndex < 0 ? text.length() : exponentIndex;
+    int pointIndex = text.indexOf('.');
+    BigInteger digits = parseDigits(text.substring(0, end).replace(".", "").replace("-", ""));
+    return new BigDecimal(text.startsWith("-") ? digits.negate() : digits, pointIndex < 0 ? 0 : end - pointIndex - 1)
+        .scaleByPowerOfTen(exponentIndex < 0 ? 0 : Integer.parseInt(text.substring(end + 1)));
+  }
+
+  private static BigInteger parseDigits(String digits) {
+    if (digits.length() <= MAX_DIRECT_LENGTH) {
+      Cancellation.checkCancellation();
+      return new BigInteger(digits);
+    }
+    int middle = digits.length() / 2;
+    return parseDigits(digits.substring(0, middle))
+        .multiply(BigInteger.TEN.pow(digits.length() - middle))
+        .add(parseDigits(digits.substring(middle)));
+  }
 
   /** Divides as the {@code /} operator and {@code avg} do. Raises 22012. */
   public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
