@@ -1,5 +1,7 @@
 package dev.convoy.cluster.gateway;
 
+import java.util.function.Consumer;
+import dev.convoy.types.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.IsolationLevel;
@@ -102,12 +104,24 @@ public final class IndexBuildWorker {
             gateway.createTransaction(
                 IsolationLevel.READ_COMMITTED,
                 encoding -> runWithPermit(job.createTask(), encoding))) {
-      cancelIfDropped(step.indexId(), transaction, stepEnd);
+      cancelIfDropped(step.indexId(), stepEnd, reason -> {
+        job.cancel(reason);
+        transaction.cancelWrites(reason);
+      });
+      var _ = Cancellation.callWithCheck(job::checkCancellation, () -> {
+        applyStep(step, schema.findTable(index.descriptor().tableId()).orElseThrow(), index.descriptor(), build, transaction);
+        return transaction.commit();
+      });
+    } finally {
+      stepEnd.complete(null);
+    }
+  }
+
+  private void applyStep(Step step, TableDescriptor table, IndexDescriptor index, IndexBuild build, GatewayTransaction transaction) {
       switch (step) {
         case SampleKeys _ ->
             sampleKeys(
-                schema.findTable(index.descriptor().tableId()).orElseThrow(),
-                index.descriptor(),
+table, index,
                 build.startVersion());
         case CopyUnit(long indexId, int unit) -> {
           if (!build.isUnitCopied(unit)) {
@@ -115,7 +129,7 @@ public final class IndexBuildWorker {
             IndexBuild.Units units = requireNonNull(build.units());
             Expression filter =
                 BuildPlanner.createFilter(
-                    schema.findTable(index.descriptor().tableId()).orElseThrow(), units, unit);
+                    table, units, unit);
             transaction.changeSchema(new SchemaChange.FinishBuildUnit(indexId, unit));
             transaction.writeIndex(
                 indexId,
@@ -127,15 +141,11 @@ public final class IndexBuildWorker {
             transaction.writeIndex(
                 indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
       }
-      var _ = transaction.commit();
-    } finally {
-      stepEnd.complete(null);
-    }
   }
 
   /** Polls the catalog until {@code stepEnd}. Cancelling CREATE INDEX drops the index. */
   private void cancelIfDropped(
-      long indexId, GatewayTransaction transaction, CompletableFuture<Void> stepEnd) {
+      long indexId, CompletableFuture<Void> stepEnd, Consumer<SqlException> canceller) {
     Thread.startVirtualThread(
         () -> {
           while (!awaitCompletion(stepEnd, CATALOG_POLL_INTERVAL)) {
@@ -145,7 +155,7 @@ public final class IndexBuildWorker {
                 .thenApply(view -> view.catalog().schema().findIndex(indexId).isEmpty())
                 .exceptionally(_ -> false)
                 .join()) {
-              transaction.cancelWrites(
+              canceller.accept(
                   new SqlException(SqlState.QUERY_CANCELED, "index " + indexId + " was dropped"));
             }
           }

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.index;
 
+import dev.convoy.types.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -40,6 +41,8 @@ public final class RemoteScanService {
 
   private static final int MAX_LOOKUP_ROW_COUNT = 1024;
   private static final int PAGE_BYTES = 1 << 20;
+  // A scan that its reader has abandoned stops at the end of a page.
+  private static final long MAX_PAGE_CPU_NANOS = 100_000_000;
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
@@ -114,6 +117,7 @@ public final class RemoteScanService {
     public void readRows(Consumer<Batch> consumer) {
       for (boolean hasNext = true; hasNext; ) {
         Page page = Futures.await(nextPage);
+        Cancellation.checkCancellation();
         hasNext = !page.isLast();
         if (hasNext) {
           pageId = pageId.getNext();
@@ -152,7 +156,7 @@ public final class RemoteScanService {
       if (request.scan().isCopyOfVersion()) {
         shards.requireBuildSpace();
       }
-      Page page = cursor.readPage();
+      Page page = cursor.task.callWithCheckpoints(cursor::readPage);
       isFinished = page.isLast();
       return page;
     } finally {
@@ -193,7 +197,8 @@ public final class RemoteScanService {
       int batchCount = 0;
       task.acquirePermit();
       try {
-        for (; output.getSize() < PAGE_BYTES; batchCount++) {
+        long maxCpuNanos = task.getCpuNanos() + MAX_PAGE_CPU_NANOS;
+        for (; output.getSize() < PAGE_BYTES && task.getCpuNanos() < maxCpuNanos; batchCount++) {
           Batch batch = source.readBatch();
           if (batch == null) {
             return new Page(output.toByteArray(), batchCount, true);

@@ -143,7 +143,7 @@ public final class ClusterNode implements Cluster {
     commands = new RecoveryCommands(transport, witness, peers, metadata);
     peers.startAnswering(host, raftExecutor);
     commands.startAnswering(replicas, directory, raftExecutor);
-    statistics = new StatisticsCollector(gateway, topology, metadata, shards);
+    statistics = new StatisticsCollector(gateway, topology, metadata, shards, encodingExecutor);
     indexBuilder =
         new IndexBuilder(
             transport,

@@ -215,7 +215,7 @@ final class IndexBuilder {
     if (index.predicateSql() != null) {
       runSteps(List.of(new IndexBuildWorker.SampleKeys(index.getIndexId())));
     }
-    statistics.analyzeTable(index.tableId());
+    statistics.analyzeTable(index.tableId(), other -> other.getIndexId() == index.getIndexId());
     SchemaCatalog catalog = Futures.await(gateway.readView()).catalog();
     catalog
         .schema()

@@ -1,5 +1,8 @@
 package dev.convoy.cluster.node;
 
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.function.Predicate;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.KeySample;
@@ -40,6 +43,7 @@ final class StatisticsCollector {
   private final TopologyCache topology;
   private final MetadataClient metadata;
   private final ShardClient shards;
+  private final Executor executor;
   private final Map<Long, StaleTable> staleTables = new HashMap<>();
 
   private long nextAnalysisNanos = System.nanoTime();
@@ -47,7 +51,8 @@ final class StatisticsCollector {
   private record StaleTable(long version, long sinceNanos) {}
 
   StatisticsCollector(
-      Gateway gateway, TopologyCache topology, MetadataClient metadata, ShardClient shards) {
+      Gateway gateway, TopologyCache topology, MetadataClient metadata, ShardClient shards, Executor executor) {
+    this.executor = executor;
     this.gateway = gateway;
     this.topology = topology;
     this.metadata = metadata;
@@ -56,6 +61,11 @@ final class StatisticsCollector {
 
   /** Does nothing for a table that is not committed. */
   void analyzeTable(long tableId) {
+    analyzeTable(tableId, _ -> true);
+  }
+
+  /** Also spreads the frequent keys of the indexes that {@code indexFilter} accepts. */
+  void analyzeTable(long tableId, Predicate<IndexDescriptor> indexFilter) {
     ClusterView view = Futures.await(gateway.readView());
     TableDescriptor table = view.catalog().schema().findTable(tableId).orElse(null);
     if (table == null) {
@@ -70,18 +80,23 @@ final class StatisticsCollector {
             .mapToObj(shardId -> summarizeTable(view, shardId, table))
             .toList();
     List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
-    for (IndexDescriptor index : view.catalog().getIndexes(tableId)) {
-      List<@Nullable Object> keys = KeySample.findFrequentKeys(table, index, results);
+    for (IndexDescriptor index : view.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
+      List<@Nullable Object> keys = callOnExecutor(() -> KeySample.findFrequentKeys(table, index, results));
       if (!keys.isEmpty()) {
         var _ = gateway.spreadKeys(index, keys);
       }
     }
     TableStatistics statistics =
-        TableSummary.merge(table, results).expandToStoredColumns(table.getHistory());
+        callOnExecutor(() -> TableSummary.merge(table, results)).expandToStoredColumns(table.getHistory());
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(
                 tableId, view.version(), EncodedStatistics.encode(statistics))));
+  }
+
+  /** Concurrent analyses on virtual threads would occupy every carrier thread. */
+  private <T> T callOnExecutor(Supplier<T> computation) {
+    return Futures.await(CompletableFuture.supplyAsync(computation, executor));
   }
 
   /** Call from one thread. {@code versions} has the version of each stale table, by table id. */

@@ -1,5 +1,10 @@
 package dev.convoy.cluster.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Stopwatch;
+import dev.convoy.runtime.NodeResources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Snapshot;
@@ -21,7 +26,7 @@ final class IndexBuildTest {
   void resumesABuildAfterAllNodesRestart(@TempDir Path directory) {
     try (TestCluster cluster = new TestCluster(directory, 3, 4, 3)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
-      IndexDescriptor index = createIndex(accounts, ROW_COUNT);
+      IndexDescriptor index = createIndex(accounts, ROW_COUNT, null);
       TestCluster.waitUntil(
           "a unit is copied",
           () -> {
@@ -50,7 +55,7 @@ final class IndexBuildTest {
   void rebuildsAnIndexAfterTheLossOfAShardIsAccepted(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 3, 3, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
-      var _ = createIndex(accounts, 300);
+      var _ = createIndex(accounts, 300, null);
       waitUntilReady(cluster);
       cluster.stop(1);
       cluster.eraseDisk(1);
@@ -68,8 +73,34 @@ final class IndexBuildTest {
     }
   }
 
+  /** With one shard the first step copies rows, and with more it samples keys. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void stopsTheRunningStepWhenItsIndexIsDropped(int shardCount, @TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, 1, shardCount, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      // The whole step would take minutes.
+      IndexDescriptor index = createIndex(accounts, ROW_COUNT, "md5(repeat('x', 200000) || balance) <> ''");
+      NodeResources resources = cluster.getResources(1);
+      TestCluster.waitUntil("a step runs", () -> resources.getRunnableTaskCount() > 0);
+      try (Transaction transaction = accounts.begin(1)) {
+        transaction.dropIndex(index);
+        transaction.commit();
+      }
+      Stopwatch idleTime = Stopwatch.createStarted();
+      TestCluster.waitUntil(
+          "no task has run for 500 ms",
+          () -> {
+            if (resources.getRunnableTaskCount() > 0) {
+              idleTime.reset().start();
+            }
+            return idleTime.elapsed().toMillis() > 500;
+          });
+    }
+  }
+
   /** Inserts rows, half of which have the balance 0, and commits an index by balance. */
-  private static IndexDescriptor createIndex(Accounts accounts, int rowCount) {
+  private static IndexDescriptor createIndex(Accounts accounts, int rowCount, @Nullable String predicateSql) {
     TableDescriptor table = accounts.table();
     TableDescriptor storage =
         new TableDescriptor(
@@ -87,7 +118,7 @@ final class IndexBuildTest {
           transaction.createIndex(
               table,
               new IndexDescriptor(
-                  table.tableId(), storage, List.of(1, 0), 1, null, List.of(), false));
+                  table.tableId(), storage, List.of(1, 0), 1, predicateSql, List.of(), false));
       transaction.commit();
       return index;
     }

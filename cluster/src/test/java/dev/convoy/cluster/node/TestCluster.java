@@ -69,7 +69,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Set<Integer> isolatedIds = new HashSet<>();
 
-  private record Member(Transport transport, ClusterNode node) {}
+  private record Member(Transport transport, ClusterNode node, NodeResources resources) {}
 
   TestCluster(Path directory, int nodeCount, int shardCount, int replicaCount) {
     this(directory, nodeCount, shardCount, replicaCount, ClusterConfig.DEFAULT_REPLACEMENT_DELAY);
@@ -106,6 +106,10 @@ final class TestCluster implements AutoCloseable {
     return members.get(nodeId).node();
   }
 
+  NodeResources getResources(int nodeId) {
+    return members.get(nodeId).resources();
+  }
+
   Path getDirectory(int nodeId) {
     return directory.resolve("node" + nodeId);
   }
@@ -131,11 +135,12 @@ final class TestCluster implements AutoCloseable {
               ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
               replacementDelay,
               MAX_LOG_BYTES);
+      NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
       members.put(
           nodeId,
           new Member(
               transport,
-              ClusterNode.start(config, transport, new NodeResources(2, 64 << 20, directory, 0))));
+              ClusterNode.start(config, transport, resources), resources));
     }
   }
 
