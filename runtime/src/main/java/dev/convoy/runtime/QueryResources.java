@@ -139,7 +139,7 @@ public final class QueryResources implements AutoCloseable {
     return cancellation.get() != null;
   }
 
-  boolean isBackground() {
+  public boolean isBackground() {
     return getCoreNanos() >= priority.foregroundCpuNanos();
   }
 

@@ -59,14 +59,16 @@ public final class CopyLoader {
    * Returns the row count. Of several bad rows, the first is reported. No task outlives the call.
    */
   public long loadRows(InputStream input) throws IOException {
-    QueryPriority priority =
-        new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS);
-    try (QueryResources query = resources.openQuery(0, priority)) {
+    try (QueryResources query = openQuery(resources)) {
       CopyMemory memory = new CopyMemory(query.createReservation());
       return isBinary()
           ? new BinaryCopyReader(copy, context, input, query.createTask(), memory).readRows(sink)
           : loadText(new ChunkReader(input, options, memory), query);
     }
+  }
+
+  static QueryResources openQuery(NodeResources resources) {
+    return resources.openQuery(0, new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS));
   }
 
   private long loadText(ChunkReader reader, QueryResources query) throws IOException {

@@ -1,5 +1,7 @@
 package dev.convoy.server.copy;
 
+import dev.convoy.runtime.TaskContext;
+import dev.convoy.runtime.QueryResources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -224,6 +226,18 @@ class CopyLoaderTest {
         .hasMessageContaining("query memory");
     memoryBytes = 32 << 20;
     assertThat(loadRows(binary, option("format", "binary"))).containsExactly(row(1, note));
+  }
+
+  @Test
+  void movesToTheBackgroundAfterTenMillisecondsOfCpuTime() throws InterruptedException {
+    try (QueryResources query = CopyLoader.openQuery(new NodeResources(1, memoryBytes, spillDirectory, 0))) {
+      assertThat(query.isBackground()).isFalse();
+      TaskContext task = query.createTask();
+      task.acquirePermit();
+      Thread.sleep(11);
+      task.releasePermit();
+      assertThat(query.isBackground()).isTrue();
+    }
   }
 
   private void assertFails(SqlState state, String messagePart, String input, Option... options) {
