@@ -151,6 +151,7 @@ STRING_AGGREGATE = "SELECT length(string_agg(note || note, ',')) FROM shipments"
 SLOW_PLAN = "EXPLAIN SELECT {} FROM shipments s WHERE ship_date < now()".format(
     join_terms("(SELECT max(cost) FROM shipments t WHERE t.lane_id = s.lane_id + {n})", 250)
 )
+LOG_READS = "SELECT * FROM convoy.slow_queries;" * 20
 CHAINED_CTES = "WITH c0 AS (SELECT cost x FROM shipments), {} SELECT count(*) FROM c20 WHERE x > 5".format(
     join_terms("c{next} AS (SELECT CASE WHEN x > 100 THEN x * 0.9 ELSE x END x FROM c{n})", 20)
 )
@@ -200,7 +201,9 @@ CASES = {
         25, "CREATE TEMPORARY TABLE copied (id bigint, note text); INSERT INTO copied SELECT shipment_id, note FROM shipments RETURNING *"
     ),
     "wide_row_joins": create_burst(12, "SELECT * FROM wide a JOIN (SELECT c1 FROM wide) b ON a.c2 = b.c1 OFFSET 1000000"),
-    "slow_plans": lambda clients: clients.run_concurrently([SLOW_PLAN] * 20 + ["SELECT * FROM convoy.slow_queries;" * 20] * 50, 0),
+    "slow_plans": lambda clients: clients.run_concurrently([SLOW_PLAN] * 20, 30),
+    "log_readers": create_burst(50, LOG_READS),
+    "plans_and_log_readers": lambda clients: clients.run_concurrently([SLOW_PLAN] * 20 + [LOG_READS] * 50),
     "all_budgets": lambda clients: clients.run_concurrently([JOIN, TABLE_COPY, STRING_AGGREGATE] * 10, 30),
     "numeric_logarithms": create_burst(4, f"SELECT max(ln({LONG_NUMERIC})) FROM shipments"),
     "large_delete": delete_large_table,

@@ -24,10 +24,14 @@ final class BoundedParser extends PostgresParser {
    */
   private static final int MAX_RULE_DEPTH = 4 * NestingLimit.MAX_DEPTH;
 
+  // Trimming takes time, and saves over a third of the memory of the tree.
+  private static final int MIN_TRIMMED_TOKEN_COUNT = 10_000;
+
   private int ruleDepth;
 
   private BoundedParser(List<CommonToken> tokens, PredictionMode mode) {
     super(new CommonTokenStream(new ListTokenSource(tokens)));
+    setTrimParseTree(tokens.size() >= MIN_TRIMMED_TOKEN_COUNT);
     removeErrorListeners();
     setErrorHandler(new BailErrorStrategy());
     getInterpreter().setPredictionMode(mode);

@@ -1,5 +1,6 @@
 package dev.convoy.parser;
 
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 
@@ -14,6 +15,7 @@ final class NestingLimit {
   private int depth;
 
   void enter(int levelCount) {
+    Cancellation.checkCancellation();
     depth += levelCount;
     if (depth > MAX_DEPTH) {
       throw createFailure();

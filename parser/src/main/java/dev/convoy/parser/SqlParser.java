@@ -17,7 +17,7 @@ import org.antlr.v4.runtime.CommonToken;
  * 54000 or 54001 past a limit.
  */
 public final class SqlParser {
-  /** Bounds the memory of one call, at about 200 bytes a token. */
+  /** Bounds the memory of one call, at about 300 bytes a token. */
   public static final int MAX_TOKEN_COUNT = 2_000_000;
 
   private SqlParser() {}

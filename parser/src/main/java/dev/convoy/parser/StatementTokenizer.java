@@ -2,6 +2,7 @@ package dev.convoy.parser;
 
 import dev.convoy.parser.grammar.PostgresLexer;
 import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayDeque;
@@ -33,6 +34,8 @@ final class StatementTokenizer {
           PostgresLexer.FETCH,
           PostgresLexer.CLOSE_PAREN);
 
+  private static final int TOKENS_PER_CHECKPOINT = 256;
+
   private final CharStream input;
   private final PostgresLexer lexer;
   private int tokenCount;
@@ -57,6 +60,9 @@ final class StatementTokenizer {
   }
 
   private CommonToken readToken() {
+    if (tokenCount % TOKENS_PER_CHECKPOINT == 0) {
+      Cancellation.checkCancellation();
+    }
     CommonToken token = (CommonToken) lexer.nextToken();
     while (token.getType() == PostgresLexer.BLOCK_COMMENT) {
       skipBlockComment();

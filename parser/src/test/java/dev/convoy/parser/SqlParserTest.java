@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,6 +158,23 @@ class SqlParserTest {
             "SELECT " + "(SELECT ".repeat(300) + "1" + ")".repeat(300))) {
       assertFails(sql, "54001", "nesting limit");
     }
+  }
+
+  @Test
+  void pollsForCancellationWhileTokenizing() {
+    SqlException reason = new SqlException(SqlState.QUERY_CANCELED, "cancelled");
+    AtomicInteger pollCount = new AtomicInteger();
+    Runnable check =
+        () -> {
+          if (pollCount.incrementAndGet() > 2) {
+            throw reason;
+          }
+        };
+    assertThatThrownBy(
+            () ->
+                Cancellation.callWithCheck(
+                    check, () -> SqlParser.parseStatements("1,".repeat(1000) + "/*")))
+        .isSameAs(reason);
   }
 
   @Test

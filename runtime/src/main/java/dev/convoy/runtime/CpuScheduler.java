@@ -1,15 +1,15 @@
 package dev.convoy.runtime;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
 /**
  * Grants CPU permits to waiting threads. Foreground tasks precede background tasks, which together
- * keep a fixed share of the CPU however many they are. Urgent tasks precede foreground tasks,
- * which after a burst keep half of the CPU. In each queue the lowest deadline is first.
+ * keep a fixed share of the CPU however many they are. Urgent tasks precede foreground tasks, which
+ * after a burst keep half of the CPU. In each queue the lowest deadline is first.
  */
 final class CpuScheduler {
   static final long TIME_SLICE_NANOS = 2_000_000;
@@ -75,8 +75,7 @@ final class CpuScheduler {
       addRunning(1);
       return true;
     }
-    getQueue(rank)
-        .add(new Waiter(rank, requestCount++, grantListener));
+    getQueue(rank).add(new Waiter(rank, requestCount++, grantListener));
     if (!isWatching) {
       isWatching = true;
       watchExecutor.execute(this::watchForStalls);
@@ -87,7 +86,9 @@ final class CpuScheduler {
   /** Moves the request with {@code grantListener}, if it is queued, ahead of all others. */
   synchronized void promoteRequest(Runnable grantListener) {
     Predicate<Waiter> isRequest = waiter -> waiter.grantListener().equals(grantListener);
-    if (urgent.removeIf(isRequest) || foreground.removeIf(isRequest) || background.removeIf(isRequest)) {
+    if (urgent.removeIf(isRequest)
+        || foreground.removeIf(isRequest)
+        || background.removeIf(isRequest)) {
       urgent.add(new Waiter(new Rank(Tier.URGENT, Long.MIN_VALUE), requestCount++, grantListener));
     }
   }

@@ -1,6 +1,8 @@
 package dev.convoy.runtime;
 
 import dev.convoy.types.Cancellation;
+import dev.convoy.types.HeapShare;
+import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,26 +17,39 @@ import org.jspecify.annotations.Nullable;
 public final class SessionScheduler {
   private static final long SLICE_NANOS = 10_000_000;
   private static final int FOREGROUND_SLICE_COUNT = 50;
+  // A stall of the collector must not put a short computation behind all long ones.
+  private static final int MAX_CHARGED_SLICE_COUNT = 4;
   private static final long POLL_PERIOD_MILLIS = 100;
+  // The heap of a plan search cannot be measured, and grows with its time
+  // (journal/careless_use.md).
+  private static final int UNRESERVED_SLICE_COUNT = 10;
+  private static final long RESERVED_BYTES_PER_SLICE = 512 << 10;
+  private static final long MAX_RESERVED_BYTES = Math.min(64 << 20, HeapShare.POOL.getBytes() / 8);
 
+  private final NodeResources resources;
   private final CpuScheduler scheduler;
 
-  public SessionScheduler(int coreCount) {
-    scheduler = new CpuScheduler(coreCount, Thread::startVirtualThread);
+  public SessionScheduler(NodeResources resources) {
+    this.resources = resources;
+    scheduler = new CpuScheduler(resources.getCoreCount(), Thread::startVirtualThread);
   }
 
   /**
    * Calls {@code action}, which must not block. After its first time slice, it yields at {@link
-   * Cancellation#checkCancellation} to the computations that have had fewer slices.
+   * Cancellation#checkCancellation} to the computations that have had fewer slices. A long action
+   * reserves query memory, or raises 53200.
    */
   public <T> T callInSlices(Runnable cancellationCheck, Supplier<T> action) {
     try (Computation computation = new Computation(cancellationCheck)) {
-      return Cancellation.callWithCheck(
-          () -> {
-            cancellationCheck.run();
-            computation.yieldAfterSlice();
-          },
-          action);
+      return computation.callInSlices(action);
+    }
+  }
+
+  /** As {@link #callInSlices}, for an action that is known to be long: no slice is free. */
+  public <T> T callWithPermit(Runnable cancellationCheck, Supplier<T> action) {
+    try (Computation computation = new Computation(cancellationCheck)) {
+      computation.acquirePermit(new CpuScheduler.Rank(false, FOREGROUND_SLICE_COUNT / 2));
+      return computation.callInSlices(action);
     }
   }
 
@@ -51,18 +66,41 @@ public final class SessionScheduler {
     private CpuScheduler.@Nullable Rank heldRank;
     private long sliceStartNanos = System.nanoTime();
     private long sliceCount;
+    private @Nullable MemoryReservation memory;
 
     Computation(Runnable cancellationCheck) {
       this.cancellationCheck = cancellationCheck;
     }
 
-    void yieldAfterSlice() {
+    <T> T callInSlices(Supplier<T> action) {
+      return Cancellation.callWithCheck(
+          () -> {
+            cancellationCheck.run();
+            yieldAfterSlice();
+          },
+          action);
+    }
+
+    private void yieldAfterSlice() {
       long now = System.nanoTime();
       if (now - sliceStartNanos > SLICE_NANOS) {
-        close();
-        sliceCount += (now - sliceStartNanos) / SLICE_NANOS;
+        releasePermit();
+        sliceCount += Math.min(MAX_CHARGED_SLICE_COUNT, (now - sliceStartNanos) / SLICE_NANOS);
+        reserveMemory();
         boolean isBackground = sliceCount > FOREGROUND_SLICE_COUNT;
         acquirePermit(new CpuScheduler.Rank(isBackground, isBackground ? now : sliceCount));
+      }
+    }
+
+    private void reserveMemory() {
+      if (sliceCount > UNRESERVED_SLICE_COUNT) {
+        if (memory == null) {
+          memory = resources.openQuery(0).createReservation();
+        }
+        memory.resize(
+            Math.min(
+                MAX_RESERVED_BYTES,
+                RESERVED_BYTES_PER_SLICE * (sliceCount - UNRESERVED_SLICE_COUNT)));
       }
     }
 
@@ -91,6 +129,13 @@ public final class SessionScheduler {
 
     @Override
     public void close() {
+      releasePermit();
+      if (memory != null) {
+        memory.close();
+      }
+    }
+
+    private void releasePermit() {
       if (heldRank != null) {
         scheduler.recordSlice(heldRank, System.nanoTime() - sliceStartNanos);
         heldRank = null;

@@ -5,7 +5,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.ValueMemory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package dev.convoy.cluster.gateway;
 
-import java.util.function.Consumer;
-import dev.convoy.types.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.cluster.IsolationLevel;
@@ -28,6 +26,7 @@ import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Runs the steps of index builds on this node. Each is one transaction, and may be repeated. */
@@ -104,43 +104,54 @@ public final class IndexBuildWorker {
             gateway.createTransaction(
                 IsolationLevel.READ_COMMITTED,
                 encoding -> runWithPermit(job.createTask(), encoding))) {
-      cancelIfDropped(step.indexId(), stepEnd, reason -> {
-        job.cancel(reason);
-        transaction.cancelWrites(reason);
-      });
-      var _ = Cancellation.callWithCheck(job::checkCancellation, () -> {
-        applyStep(step, schema.findTable(index.descriptor().tableId()).orElseThrow(), index.descriptor(), build, transaction);
-        return transaction.commit();
-      });
+      cancelIfDropped(
+          step.indexId(),
+          stepEnd,
+          reason -> {
+            job.cancel(reason);
+            transaction.cancelWrites(reason);
+          });
+      var _ =
+          Cancellation.callWithCheck(
+              job::checkCancellation,
+              () -> {
+                applyStep(
+                    step,
+                    schema.findTable(index.descriptor().tableId()).orElseThrow(),
+                    index.descriptor(),
+                    build,
+                    transaction);
+                return transaction.commit();
+              });
     } finally {
       stepEnd.complete(null);
     }
   }
 
-  private void applyStep(Step step, TableDescriptor table, IndexDescriptor index, IndexBuild build, GatewayTransaction transaction) {
-      switch (step) {
-        case SampleKeys _ ->
-            sampleKeys(
-table, index,
-                build.startVersion());
-        case CopyUnit(long indexId, int unit) -> {
-          if (!build.isUnitCopied(unit)) {
-            shards.requireBuildSpace();
-            IndexBuild.Units units = requireNonNull(build.units());
-            Expression filter =
-                BuildPlanner.createFilter(
-                    table, units, unit);
-            transaction.changeSchema(new SchemaChange.FinishBuildUnit(indexId, unit));
-            transaction.writeIndex(
-                indexId,
-                writer ->
-                    writer.copyVersion(listShardIds(units, unit), build.startVersion(), filter));
-          }
+  private void applyStep(
+      Step step,
+      TableDescriptor table,
+      IndexDescriptor index,
+      IndexBuild build,
+      GatewayTransaction transaction) {
+    switch (step) {
+      case SampleKeys _ -> sampleKeys(table, index, build.startVersion());
+      case CopyUnit(long indexId, int unit) -> {
+        if (!build.isUnitCopied(unit)) {
+          shards.requireBuildSpace();
+          IndexBuild.Units units = requireNonNull(build.units());
+          Expression filter = BuildPlanner.createFilter(table, units, unit);
+          transaction.changeSchema(new SchemaChange.FinishBuildUnit(indexId, unit));
+          transaction.writeIndex(
+              indexId,
+              writer ->
+                  writer.copyVersion(listShardIds(units, unit), build.startVersion(), filter));
         }
-        case RemoveDeletedRows(long indexId, int shardId) ->
-            transaction.writeIndex(
-                indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
       }
+      case RemoveDeletedRows(long indexId, int shardId) ->
+          transaction.writeIndex(
+              indexId, writer -> writer.copyDeletes(List.of(shardId), build.startVersion()));
+    }
   }
 
   /** Polls the catalog until {@code stepEnd}. Cancelling CREATE INDEX drops the index. */

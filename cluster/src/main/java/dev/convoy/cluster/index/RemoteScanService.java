@@ -1,6 +1,5 @@
 package dev.convoy.cluster.index;
 
-import dev.convoy.types.Cancellation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -17,6 +16,7 @@ import dev.convoy.storage.scan.TableReader;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.BatchCodec;

@@ -1,8 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.concurrent.Executor;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.index.KeySample;
@@ -23,7 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +51,11 @@ final class StatisticsCollector {
   private record StaleTable(long version, long sinceNanos) {}
 
   StatisticsCollector(
-      Gateway gateway, TopologyCache topology, MetadataClient metadata, ShardClient shards, Executor executor) {
+      Gateway gateway,
+      TopologyCache topology,
+      MetadataClient metadata,
+      ShardClient shards,
+      Executor executor) {
     this.executor = executor;
     this.gateway = gateway;
     this.topology = topology;
@@ -80,14 +84,17 @@ final class StatisticsCollector {
             .mapToObj(shardId -> summarizeTable(view, shardId, table))
             .toList();
     List<TableSummary> results = Futures.await(Futures.collectAll(summaries));
-    for (IndexDescriptor index : view.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
-      List<@Nullable Object> keys = callOnExecutor(() -> KeySample.findFrequentKeys(table, index, results));
+    for (IndexDescriptor index :
+        view.catalog().getIndexes(tableId).stream().filter(indexFilter).toList()) {
+      List<@Nullable Object> keys =
+          callOnExecutor(() -> KeySample.findFrequentKeys(table, index, results));
       if (!keys.isEmpty()) {
         var _ = gateway.spreadKeys(index, keys);
       }
     }
     TableStatistics statistics =
-        callOnExecutor(() -> TableSummary.merge(table, results)).expandToStoredColumns(table.getHistory());
+        callOnExecutor(() -> TableSummary.merge(table, results))
+            .expandToStoredColumns(table.getHistory());
     Futures.await(
         metadata.execute(
             new MetadataCommand.SetStatistics(

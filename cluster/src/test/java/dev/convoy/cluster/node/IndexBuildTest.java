@@ -1,23 +1,23 @@
 package dev.convoy.cluster.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Stopwatch;
-import dev.convoy.runtime.NodeResources;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.runtime.NodeResources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class IndexBuildTest {
   private static final int ROW_COUNT = 600_000;
@@ -80,7 +80,8 @@ final class IndexBuildTest {
     try (TestCluster cluster = new TestCluster(directory, 1, shardCount, 1)) {
       Accounts accounts = Accounts.create(cluster, "accounts");
       // The whole step would take minutes.
-      IndexDescriptor index = createIndex(accounts, ROW_COUNT, "md5(repeat('x', 200000) || balance) <> ''");
+      IndexDescriptor index =
+          createIndex(accounts, ROW_COUNT, "md5(repeat('x', 200000) || balance) <> ''");
       NodeResources resources = cluster.getResources(1);
       TestCluster.waitUntil("a step runs", () -> resources.getRunnableTaskCount() > 0);
       try (Transaction transaction = accounts.begin(1)) {
@@ -100,7 +101,8 @@ final class IndexBuildTest {
   }
 
   /** Inserts rows, half of which have the balance 0, and commits an index by balance. */
-  private static IndexDescriptor createIndex(Accounts accounts, int rowCount, @Nullable String predicateSql) {
+  private static IndexDescriptor createIndex(
+      Accounts accounts, int rowCount, @Nullable String predicateSql) {
     TableDescriptor table = accounts.table();
     TableDescriptor storage =
         new TableDescriptor(

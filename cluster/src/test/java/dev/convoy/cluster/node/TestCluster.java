@@ -138,9 +138,7 @@ final class TestCluster implements AutoCloseable {
       NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
       members.put(
           nodeId,
-          new Member(
-              transport,
-              ClusterNode.start(config, transport, resources), resources));
+          new Member(transport, ClusterNode.start(config, transport, resources), resources));
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.convoy.cluster.raft;
 
-import com.codahale.metrics.Metric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.util.ByteBufferCollector;
+import com.codahale.metrics.Metric;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;
 import java.net.URL;
@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 
 final class GroupOptionsTest {
-  /** The library reads its properties once, so the test loads a copy that no other test has used. */
+  /**
+   * The library reads its properties once, so the test loads a copy that no other test has used.
+   */
   @Test
   void turnsOffTheBufferPoolsOfTheRaftLibrary() throws Exception {
     MethodHandles.lookup().ensureInitialized(GroupOptions.class);

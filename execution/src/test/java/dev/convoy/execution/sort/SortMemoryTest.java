@@ -1,16 +1,15 @@
 package dev.convoy.execution.sort;
 
-import dev.convoy.execution.TestContexts;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.plan.node.SortKey;
-import dev.convoy.execution.operator.Concatenation;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.ConstantVector;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.expression.Column;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.execution.TestContexts;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.ConstantVector;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.binder;
 
-import dev.convoy.types.numeric.Decimals;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SortItem;
 import dev.convoy.parser.syntax.Term;
@@ -24,6 +23,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

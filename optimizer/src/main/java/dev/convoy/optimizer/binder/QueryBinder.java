@@ -8,6 +8,7 @@ import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Values;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -108,6 +109,7 @@ final class QueryBinder {
     List<List<Expression>> plainRows = new ArrayList<>();
     List<PlanNode> branches = new ArrayList<>();
     for (List<Expression> row : rows) {
+      Cancellation.checkCancellation();
       if (row.stream().noneMatch(context.deferredValues::containsDeferredValue)) {
         plainRows.add(row);
         continue;

@@ -8,6 +8,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.ValueMemory;
 import dev.convoy.types.function.FunctionRegistry;
@@ -29,6 +30,7 @@ public final class ConstantEvaluator {
 
   /** Returns the boxed value of an expression that reads no column. */
   public static @Nullable Object evaluate(Expression expression, EvaluationContext context) {
+    Cancellation.checkCancellation();
     return expression instanceof Constant constant
         ? constant.value()
         : ExpressionCompiler.compile(expression, List.of(), context)
@@ -72,6 +74,7 @@ public final class ConstantEvaluator {
           Math.min(maxByteCount, ValueMemory.DEFAULT_LIMIT_BYTES),
           () -> new Constant(node.type(), evaluate(node, context)));
     } catch (SqlException deferred) {
+      Cancellation.checkCancellation();
       return node;
     }
   }

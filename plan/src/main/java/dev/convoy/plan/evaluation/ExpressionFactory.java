@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -97,6 +98,7 @@ public final class ExpressionFactory {
     Map<Expression, List<Constant>> constantsByOperand = new LinkedHashMap<>();
     List<Expression> disjuncts = new ArrayList<>();
     for (Expression value : values) {
+      Cancellation.checkCancellation();
       Expression equality = createComparison(ComparisonOperator.EQUAL, operand, value);
       if (values.size() > 1
           && equality

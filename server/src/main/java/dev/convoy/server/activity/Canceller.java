@@ -25,17 +25,25 @@ public final class Canceller {
 
   private long commandNumber;
   private boolean isRunning;
+  private long preparationNanos;
   private @Nullable ScheduledFuture<?> timeout;
   private @Nullable QueryExecution execution;
   private @Nullable Transaction transaction;
   private volatile @Nullable SqlException reason;
 
-  /** Starts a command, which is cancelled after {@code timeoutMillis} unless that is 0. */
+  /**
+   * Starts a command, which is cancelled after {@code timeoutMillis} unless that is 0. The time for
+   * parsing and binding its statement counts too.
+   */
   public synchronized void startCommand(long timeoutMillis) {
     long number = ++commandNumber;
     isRunning = true;
     if (timeoutMillis > 0) {
-      timeout = TIMER.schedule(() -> expireCommand(number), timeoutMillis, TimeUnit.MILLISECONDS);
+      timeout =
+          TIMER.schedule(
+              () -> expireCommand(number),
+              TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos,
+              TimeUnit.NANOSECONDS);
     }
   }
 
@@ -44,6 +52,7 @@ public final class Canceller {
       timeout.cancel(false);
     }
     isRunning = false;
+    preparationNanos = 0;
     timeout = null;
     execution = null;
     transaction = null;
@@ -68,7 +77,9 @@ public final class Canceller {
    */
   public <T> T callInCommand(long timeoutMillis, Supplier<T> action) {
     boolean startsCommand;
+    long startNanos;
     synchronized (this) {
+      startNanos = System.nanoTime() - preparationNanos;
       startsCommand = !isRunning;
       if (startsCommand) {
         startCommand(timeoutMillis);
@@ -78,9 +89,14 @@ public final class Canceller {
       return Cancellation.callWithCheck(this::checkCancellation, action);
     } finally {
       if (startsCommand) {
-        finishCommand();
+        finishPreparation(System.nanoTime() - startNanos);
       }
     }
+  }
+
+  private synchronized void finishPreparation(long totalNanos) {
+    finishCommand();
+    preparationNanos = totalNanos;
   }
 
   /** Makes a cancellation of this command stop the writes of {@code writer}. */

@@ -68,7 +68,8 @@ public final class CopyLoader {
   }
 
   static QueryResources openQuery(NodeResources resources) {
-    return resources.openQuery(0, new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS));
+    return resources.openQuery(
+        0, new QueryPriority(NodeClock.getNanos(), 0, FOREGROUND_CPU_NANOS, FOREGROUND_CPU_NANOS));
   }
 
   private long loadText(ChunkReader reader, QueryResources query) throws IOException {

@@ -53,6 +53,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private final Session session;
   private final MessageMemory messageMemory;
   private final SessionScheduler scheduler;
+  private final MessageDecoder decoder;
   private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
   private boolean isSkippingToSync;
   private boolean isReadyForQuery;
@@ -74,6 +75,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     messageMemory = new MessageMemory(node.sessionMemory().createReservation());
     session = new Session(node, activity, settings, this);
     watcher = new CommandWatcher(reader, session);
+    decoder = new MessageDecoder(session, scheduler);
   }
 
   /** Returns when the client terminates the session. */
@@ -152,7 +154,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     switch (message.getType()) {
       case 'Q' -> {
-        var _ = tryCommand(() -> runSimpleQuery(message.readString()));
+        var _ = tryCommand(() -> runSimpleQuery(decoder.decodeField(message, message::readString)));
         synchronize();
       }
       case 'P' -> isSkippingToSync = !tryCommand(() -> parseQuery(message));
@@ -218,6 +220,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private void synchronize() throws IOException {
     isSkippingToSync = false;
     var _ = tryCommand(session::synchronize);
+    session.finishCommand();
     messageMemory.releaseAll();
     for (Setting setting : Setting.REPORTED) {
       String value = session.getSettings().getValue(setting);
@@ -254,7 +257,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     if (name.isEmpty()) {
       session.getObjects().removePreparedQuery(name);
     }
-    String sql = message.readString();
+    String sql = decoder.decodeField(message, message::readString);
     currentSql = sql;
     List<ParsedStatement> statements = session.parseStatements(sql);
     if (statements.size() > 1) {
@@ -327,12 +330,15 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       }
       try {
         parameters.add(
-            ParameterDecoder.decodeValue(
-                query,
-                parameters.size(),
-                length == -1 ? null : message.readBytes(length),
-                isBinary,
-                session.getFormatContext()));
+            decoder.decodeField(
+                message,
+                () ->
+                    ParameterDecoder.decodeValue(
+                        query,
+                        parameters.size(),
+                        length == -1 ? null : message.readBytes(length),
+                        isBinary,
+                        session.getFormatContext())));
       } catch (SqlException failure) {
         session.logRejectedQuery(query, failure);
         throw failure;

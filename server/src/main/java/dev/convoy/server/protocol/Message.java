@@ -31,6 +31,10 @@ final class Message {
     return type;
   }
 
+  int getByteCount() {
+    return body.limit();
+  }
+
   char readCharacter() {
     return (char) require(1).get();
   }

@@ -29,7 +29,7 @@ final class MessageReader {
 
   private static final class InputBuffer extends BufferedInputStream {
     InputBuffer(InputStream source) {
-      super(source, BUFFER_BYTES);
+      super(new YieldingInput(source), BUFFER_BYTES);
     }
 
     boolean isEmpty() {

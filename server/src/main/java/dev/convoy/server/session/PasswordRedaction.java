@@ -2,7 +2,9 @@ package dev.convoy.server.session;
 
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.util.regex.Pattern;
 
 /**
@@ -14,6 +16,9 @@ final class PasswordRedaction {
   private static final Pattern AFTER_ROLE_NAME =
       Pattern.compile(
           "(?is)\\b(password|(?:role|user|group(?!\\s+by\\b))\\s+(?:\"[^\"]*\"|\\w++)?).*");
+
+  // The search cannot be cancelled. The rest of a text is removed as if it had a password.
+  private static final int MAX_SEARCHED_LENGTH = 1 << 15;
 
   private PasswordRedaction() {}
 
@@ -28,11 +33,17 @@ final class PasswordRedaction {
   }
 
   static String redactUnparsedText(String sql) {
-    return AFTER_ROLE_NAME.matcher(sql).replaceFirst("$1 ...");
+    return AFTER_ROLE_NAME
+        .matcher(StatementTrace.truncateText(sql, MAX_SEARCHED_LENGTH))
+        .replaceFirst("$1 ...");
   }
 
   /** Returns {@code failure} without its message, which may quote the redacted text. */
   static SqlException redactFailure(SqlException failure) {
+    if (failure.getState() == SqlState.OUT_OF_MEMORY
+        || failure.getState() == SqlState.QUERY_CANCELED) {
+      return failure;
+    }
     return new SqlException(
         failure.getState(), "the message is not logged, because it may contain a password");
   }

@@ -7,7 +7,6 @@ import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
-import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.Phase;
@@ -121,14 +120,14 @@ public final class Session implements AutoCloseable {
   }
 
   public List<ParsedStatement> parseStatements(String sql) {
-    try (var _ = memory.reserveForParsing(sql)) {
+    try {
       return callInCommand(
           sql,
           () ->
               node.sessionScheduler()
                   .callInSlices(
                       activity.getCanceller()::checkCancellation,
-                      () -> SqlParser.parseStatements(sql)));
+                      () -> memory.parseStatements(sql)));
     } catch (RuntimeException | VirtualMachineError failure) {
       SqlException exception = SqlException.from(failure);
       String loggedSql = PasswordRedaction.redactUnparsedText(sql);

@@ -3,6 +3,7 @@ package dev.convoy.server.session;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.SqlParser;
 import dev.convoy.runtime.QueryResources;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -18,8 +19,9 @@ final class SessionMemory implements AutoCloseable {
   private static final long FREE_BYTES = 128 << 10;
 
   private static final int TREE_BYTES_PER_TOKEN = 48;
-  private static final int PARSER_BYTES_PER_TOKEN = 200;
+  private static final int PARSER_BYTES_PER_TOKEN = 320;
   private static final int BOXED_VALUE_BYTES = 32;
+  private static final int CHARACTERS_PER_CHECKPOINT = 1 << 14;
 
   private final QueryResources pool;
   private final MemoryReservation named;
@@ -71,12 +73,13 @@ final class SessionMemory implements AutoCloseable {
     unnamed.resize(getExcess(byteCount));
   }
 
-  /** Reserves what the parser needs for {@code sql}, or raises 53200. */
-  MemoryReservation reserveForParsing(String sql) {
-    MemoryReservation reservation = pool.createReservation();
-    reservation.resize(
-        getExcess(4L * sql.length() + PARSER_BYTES_PER_TOKEN * estimateTokenCount(sql)));
-    return reservation;
+  /** Parses {@code sql}, or raises 53200 if the parser would need too much memory. */
+  List<ParsedStatement> parseStatements(String sql) {
+    try (MemoryReservation reservation = pool.createReservation()) {
+      reservation.resize(
+          getExcess(4L * sql.length() + PARSER_BYTES_PER_TOKEN * estimateTokenCount(sql)));
+      return SqlParser.parseStatements(sql);
+    }
   }
 
   @Override
@@ -87,14 +90,18 @@ final class SessionMemory implements AutoCloseable {
 
   private static long estimateTokenCount(String sql) {
     long tokenCount = 0;
-    boolean isInString = false;
     boolean isInWord = false;
     for (int index = 0; index < sql.length(); index++) {
       char character = sql.charAt(index);
       boolean continuesWord = isInWord;
-      isInString ^= character == '\'';
+      if (character == '\'') {
+        int endIndex = sql.indexOf('\'', index + 1);
+        index = endIndex < 0 ? index : endIndex;
+      } else if (index % CHARACTERS_PER_CHECKPOINT == 0) {
+        Cancellation.checkCancellation();
+      }
       isInWord = Character.isLetterOrDigit(character);
-      if (!isInString && character > ' ' && !(isInWord && continuesWord)) {
+      if (character > ' ' && !(isInWord && continuesWord)) {
         tokenCount++;
       }
     }

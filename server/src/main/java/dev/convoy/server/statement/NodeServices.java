@@ -66,7 +66,7 @@ public record NodeServices(
             planCache,
             REMOTE_PLANNING_TIMEOUT),
         resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR),
-        new SessionScheduler(resources.getCoreCount()),
+        new SessionScheduler(resources),
         new PausedResults(Runtime.getRuntime().maxMemory()));
   }
 

@@ -90,7 +90,7 @@ public record QueryRunner(StatementContext context) {
 
   BatchSource openQuery(BoundQuery query) {
     return LiteralPlans.isLiteral(query.plan())
-        ? LiteralPlans.openPlan(query.plan(), context.evaluation())
+        ? context.callInSlices(() -> LiteralPlans.openPlan(query.plan(), context.evaluation()))
         : new StrictRetry(
             query, context.evaluation(), bound -> openPlan(optimizeQuery(bound), false));
   }

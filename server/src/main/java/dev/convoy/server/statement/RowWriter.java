@@ -1,7 +1,6 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.cluster.RowReservation;
-import dev.convoy.execution.operator.BatchSlicer;
 import dev.convoy.execution.operator.Concatenation;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
@@ -14,12 +13,14 @@ import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.RowSelector;
 import dev.convoy.types.vector.Vector;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -49,7 +50,8 @@ public record RowWriter(StatementContext context) {
     int[] rowColumns = IntStream.range(keyCount, rowEnd).toArray();
     int[] returningColumns =
         IntStream.range(rowEnd, rowEnd + write.returningNames().size()).toArray();
-    BatchBuilder returning = new BatchBuilder(write.getReturningTypes());
+    List<Batch> returning = new ArrayList<>();
+    AtomicLong returningBytes = new AtomicLong();
     long rowCount =
         consumeRows(
             write.query(),
@@ -66,13 +68,14 @@ public record RowWriter(StatementContext context) {
               }
               if (returningColumns.length > 0) {
                 // The rows are sent only after the write has succeeded.
-                returning.appendAll(batch.selectColumns(returningColumns));
-                if (returning.getRetainedBytes() > MAX_RETURNING_BYTES) {
+                returning.add(batch.selectColumns(returningColumns).copy());
+                if (returningBytes.addAndGet(returning.getLast().getRetainedBytes())
+                    > MAX_RETURNING_BYTES) {
                   throw new SqlException(
                       SqlState.PROGRAM_LIMIT_EXCEEDED,
                       "the rows of RETURNING exceed " + MAX_RETURNING_BYTES + " bytes");
                 }
-                reservation.resize(returning.getRetainedBytes() + returning.getGrowthBytes());
+                reservation.resize(returningBytes.get());
               }
             });
     String tag =
@@ -81,7 +84,7 @@ public record RowWriter(StatementContext context) {
         ? new StatementResult.Command(tag)
         : new StatementResult.Rows(
             new ResultColumns(write.returningNames(), write.getReturningTypes()),
-            Concatenation.defer(() -> new BatchSlicer(returning.toBatch()), reservation::close),
+            Concatenation.defer(() -> BatchSource.of(returning), reservation::close),
             _ -> tag);
   }
 

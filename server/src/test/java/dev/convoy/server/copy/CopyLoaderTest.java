@@ -1,7 +1,5 @@
 package dev.convoy.server.copy;
 
-import dev.convoy.runtime.TaskContext;
-import dev.convoy.runtime.QueryResources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,8 @@ import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.runtime.NodeResources;
+import dev.convoy.runtime.QueryResources;
+import dev.convoy.runtime.TaskContext;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -230,7 +230,8 @@ class CopyLoaderTest {
 
   @Test
   void movesToTheBackgroundAfterTenMillisecondsOfCpuTime() throws InterruptedException {
-    try (QueryResources query = CopyLoader.openQuery(new NodeResources(1, memoryBytes, spillDirectory, 0))) {
+    try (QueryResources query =
+        CopyLoader.openQuery(new NodeResources(1, memoryBytes, spillDirectory, 0))) {
       assertThat(query.isBackground()).isFalse();
       TaskContext task = query.createTask();
       task.acquirePermit();

@@ -142,7 +142,8 @@ public final class DecimalPowers {
   private static BigDecimal computeLn(BigDecimal exactValue, int digitCount) {
     // The logarithm of a value near 1 depends on the digits after its run of zeros or nines.
     int extraDigitCount = GUARD_DIGITS + Math.max(0, -estimateLnWeight(exactValue));
-    MathContext context = new MathContext(digitCount + Math.min(exactValue.precision(), extraDigitCount));
+    MathContext context =
+        new MathContext(digitCount + Math.min(exactValue.precision(), extraDigitCount));
     BigDecimal value = exactValue.round(context);
     BigDecimal estimate = BigDecimal.valueOf(estimateLog10(value) / LOG10_E);
     for (int correctDigitCount = 8;

@@ -35,7 +35,8 @@ public final class Decimals {
       throw createOverflow();
     }
     try {
-      return checkRange(text.length() <= MAX_DIRECT_LENGTH ? new BigDecimal(text) : parseLongText(text));
+      return checkRange(
+          text.length() <= MAX_DIRECT_LENGTH ? new BigDecimal(text) : parseLongText(text));
     } catch (NumberFormatException | ArithmeticException exponentOverflow) {
       throw createOverflow();
     }
@@ -46,7 +47,9 @@ public final class Decimals {
     int end = exponentIndex < 0 ? text.length() : exponentIndex;
     int pointIndex = text.indexOf('.');
     BigInteger digits = parseDigits(text.substring(0, end).replace(".", "").replace("-", ""));
-    return new BigDecimal(text.startsWith("-") ? digits.negate() : digits, pointIndex < 0 ? 0 : end - pointIndex - 1)
+    return new BigDecimal(
+            text.startsWith("-") ? digits.negate() : digits,
+            pointIndex < 0 ? 0 : end - pointIndex - 1)
         .scaleByPowerOfTen(exponentIndex < 0 ? 0 : Integer.parseInt(text.substring(end + 1)));
   }
 

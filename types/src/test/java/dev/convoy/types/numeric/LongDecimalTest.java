@@ -37,10 +37,12 @@ final class LongDecimalTest {
 
   @Test
   void computesLogarithmsOfLongValues() {
-    assertThat(DecimalPowers.ln(Decimals.parseText("7".repeat(120_000)))).isEqualTo("276309.95984485720");
+    assertThat(DecimalPowers.ln(Decimals.parseText("7".repeat(120_000))))
+        .isEqualTo("276309.95984485720");
     assertThat(
             DecimalPowers.log(
                 new BigDecimal("1." + "0".repeat(50) + "3".repeat(50)), BigDecimal.TWO))
-        .isEqualTo("207944154167983592825169636437452970422650040308079.0022513359626566010469033335182997472623493958671765917412195139181832391713900167521287760982399381");
+        .isEqualTo(
+            "207944154167983592825169636437452970422650040308079.0022513359626566010469033335182997472623493958671765917412195139181832391713900167521287760982399381");
   }
 }
