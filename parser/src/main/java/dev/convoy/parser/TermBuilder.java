@@ -382,6 +382,11 @@ final class TermBuilder extends PostgresBaseVisitor<Term> {
     }
     if (context.length != null) {
       arguments.add(buildTerm(context.length));
+      if (context.placing == null
+          && arguments.stream().skip(1).allMatch(Term.StringLiteral.class::isInstance)) {
+        throw SqlException.createUnsupported(
+            "SUBSTRING with a SQL pattern and an escape character");
+      }
     }
     return new Term.FunctionCall(Lexemes.getName(context), List.copyOf(arguments));
   }

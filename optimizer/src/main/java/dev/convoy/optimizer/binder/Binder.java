@@ -113,6 +113,15 @@ public final class Binder {
 
   private static BoundStatement bindStatement(
       BindingContext context, Statement.Bindable statement) {
+    try {
+      return dispatchStatement(context, statement);
+    } catch (SqlException failure) {
+      throw TypeResolver.classifyRowType(failure, context);
+    }
+  }
+
+  private static BoundStatement dispatchStatement(
+      BindingContext context, Statement.Bindable statement) {
     return switch (statement) {
       case Statement.Select select -> bindQuery(context, select.query());
       case Statement.Insert insert ->
@@ -143,6 +152,10 @@ public final class Binder {
                       .toList()
                   : analyze.names().stream().map(context::getUserTable).toList(),
               analyze.commandTag());
+      case Statement.AlterTable alter
+          when context.findTable(alter.name()).isEmpty()
+              && context.findView(alter.name()).isPresent() ->
+          throw SqlException.createUnsupported("ALTER TABLE on the view \"" + alter.name() + "\"");
       case Statement.AlterTable alter ->
           alter.ifExists() && context.findTable(alter.name()).isEmpty()
               ? new BoundStatement.Skipped(

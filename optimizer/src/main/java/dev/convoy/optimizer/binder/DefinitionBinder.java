@@ -33,6 +33,10 @@ final class DefinitionBinder {
   private static final Pattern IGNORED_OPTION =
       Pattern.compile("fillfactor|parallel_workers|autovacuum_\\w+");
 
+  private static final Pattern UNSUPPORTED_OPTION =
+      Pattern.compile(
+          "oids|toast_tuple_target|vacuum_\\w+|log_autovacuum_min_duration|user_catalog_table");
+
   private final BindingContext context;
 
   DefinitionBinder(BindingContext context) {
@@ -158,6 +162,9 @@ final class DefinitionBinder {
                               + "'");
                 };
         default -> {
+          if (UNSUPPORTED_OPTION.matcher(option.name()).matches()) {
+            throw SqlException.createUnsupported("the table parameter " + option.name());
+          }
           if (!IGNORED_OPTION.matcher(option.name()).matches()) {
             throw createInvalidOption(
                 "unrecognized parameter \""

@@ -129,6 +129,8 @@ final class ExpressionBinder {
         }
         yield context.factory.createCall("array", bindTerms(elements));
       }
+      case Term.Subscript(Term.Subscript _, _) ->
+          throw SqlException.createUnsupported("a multidimensional array");
       case Term.Subscript(Term array, Term index) ->
           context.factory.createCall(
               "array_element",
@@ -238,9 +240,12 @@ final class ExpressionBinder {
             ? new CompositeValues(scope, this).bindPrinted(operand)
             : bindTerm(operand);
     if (TypeResolver.isObjectName(typeName)) {
-      return new CallBinder(scope, this)
-          .bindScalarCall(
-              typeName.name() + (value.type().isInteger() ? "out" : "in"), List.of(value));
+      String conversion = typeName.name() + (value.type().isInteger() ? "out" : "in");
+      if (context.functions.findFunction(conversion, 1).isEmpty()) {
+        throw SqlException.createUnsupported(
+            "a cast from " + value.type() + " to " + typeName.name());
+      }
+      return new CallBinder(scope, this).bindScalarCall(conversion, List.of(value));
     }
     if (typeName.name().equals("oid")) {
       context.parameters.inferOidType(value, typeName.isArray());

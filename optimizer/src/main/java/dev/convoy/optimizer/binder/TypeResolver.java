@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.binder;
 
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -8,6 +9,8 @@ import dev.convoy.types.TypeKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Resolves type names. */
 final class TypeResolver {
@@ -74,7 +77,24 @@ final class TypeResolver {
           "tsrange",
           "tstzrange");
 
+  private static final Pattern UNKNOWN_TYPE = Pattern.compile("type \"_?(.*)\" does not exist");
+
   private TypeResolver() {}
+
+  /**
+   * Returns 0A000 if {@code failure} is about an unknown type that names a relation, else {@code
+   * failure}.
+   */
+  static SqlException classifyRowType(SqlException failure, BindingContext context) {
+    Matcher matcher = UNKNOWN_TYPE.matcher(failure.getMessage());
+    if (!matcher.matches()) {
+      return failure;
+    }
+    QualifiedName name = new QualifiedName(null, matcher.group(1));
+    return context.findTable(name).isPresent() || context.findView(name).isPresent()
+        ? SqlException.createUnsupported("the row type of \"" + name + "\"")
+        : failure;
+  }
 
   /** Returns the name in {@code pg_type}, which is also the column name of a cast. */
   static String getInternalName(TypeName type) {

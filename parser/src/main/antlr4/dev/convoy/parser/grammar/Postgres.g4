@@ -165,7 +165,7 @@ unionChain: intersectChain (unionOperator intersectChain)*;
 unionOperator: (UNION | EXCEPT) (ALL | DISTINCT)?;
 intersectChain: queryPrimary (intersectOperator queryPrimary)*;
 intersectOperator: INTERSECT (ALL | DISTINCT)?;
-queryPrimary: select | VALUES valuesRow (COMMA valuesRow)* | TABLE qualifiedName | subquery;
+queryPrimary: select | VALUES valuesRow (COMMA valuesRow)* | TABLE ONLY? qualifiedName | subquery;
 valuesRow: open expressions CLOSE_PAREN;
 
 select
@@ -287,7 +287,7 @@ functionName: identifier DOT label | plainIdentifier | LEFT | RIGHT;
 // A function's only argument may be a subquery, which makes its parenthesis look like the start of a query.
 open: OPEN | QUERY_OPEN;
 
-typeName: baseType (OPEN_BRACKET NUMBER? CLOSE_BRACKET | ARRAY)?;
+typeName: baseType (OPEN_BRACKET NUMBER? CLOSE_BRACKET | ARRAY (OPEN_BRACKET NUMBER CLOSE_BRACKET)?)?;
 
 baseType
     : multiWordType

@@ -14,9 +14,12 @@ import java.util.stream.Collectors;
 
 /** The objects that PostgreSQL has and Convoy lacks. Using one is 0A000, not an unknown name. */
 public final class UnimplementedNames {
+  private static final String KINDS = "parameter|function|relation|type|column|role";
   private static final Pattern UNKNOWN_NAME =
       Pattern.compile(
-          "(?:unrecognized configuration )?(parameter|function|relation|type|column) \"?((?:\\w+\\.)?)(\\w+)(?:\"|\\(.*\\))?(?: does not exist)?");
+          "(?:unrecognized configuration )?("
+              + KINDS
+              + ") \"?((?:\\w+\\.)?)(\\w+)\"?((?:\\(.*\\))?)(?: does not exist)?");
 
   private static final Set<SqlState> UNKNOWN_NAME_STATES =
       EnumSet.of(
@@ -26,8 +29,9 @@ public final class UnimplementedNames {
           SqlState.UNDEFINED_COLUMN);
 
   /**
-   * Each paragraph of the file is a kind of object followed by names, or a catalog table followed
-   * by its missing columns.
+   * Each paragraph of the file is a kind of object followed by names, or a word of a statement
+   * followed by the columns or keywords that it lacks. A function that has other overloads is
+   * listed as name/argument count.
    */
   private static final Map<String, Set<String>> NAMES_BY_KIND =
       Arrays.stream(
@@ -44,6 +48,10 @@ public final class UnimplementedNames {
    * failure}. {@code sql} is the statement that has failed, or empty.
    */
   public static SqlException classifyFailure(SqlException failure, String sql) {
+    if (failure.getState() == SqlState.UNDEFINED_FUNCTION
+        && failure.getMessage().contains(" @@ ")) {
+      return SqlException.createUnsupported("the text search operator @@");
+    }
     Matcher matcher = UNKNOWN_NAME.matcher(failure.getMessage());
     if (!UNKNOWN_NAME_STATES.contains(failure.getState()) || !matcher.matches()) {
       return failure;
@@ -52,18 +60,29 @@ public final class UnimplementedNames {
     boolean isQualifierIgnored = kind.equals("column") || matcher.group(2).equals("pg_catalog.");
     String name =
         ((isQualifierIgnored ? "" : matcher.group(2)) + matcher.group(3)).toLowerCase(Locale.ROOT);
+    String arguments = matcher.group(4);
+    int argumentCount = arguments.equals("()") ? 0 : arguments.split(",", -1).length;
+    Set<String> names = NAMES_BY_KIND.getOrDefault(kind, Set.of());
     boolean isUnimplemented =
-        NAMES_BY_KIND.entrySet().stream()
-            .filter(entry -> entry.getValue().contains(name))
-            .map(Map.Entry::getKey)
-            .anyMatch(
-                key ->
-                    key.equals(kind)
-                        || (kind.equals("column")
-                            && key.startsWith("pg_")
-                            && sql.toLowerCase(Locale.ROOT).contains(key)));
+        names.contains(name)
+            || names.contains(name + "/" + argumentCount)
+            || (kind.equals("type")
+                && NAMES_BY_KIND
+                    .getOrDefault("relation", Set.of())
+                    .contains(name.replaceFirst("^_", "")))
+            || ((kind.equals("column") || kind.equals("type"))
+                && isMissingIn(sql.toLowerCase(Locale.ROOT), name));
     return isUnimplemented
-        ? SqlException.createUnsupported("PostgreSQL's " + kind + " " + name)
+        ? SqlException.createUnsupported("PostgreSQL's " + kind + " " + name + arguments)
         : failure;
+  }
+
+  private static boolean isMissingIn(String sql, String name) {
+    return NAMES_BY_KIND.entrySet().stream()
+        .anyMatch(
+            entry ->
+                !entry.getKey().matches(KINDS)
+                    && entry.getValue().contains(name)
+                    && sql.contains(entry.getKey()));
   }
 }

@@ -55,10 +55,10 @@ CREATE FUNCTION format_type(oid, integer) RETURN
    FROM pg_catalog.pg_type WHERE oid = $1);
 CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
 CREATE FUNCTION pg_get_expr(text, oid, boolean) RETURN $1;
-CREATE FUNCTION pg_get_viewdef(oid) RETURN (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1);
-CREATE FUNCTION pg_get_viewdef(oid, boolean) RETURN pg_get_viewdef($1);
-CREATE FUNCTION pg_get_indexdef(oid) RETURN pg_get_viewdef($1);
-CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE WHEN $2 = 0 THEN pg_get_viewdef($1)
+CREATE FUNCTION pg_get_viewdef(text) RETURN pg_get_indexdef(regclassin($1));
+CREATE FUNCTION pg_get_viewdef(text, text) RETURN pg_get_viewdef($1);
+CREATE FUNCTION pg_get_indexdef(oid) RETURN (SELECT max(reldefinition) FROM pg_catalog.pg_class WHERE oid = $1);
+CREATE FUNCTION pg_get_indexdef(oid, bigint, boolean) RETURN CASE WHEN $2 = 0 THEN pg_get_indexdef($1)
   ELSE (SELECT max(quote_ident(attname)) FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum = $2) END;
 CREATE FUNCTION pg_get_constraintdef(oid) RETURN
   (SELECT 'PRIMARY KEY (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')'

@@ -159,6 +159,9 @@ public final class TimeZones {
   }
 
   private static SqlException createUnknownZone(String name) {
+    if (name.matches("(?i)[a-z]{3,}[+-]?[\\d:]+[a-z]{3,}[\\d:+-]*(?:,.*)?")) {
+      return SqlException.createUnsupported("the POSIX daylight-saving rule \"" + name + "\"");
+    }
     return new SqlException(
         SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
   }
