@@ -21,6 +21,10 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
           List.of("history_tokens", "row_key", "write_id"),
           List.of("history_registers", "register_id", "write_ids"));
 
+  private static final List<String> PREDICATES =
+      List.of(
+          "abs(%s) %% 2 = 0", "abs(%s) %% 2 = 1", "%s %% 2 = 0", "%s >= 0", "%s > 0", "%s <> 1");
+
   static RandomIndex drawIndex(String name, RandomGenerator random) {
     List<String> table = TABLES.get(random.nextInt(TABLES.size()));
     List<String> columnNames = new ArrayList<>(table.subList(1, table.size()));
@@ -32,7 +36,9 @@ record RandomIndex(String name, String table, List<String> columnNames, String p
       columnNames.add(1, TIME_COLUMN);
     }
     String predicate =
-        random.nextInt(3) == 0 ? " WHERE abs(" + table.get(1) + ") % 2 = " + random.nextInt(2) : "";
+        random.nextBoolean()
+            ? " WHERE " + PREDICATES.get(random.nextInt(PREDICATES.size())).formatted(table.get(1))
+            : "";
     return new RandomIndex(name, table.getFirst(), columnNames, predicate);
   }
 

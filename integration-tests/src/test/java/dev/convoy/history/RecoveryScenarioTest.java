@@ -207,6 +207,18 @@ class RecoveryScenarioTest {
   }
 
   @Test
+  void restartsTwoOfThreeThatStoppedInSequenceWhileTheThirdIsDead() throws Exception {
+    try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
+      scenario.killNodes(1);
+      scenario.insertRows(2);
+      scenario.getCluster().stopNodes(List.of(2));
+      scenario.getCluster().stopNodes(List.of(3));
+      scenario.startNodes(2, 3);
+      scenario.assertServes(2, 3);
+    }
+  }
+
+  @Test
   void restartsCleanlyJustAfterAPeerHasFallenSilent() throws Exception {
     try (Scenario scenario = new Scenario(directory, THREE_NODES, 2)) {
       scenario.getCluster().signalNode(1, "STOP");

@@ -5,12 +5,14 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.placement.NodeCondition;
 import dev.convoy.cluster.placement.Topology;
+import dev.convoy.cluster.raft.Futures;
 import dev.convoy.storage.TransactionId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -32,6 +34,8 @@ final class GatewayMonitor {
 
   /** How long after a missed heartbeat queries start to prefer other replicas. */
   private static final Duration SUSPICION_DELAY = Duration.ofMillis(400);
+
+  private static final Duration STATUS_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final MetadataState state;
   private final LongSupplier nanoClock;
@@ -202,7 +206,24 @@ final class GatewayMonitor {
     return nanoClock.getAsLong() - heardNanos > duration.toNanos();
   }
 
-  ClusterStatus createStatus(int localNodeId) {
+  /**
+   * A new leader knows no node's state, so it first waits for the heartbeats of reachable nodes.
+   */
+  CompletableFuture<ClusterStatus> awaitStatus(int localNodeId) {
+    return Futures.pollWhile(
+            this::awaitsFirstReport,
+            STATUS_POLL_INTERVAL,
+            Heartbeat.getInterval(state.getTopology()).plus(GRACE_PERIOD))
+        .thenApply(_ -> createStatus(localNodeId));
+  }
+
+  private boolean awaitsFirstReport() {
+    return state.getTopology().nodes().stream()
+        .map(NodeDescriptor::nodeId)
+        .anyMatch(id -> !reports.containsKey(id) && isReachable.test(id) && !isDown(id));
+  }
+
+  private ClusterStatus createStatus(int localNodeId) {
     Topology topology = state.getTopology();
     Map<Integer, Integer> leaderIds = new HashMap<>();
     reports.forEach(

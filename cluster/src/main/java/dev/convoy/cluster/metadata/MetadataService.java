@@ -5,10 +5,12 @@ import dev.convoy.cluster.metadata.MetadataProtocol.Marked;
 import dev.convoy.cluster.metadata.MetadataProtocol.Operation;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.cluster.raft.Replica;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.shard.ShardClient;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.io.RecordCodec;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -24,6 +26,11 @@ public final class MetadataService {
   /** The period of {@link #tick}. A commit that no later prepare resolves waits one to two. */
   public static final Duration TICK = Duration.ofMillis(250);
 
+  private static final Duration ELECTION_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** Shorter than any attempt of a client. */
+  private static final Duration MAX_ELECTION_WAIT = Duration.ofMillis(400);
+
   private final Transport transport;
   private final int localNodeId;
   private final ShardClient shards;
@@ -33,6 +40,7 @@ public final class MetadataService {
   private final Supplier<Topology> initialTopology;
   private volatile @Nullable Replica<MetadataState> replica;
   private @Nullable MetadataLeader leader;
+  private CompletableFuture<Void> election = CompletableFuture.allOf();
   private CompletableFuture<?> opening = CompletableFuture.allOf();
 
   public MetadataService(
@@ -52,8 +60,8 @@ public final class MetadataService {
     registerImmediate(MetadataProtocol.READ, MetadataLeader::read);
     registerImmediate(MetadataProtocol.READ_FLOOR, MetadataLeader::readFloor);
     registerImmediate(MetadataProtocol.HEARTBEAT, MetadataLeader::recordHeartbeat);
-    registerImmediate(
-        MetadataProtocol.STATUS, (current, _) -> current.getMonitor().createStatus(localNodeId));
+    register(
+        MetadataProtocol.STATUS, (current, _) -> current.getMonitor().awaitStatus(localNodeId));
   }
 
   private <Q, R> void registerImmediate(
@@ -65,14 +73,42 @@ public final class MetadataService {
       Operation<Q, R> operation, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
     transport.registerHandler(
         operation.endpoint(),
-        (_, request) -> {
-          MetadataLeader current = getLeader();
-          current.requireEvidence(request.nodeId(), request.mark(), 0);
-          return handler
-              .apply(current, RecordCodec.decode(request.body(), operation.requestType()))
-              .thenApply(
-                  reply -> new Marked(localNodeId, current.getMark(), RecordCodec.encode(reply)));
-        });
+        (_, request) -> awaitElection().thenCompose(_ -> serve(operation, handler, request)));
+  }
+
+  private <Q, R> CompletableFuture<Marked> serve(
+      Operation<Q, R> operation,
+      BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler,
+      Marked request) {
+    MetadataLeader current = getLeader();
+    current.requireEvidence(request.nodeId(), request.mark(), 0);
+    return handler
+        .apply(current, RecordCodec.decode(request.body(), operation.requestType()))
+        .thenApply(reply -> new Marked(localNodeId, current.getMark(), RecordCodec.encode(reply)));
+  }
+
+  /**
+   * Holds requests during an election. Refused at once, they would return from every node many
+   * times a second, and starve the election.
+   */
+  private synchronized CompletableFuture<Void> awaitElection() {
+    if (election.isDone()) {
+      election = Futures.pollWhile(this::isElecting, ELECTION_POLL_INTERVAL, MAX_ELECTION_WAIT);
+    }
+    return election;
+  }
+
+  private boolean isElecting() {
+    return findRunningReplica()
+        .map(RunningReplica::peekLeaderId)
+        .filter(
+            leaderId ->
+                leaderId == localNodeId ? findLeader().isEmpty() : !transport.isReachable(leaderId))
+        .isPresent();
+  }
+
+  private Optional<RunningReplica<MetadataState>> findRunningReplica() {
+    return Optional.ofNullable(replica).flatMap(Replica::findRunning);
   }
 
   /** Returns the nodes that have missed their heartbeats, if this node leads the group. */
@@ -86,17 +122,13 @@ public final class MetadataService {
 
   /** Returns the local replica if it leads the group. */
   public Optional<RunningReplica<MetadataState>> findLeadingReplica() {
-    return Optional.ofNullable(replica)
-        .flatMap(Replica::findRunning)
-        .filter(RunningReplica::isLeader);
+    return findRunningReplica().filter(RunningReplica::isLeader);
   }
 
   /** Call from one thread. */
   public void tick() {
     long acceptedEra = witness.getKnowledge().metadataFloor().acceptedEra();
-    Optional.ofNullable(replica)
-        .flatMap(Replica::findRunning)
-        .ifPresent(running -> running.requireEra(acceptedEra));
+    findRunningReplica().ifPresent(running -> running.requireEra(acceptedEra));
     findLeadingReplica().ifPresent(this::proposeOpeningCommands);
     findLeader().ifPresent(MetadataLeader::tick);
   }
@@ -122,11 +154,15 @@ public final class MetadataService {
   private MetadataLeader getLeader() {
     // A replica in its recovery gate throws what it waits for.
     Optional.ofNullable(replica).ifPresent(Replica::getRunning);
-    return findLeader()
-        .orElseThrow(
-            () ->
-                Futures.createUnavailable(
-                    "node " + localNodeId + " does not lead the metadata group"));
+    return findLeader().orElseThrow(this::createRefusal);
+  }
+
+  private SqlException createRefusal() {
+    String message = "node " + localNodeId + " does not lead the metadata group";
+    int leaderId = findRunningReplica().map(RunningReplica::peekLeaderId).orElse(0);
+    return leaderId == 0
+        ? Futures.createUnavailable(message)
+        : LeaderClient.createRedirect(message, leaderId);
   }
 
   private synchronized Optional<MetadataLeader> findLeader() {

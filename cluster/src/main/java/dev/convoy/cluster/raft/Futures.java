@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,18 @@ public final class Futures {
     return CompletableFuture.runAsync(
         () -> {},
         CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run));
+  }
+
+  /**
+   * Returns a future that completes once {@code condition} is false, or after about {@code
+   * timeout}. The condition must not block.
+   */
+  public static CompletableFuture<Void> pollWhile(
+      BooleanSupplier condition, Duration interval, Duration timeout) {
+    return timeout.isPositive() && condition.getAsBoolean()
+        ? delay(interval.toMillis())
+            .thenCompose(_ -> pollWhile(condition, interval, timeout.minus(interval)))
+        : CompletableFuture.allOf();
   }
 
   /** Returns the failure that makes a {@link LeaderClient} try another replica. */

@@ -37,6 +37,9 @@ final class JRaftNode extends NodeImpl implements LogView {
   private static final VarHandle LEADER_ID = findField("leaderId", PeerId.class);
   private static final VarHandle CURRENT_TERM = findField("currTerm", long.class);
   private static final VarHandle CONFIGURATION = findField("conf", ConfigurationEntry.class);
+  private static final Method INCREASE_TERM =
+      findMethod("increaseTermTo", long.class, Status.class);
+  private static final Method ELECTION_TIMEOUT = findMethod("handleElectionTimeout");
 
   private final Set<Thread> votingThreads = new HashSet<>();
 
@@ -79,6 +82,17 @@ final class JRaftNode extends NodeImpl implements LogView {
     LEADER_TIMESTAMP.setVolatile(this, Utils.monotonicMs() - getOptions().getElectionTimeoutMs());
   }
 
+  /** Makes a follower send pre-votes now. Blocks until the log is synced. */
+  void campaign() {
+    expireLeader();
+    var _ = trackVote(() -> invoke(ELECTION_TIMEOUT));
+  }
+
+  /** Unlike {@link #getLeaderId}, takes no lock, which a vote holds during its fsync. */
+  int peekLeaderId() {
+    return PeerIds.toNodeId((PeerId) LEADER_ID.getVolatile(this));
+  }
+
   /** Makes a follower grant pre-votes, without starting an election itself. */
   void forgetLeader() {
     writeLock.lock();
@@ -96,14 +110,12 @@ final class JRaftNode extends NodeImpl implements LogView {
     writeLock.lock();
     try {
       if (term > (long) CURRENT_TERM.get(this)) {
-        Method increase =
-            NodeImpl.class.getDeclaredMethod("increaseTermTo", long.class, Status.class);
-        increase.setAccessible(true);
-        increase.invoke(
-            this, term, new Status(RaftError.EHIGHERTERMREQUEST, "a peer requires term %d", term));
+        var _ =
+            invoke(
+                INCREASE_TERM,
+                term,
+                new Status(RaftError.EHIGHERTERMREQUEST, "a peer requires term %d", term));
       }
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot call NodeImpl.increaseTermTo of this JRaft version", e);
     } finally {
       writeLock.unlock();
     }
@@ -149,7 +161,7 @@ final class JRaftNode extends NodeImpl implements LogView {
     return trackVote(() -> super.handleRequestVoteRequest(request));
   }
 
-  private Message trackVote(Supplier<Message> vote) {
+  private <T extends @Nullable Object> T trackVote(Supplier<T> vote) {
     synchronized (votingThreads) {
       votingThreads.add(Thread.currentThread());
     }
@@ -214,6 +226,24 @@ final class JRaftNode extends NodeImpl implements LogView {
 
   private LogManager getLogManager() {
     return (LogManager) LOG_MANAGER.get(this);
+  }
+
+  private @Nullable Object invoke(Method method, Object... arguments) {
+    try {
+      return method.invoke(this, arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("NodeImpl." + method.getName() + " failed", e);
+    }
+  }
+
+  private static Method findMethod(String name, Class<?>... parameterTypes) {
+    try {
+      Method method = NodeImpl.class.getDeclaredMethod(name, parameterTypes);
+      method.setAccessible(true);
+      return method;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("this JRaft version has no method NodeImpl." + name, e);
+    }
   }
 
   private static VarHandle findField(String name, Class<?> type) {

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ public final class LeaderClient {
   private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long MAX_BACKOFF_MILLIS = 50;
+  private static final String REDIRECT_PHRASE = "; its leader is node ";
+  private static final Pattern REDIRECT = Pattern.compile(REDIRECT_PHRASE + "(\\d+)$");
 
   private final Transport transport;
   private final Relay relay;
@@ -83,6 +87,11 @@ public final class LeaderClient {
     this.transport = transport;
     this.candidateIds = candidateIds;
     relay = new Relay(transport);
+  }
+
+  /** Returns a failure after which a client tries {@code leaderId} next. */
+  public static SqlException createRedirect(String message, int leaderId) {
+    return Futures.createUnavailable(message + REDIRECT_PHRASE + leaderId);
   }
 
   /** Lets this node forward requests of {@code endpoints} for peers that cannot reach a leader. */
@@ -178,6 +187,9 @@ public final class LeaderClient {
     private int attemptCount;
     private int busyAttemptCount;
 
+    /** The node whose redirect the current attempt follows, or 0. */
+    private int redirectingNodeId;
+
     /**
      * The last failure of a recovering replica, which says more than that of an unreachable one.
      */
@@ -221,6 +233,18 @@ public final class LeaderClient {
                   });
     }
 
+    /** A failed redirect resumes the rotation, so that a stale one cannot hide the leader. */
+    private int chooseNextId(List<Integer> nodeIds, int failedNodeId, SqlException failure) {
+      int previousId = redirectingNodeId == 0 ? failedNodeId : redirectingNodeId;
+      Matcher redirect = REDIRECT.matcher(failure.getMessage());
+      if (redirectingNodeId == 0 && redirect.find()) {
+        redirectingNodeId = failedNodeId;
+        return Integer.parseInt(redirect.group(1));
+      }
+      redirectingNodeId = 0;
+      return nodeIds.get((nodeIds.indexOf(previousId) + 1) % nodeIds.size());
+    }
+
     private void retryAfter(int failedNodeId, long attemptNanos, SqlException failure) {
       if (isQueued
           && attemptNanos > BUSY_ATTEMPT_NANOS
@@ -248,7 +272,7 @@ public final class LeaderClient {
       } else {
         retryCount.increment();
         List<Integer> nodeIds = candidateIds.apply(groupId);
-        int nextId = nodeIds.get((nodeIds.indexOf(failedNodeId) + 1) % nodeIds.size());
+        int nextId = chooseNextId(nodeIds, failedNodeId, failure);
         if (++attemptCount % nodeIds.size() == 0) {
           var _ =
               Futures.delay(Math.min(2L * attemptCount, MAX_BACKOFF_MILLIS))

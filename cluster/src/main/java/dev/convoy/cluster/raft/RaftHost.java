@@ -63,6 +63,15 @@ public final class RaftHost implements AutoCloseable {
     this.executor = executor;
     DurableFiles.createDirectory(directory);
     DurableFiles.deleteDirectory(getTrashDirectory());
+    transport.addDisconnectListener(
+        nodeId ->
+            replicas
+                .values()
+                .forEach(
+                    replica ->
+                        replica
+                            .findRunning()
+                            .ifPresent(running -> running.getElection().handleDisconnect(nodeId))));
     transport.registerHandler(RaftProtocol.CONTROL_CALL, this::handleCall);
     transport.registerHandler(RaftProtocol.BULK_CALL, this::handleCall);
     transport.registerHandler(

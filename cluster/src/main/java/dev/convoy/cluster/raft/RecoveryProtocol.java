@@ -173,14 +173,17 @@ public final class RecoveryProtocol {
     if (isDiskConfirmed && mayConfirmDisk(survey)) {
       return true;
     }
+    if (shutdown == null
+        || local.term() < shutdown.term()
+        || !local.lastPosition().equals(shutdown.lastPosition())) {
+      return false;
+    }
     // A later process could not have started the replica without polling one of the witnesses.
-    return shutdown != null
-        && local.term() >= shutdown.term()
-        && local.lastPosition().equals(shutdown.lastPosition())
-        && survey.isAnsweringQuorum(shutdown.witnessIds())
-        && shutdown.witnessIds().stream()
-            .allMatch(
-                nodeId -> membership.getPreviousIncarnation(nodeId) == shutdown.incarnation());
+    return shutdown.incarnation() == membership.getIncarnation()
+        || (survey.isAnsweringQuorum(shutdown.witnessIds())
+            && shutdown.witnessIds().stream()
+                .allMatch(
+                    nodeId -> membership.getPreviousIncarnation(nodeId) == shutdown.incarnation()));
   }
 
   private boolean mayConfirmDisk(GroupSurvey survey) {

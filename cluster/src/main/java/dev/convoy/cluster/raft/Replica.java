@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
@@ -62,7 +64,13 @@ public final class Replica<S extends ReplicatedState> {
   /** Why the last session failed; null once the replica runs again. */
   private volatile @Nullable String sessionFailure;
 
-  /** The members that answered when a clean shutdown began; null before that. */
+  /** When each peer last polled this replica. */
+  private final Map<Integer, Long> pollNanos = new ConcurrentHashMap<>();
+
+  /** The final state of the last session, if it ended only because the group had a later era. */
+  private @Nullable CleanShutdown intactState;
+
+  /** The witnesses of a clean shutdown; null before one begins. */
   private volatile @Nullable List<Integer> witnessIds;
 
   private long lastWarningNanos = System.nanoTime();
@@ -124,19 +132,18 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   /**
-   * Returns the peers that answer. One that has just fallen silent still seems reachable, and one
-   * that has just returned does not yet.
+   * Returns the witnesses. A peer that has just fallen silent still seems reachable, and one that
+   * has just returned does not yet.
    */
   private List<Integer> pollUntilQuorum(RunningReplica<S> running) {
     long deadlineNanos = System.nanoTime() + WITNESS_TIMEOUT_NANOS;
     while (true) {
       Set<Integer> peerIds = host.pollReplicas(groupId, running.listReachablePeerIds()).keySet();
-      if (running
-              .getNode()
-              .getVoters()
-              .hasQuorum(id -> id == host.getLocalNodeId() || peerIds.contains(id))
+      Voters voters = running.getNode().getVoters();
+      if (voters.hasQuorum(id -> id == host.getLocalNodeId() || peerIds.contains(id))
           || System.nanoTime() - deadlineNanos > 0) {
-        return List.copyOf(peerIds);
+        return CleanShutdown.chooseWitnesses(
+            voters, host.getLocalNodeId(), peerIds, Map.copyOf(pollNanos));
       }
       waitBeforeRetry(MIN_RETRY_MILLIS);
     }
@@ -151,6 +158,7 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   ReplicaStatus answerPoll(int senderId, Poll poll) {
+    pollNanos.put(senderId, System.nanoTime());
     getSession().recovery().recordPoll(senderId, poll);
     if (poll.barrierTerm() > 0) {
       raiseTerm(poll.barrierTerm());
@@ -282,8 +290,9 @@ public final class Replica<S extends ReplicatedState> {
       if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
         corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
       }
-      RecoveryProtocol recovery =
-          new RecoveryProtocol(groupId, host.getMembership(), disk.takeCleanShutdown());
+      CleanShutdown shutdown = intactState != null ? intactState : disk.takeCleanShutdown();
+      intactState = null;
+      RecoveryProtocol recovery = new RecoveryProtocol(groupId, host.getMembership(), shutdown);
       session = new Session<>(disk, recovery, null);
       RecoveryDecision.Start start =
           passGate(recovery, new RecoveryGate(host, groupId, disk, this::isClosed));
@@ -371,15 +380,20 @@ public final class Replica<S extends ReplicatedState> {
       session = null;
       running.stop();
     }
-    List<Integer> reachableIds = witnessIds;
-    if (isClosed() && reachableIds != null) {
-      disk.saveCleanShutdown(
-          new CleanShutdown(
-              host.getMembership().getIncarnation(),
-              running.getTerm(),
-              running.getLastPosition(),
-              reachableIds));
+    List<Integer> chosenIds = witnessIds;
+    if (isClosed() && chosenIds != null) {
+      disk.saveCleanShutdown(describeShutdown(running, chosenIds));
+    } else if (running.hasMissedEra()) {
+      intactState = describeShutdown(running, List.of());
     }
+  }
+
+  private CleanShutdown describeShutdown(RunningReplica<S> stopped, List<Integer> peerIds) {
+    return new CleanShutdown(
+        host.getMembership().getIncarnation(),
+        stopped.getTerm(),
+        stopped.getLastPosition(),
+        peerIds);
   }
 
   /** A single replica keeps running, because its other files are still readable. */

@@ -41,10 +41,12 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final long startNanos = System.nanoTime();
   private final SnapshotScheduler snapshotScheduler;
 
+  private final EarlyElection election;
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private final AtomicBoolean isRestarting = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
   private volatile boolean isCurrent;
+  private volatile boolean hasMissedEra;
 
   /** At most the era of the last applied entry. */
   private volatile long appliedEra;
@@ -64,6 +66,7 @@ public final class RunningReplica<S extends ReplicatedState> {
     this.state = state;
     node = new JRaftNode(options);
     applier = new StateApplier(node, state, host.getExecutor(), restarter);
+    election = new EarlyElection(options, node, disk.getVotes());
     appendExecutor = new OrderedExecutor(host.getExecutor());
     snapshotScheduler = new SnapshotScheduler(node, disk.getLog(), state, host.getExecutor());
   }
@@ -113,6 +116,11 @@ public final class RunningReplica<S extends ReplicatedState> {
   public boolean isFollowing() {
     int leaderId = PeerIds.toNodeId(node.getLeaderId());
     return leaderId != 0 && leaderId != host.getLocalNodeId();
+  }
+
+  /** Returns the leader that this replica knows, or 0. Does not block. */
+  public int peekLeaderId() {
+    return node.peekLeaderId();
   }
 
   /** Returns whether this replica leads, and no membership change is in progress. */
@@ -233,6 +241,10 @@ public final class RunningReplica<S extends ReplicatedState> {
     }
   }
 
+  EarlyElection getElection() {
+    return election;
+  }
+
   JRaftNode getNode() {
     return node;
   }
@@ -286,17 +298,21 @@ public final class RunningReplica<S extends ReplicatedState> {
       return fail("is stopping its replica of");
     }
     if (mayHaveDiverged(call)) {
+      hasMissedEra = true;
       restart("its group has entered a later era");
       return fail("is restarting its replica of");
     }
-    if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE
-        && !host.getTransport().isReachable(PeerIds.toNodeId(node.getLeaderId()))) {
-      // JRaft refuses pre-votes while it still trusts its leader.
-      node.forgetLeader();
+    if (call.kind() == RaftProtocol.Kind.REQUEST_VOTE) {
+      return election.handleVoteRequest(call);
     }
     CompletableFuture<RaftProtocol.Reply> reply = RequestDispatcher.dispatch(node, call);
     applier.commitAwaitedEntries();
     return reply;
+  }
+
+  /** Returns whether the replica restarts only to rebuild its state from a later era's log. */
+  boolean hasMissedEra() {
+    return hasMissedEra;
   }
 
   private boolean mayHaveDiverged(RaftProtocol.Call call) {
@@ -330,17 +346,14 @@ public final class RunningReplica<S extends ReplicatedState> {
     if (appliedEra < Eras.getEra(getTerm())) {
       var _ = refreshAppliedEra();
     }
+    election.checkLeader();
     int leaderId = PeerIds.toNodeId(node.getLeaderId());
     if (leaderId == 0) {
       resumeOwnRemoval();
       excludeRetiredMajority();
-    } else if (!host.getTransport().isReachable(leaderId)) {
-      // Only one follower campaigns early, so that votes do not split.
-      if (listMemberIds().stream().filter(host.getTransport()::isReachable).findFirst().orElse(0)
-          == host.getLocalNodeId()) {
-        node.expireLeader();
-      }
-    } else if (!isCurrent && isConfirming.compareAndSet(false, true)) {
+    } else if (!isCurrent
+        && host.getTransport().isReachable(leaderId)
+        && isConfirming.compareAndSet(false, true)) {
       // A read that outlasts its timeout still counts: the replica may be replaying a long log.
       var _ =
           readIndex()

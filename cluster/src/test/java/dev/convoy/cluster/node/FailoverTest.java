@@ -5,6 +5,7 @@ import static dev.convoy.cluster.node.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.types.SqlState;
@@ -40,6 +41,18 @@ final class FailoverTest {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(MAX_WRITE_PAUSE);
       assertThat(accounts.read(survivorId)).isEqualTo(Map.of(0L, 0L));
       waitUntil("no lock is left", () -> cluster.sumMetric("convoy_pending_transactions") == 0);
+    }
+  }
+
+  @Test
+  void showsOnlyTheDeadNodeAsDownAfterAnElection() {
+    try (TestCluster cluster = new TestCluster(directory, 7, 1, 3)) {
+      int leaderId = cluster.getNode(7).getStatus().metadataLeaderId();
+      cluster.stop(leaderId);
+      assertThat(cluster.getNode(7).getStatus().nodes())
+          .filteredOn(status -> status.state() == NodeState.DOWN)
+          .extracting(status -> status.node().nodeId())
+          .containsExactly(leaderId);
     }
   }
 

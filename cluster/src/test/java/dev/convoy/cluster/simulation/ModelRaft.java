@@ -1,5 +1,6 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Voters;
@@ -254,6 +255,9 @@ final class ModelRaft {
     long appliedEra = listCommitted().getLast().position().getEra();
     if (Eras.mayHaveDiverged(
         log.term, log.entries.get(matchIndex).position(), log.getLastPosition(), appliedEra)) {
+      log.shutdown =
+          new CleanShutdown(
+              process.witness.getIncarnation(), log.term, log.getLastPosition(), List.of());
       process.restartReplica(groupId);
       return false;
     }

@@ -10,6 +10,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CleanShutdown;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.ReplicaStatus;
+import dev.convoy.cluster.raft.Voters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,10 +131,7 @@ final class NodeProcess implements TopologyHolder {
                     .findRaft()
                     .ifPresent(
                         raft -> {
-                          List<Integer> witnessIds =
-                              raft.getVoters().listIdsExcept(Set.of(nodeId)).stream()
-                                  .filter(id -> world.connect(nodeId, id).isPresent())
-                                  .toList();
+                          List<Integer> witnessIds = chooseWitnesses(raft.getVoters());
                           replica.log.shutdown =
                               new CleanShutdown(
                                   witness.getIncarnation(),
@@ -142,6 +140,16 @@ final class NodeProcess implements TopologyHolder {
                                   witnessIds);
                         }));
     saveEvidence();
+  }
+
+  /** The order of the silent peers is random, because it must not matter for safety. */
+  private List<Integer> chooseWitnesses(Voters voters) {
+    List<Integer> peerIds = voters.listIdsExcept(Set.of(nodeId));
+    return CleanShutdown.chooseWitnesses(
+        voters,
+        nodeId,
+        peerIds.stream().filter(id -> world.connect(nodeId, id).isPresent()).toList(),
+        Maps.toMap(peerIds, _ -> world.random.nextLong()));
   }
 
   /** Returns one iteration of each loop. */
