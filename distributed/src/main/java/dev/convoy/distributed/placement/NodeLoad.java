@@ -23,7 +23,20 @@ final class NodeLoad {
   private static final double SLOWNESS_GAIN = 0.08;
   private static final double MAX_LOG_SAMPLE = 1.5;
 
+  private static final double STALL_GAIN = 0.05;
+  private static final long MAX_STALL_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  // One long stall adds more to the tail than the same time spread over many queries.
+  private static final double STALL_WEIGHT = 4;
+  // The share of a running query's work that is assumed to be left for its later stages.
+  private static final double LATE_WORK_FRACTION = 0.25;
+  // The work that a node completes per unit of time. Messages and writes take the rest.
+  private static final double DRAIN_RATE = 0.5;
+
   private long foregroundNanos;
+  private long queuedNanos;
+  private long enqueueNanos;
+  private double stallNanos;
+  private long stallSampleNanos;
   private long backgroundNanos;
   private double logSlowness;
   private long sampleNanos;
@@ -60,13 +73,35 @@ final class NodeLoad {
 
   /** Returns the time after which the node would finish {@code work}. */
   double estimateFinishNanos(ReplicaLoads.Work work, long now) {
+    // A node usually finishes its part long before the query ends on the slowest node.
+    long remainingNanos =
+        Math.max(
+            Math.min(getQueuedNanos(now), foregroundNanos),
+            (long) (LATE_WORK_FRACTION * (double) foregroundNanos));
     // Background tasks delay a foreground query only by their share and by their messages.
     long delayNanos =
-        foregroundNanos
+        remainingNanos
             + (work.isBackground()
                 ? backgroundNanos
-                : Math.min(backgroundNanos, (foregroundNanos + work.coreNanos()) / 3));
-    return (double) (delayNanos + work.coreNanos()) * Math.exp(getLogSlowness(now));
+                : Math.min(backgroundNanos, (remainingNanos + work.coreNanos()) / 3));
+    return (double) (delayNanos + work.coreNanos()) * Math.exp(getLogSlowness(now))
+        + STALL_WEIGHT * getStallNanos(now);
+  }
+
+  /** Records that the node starts on {@code work} when it has finished earlier foreground work. */
+  void enqueueWork(ReplicaLoads.Work work, long now) {
+    if (!work.isBackground()) {
+      queuedNanos = Math.min(getQueuedNanos(now), foregroundNanos) + work.coreNanos();
+      enqueueNanos = now;
+    }
+    addWork(work, 1);
+  }
+
+  /** Takes the time that a query lost on this node beyond what data skew explains; often 0. */
+  void recordStall(long nanos, long now) {
+    double previous = getStallNanos(now);
+    stallNanos = previous + STALL_GAIN * ((double) Math.clamp(nanos, 0, MAX_STALL_SAMPLE_NANOS) - previous);
+    stallSampleNanos = now;
   }
 
   /** {@code sign} is 1 for a query that starts, and -1 for one that ends. */
@@ -87,9 +122,19 @@ final class NodeLoad {
     workLimitNanos *= isAbnormal ? 1 : SLOW_START_GROWTH;
   }
 
+  private long getQueuedNanos(long now) {
+    return Math.max(0, queuedNanos - (long) (DRAIN_RATE * (double) Math.max(0, now - enqueueNanos)));
+  }
+
+  private double getStallNanos(long now) {
+    return applyDecay(stallNanos, now - stallSampleNanos);
+  }
+
   private double getLogSlowness(long now) {
-    return logSlowness == 0
-        ? 0
-        : logSlowness * Math.exp((double) (sampleNanos - now) / SLOWNESS_DECAY_NANOS);
+    return applyDecay(logSlowness, now - sampleNanos);
+  }
+
+  private static double applyDecay(double value, long ageNanos) {
+    return value == 0 ? 0 : value * Math.exp((double) -ageNanos / SLOWNESS_DECAY_NANOS);
   }
 }

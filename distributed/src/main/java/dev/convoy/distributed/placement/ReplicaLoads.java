@@ -19,6 +19,9 @@ public final class ReplicaLoads {
   static final int MIN_WORK_NANOS = 4_000_000;
   static final int MAX_WORK_NANOS = 500_000_000;
 
+  // In a longer query, a stall cannot be distinguished from data skew.
+  private static final int MAX_STALL_PROBE_NANOS = 30_000_000;
+  private static final double MAX_SKEW_RATIO = 2;
   // One message from each worker, and one to it.
   private static final long RELAY_NANOS_PER_SHARD = 500_000;
   // About what a retry costs. With a longer backlog on its peers, an avoided node is worth a try.
@@ -82,14 +85,18 @@ public final class ReplicaLoads {
     }
     Assignment assignment = new Assignment(nodeIds, work, relayNodeId, relayWork, now);
     assignments.put(queryId, assignment);
-    addAssignment(assignment, 1);
+    for (int nodeId : nodeIds) {
+      getNode(nodeId).enqueueWork(work, now);
+    }
+    getNode(relayNodeId).enqueueWork(relayWork, now);
     return relayNodeId;
   }
 
   public void removeQuery(long queryId) {
     Assignment assignment = assignments.remove(queryId);
     if (assignment != null) {
-      addAssignment(assignment, -1);
+      addWork(assignment.nodeIds(), assignment.work(), -1);
+      getNode(assignment.relayNodeId()).addWork(assignment.relayWork(), -1);
     }
   }
 
@@ -98,6 +105,10 @@ public final class ReplicaLoads {
     long[] sorted =
         shardNanosByNode.values().stream().mapToLong(Long::longValue).sorted().toArray();
     double median = sorted.length == 0 ? 0 : (double) sorted[sorted.length / 2];
+    if (median <= MAX_STALL_PROBE_NANOS) {
+      shardNanosByNode.forEach(
+          (nodeId, nanos) -> getNode(nodeId).recordStall(nanos - (long) (MAX_SKEW_RATIO * median), now));
+    }
     if (median >= MIN_WORK_NANOS) {
       shardNanosByNode.forEach(
           (nodeId, nanos) -> getNode(nodeId).recordSlowness(nanos / median, now));
@@ -130,11 +141,6 @@ public final class ReplicaLoads {
   private double estimateFinishNanos(int nodeId, Work work, long now) {
     return getNode(nodeId).estimateFinishNanos(work, now)
         * (nodeId == schedulerNodeId ? SCHEDULER_NODE_HANDICAP : 1);
-  }
-
-  private void addAssignment(Assignment assignment, int sign) {
-    addWork(assignment.nodeIds(), assignment.work(), sign);
-    getNode(assignment.relayNodeId()).addWork(assignment.relayWork(), sign);
   }
 
   private void addWork(int[] nodeIds, Work work, int sign) {

@@ -39,6 +39,26 @@ class ReplicaLoadsTest {
   }
 
   @Test
+  void avoidsReplicaThatIsUsuallyFastButOftenStalls() {
+    for (int i = 0; i < 100; i++) {
+      long millis = i % 5 == 0 ? 100 : 3;
+      loads.recordSpeeds(Map.of(1, millis * MILLISECOND, 2, 3 * MILLISECOND, 3, 3 * MILLISECOND), 0);
+    }
+
+    assertThat(assignFirstShard(4, 0, 0)).containsExactlyInAnyOrder(2, 2, 3, 3);
+    assertThat(assignFirstShard(3, 0, 2 * NodeLoad.SLOWNESS_DECAY_NANOS))
+        .containsExactlyInAnyOrder(1, 2, 3);
+  }
+
+  @Test
+  void prefersReplicaThatHasHadTimeForItsQuery() {
+    loads.addQuery(-1, new int[] {1}, new ReplicaLoads.Work(30 * MILLISECOND, false), 0);
+    loads.addQuery(-2, new int[] {2, 3}, getWork(0), 100 * MILLISECOND);
+
+    assertThat(assignFirstShard(1, 0, 100 * MILLISECOND)).containsExactly(1);
+  }
+
+  @Test
   void returningReplicaTakesOneLightQueryAtATimeUntilItIsFast() {
     recordCpuMillis(7, Map.of(1, 100L, 2, 100L, 3, 100L));
     recordCpuMillis(8, Map.of(1, 5L, 2, 5L, 3, 5L));
