@@ -60,13 +60,7 @@ public final class Node implements AutoCloseable {
     PrometheusRegistry registry = new PrometheusRegistry();
     services = NodeServices.start(configuration.cluster(), transport, resources, registry);
     Cluster cluster = services.cluster();
-    warmUp =
-        new WarmUp(
-            directory.resolve("warm-up"),
-            tlsFiles,
-            configuration.warmUpRoundCount(),
-            resources,
-            services.coordinator()::getStartedAttemptCount);
+    warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), resources, services);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     AccessPolicy policy = new AccessPolicy(cluster, credentials);
@@ -81,7 +75,7 @@ public final class Node implements AutoCloseable {
             policy,
             registry,
             () -> queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm());
-    warmUp.start(cluster, queryNodeCount);
+    warmUp.start(queryNodeCount);
   }
 
   @Override

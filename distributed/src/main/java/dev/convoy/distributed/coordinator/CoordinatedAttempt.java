@@ -84,6 +84,7 @@ final class CoordinatedAttempt implements BatchSource {
             request.memoryLimitBytes(),
             request.isCacheEnabled(),
             request.isProfiled(),
+            request.isWarmUp(),
             request.isShort());
     detector =
         new StragglerDetector(

@@ -101,7 +101,7 @@ public final class QueryCoordinator implements AutoCloseable {
     return registry.getRunningCount();
   }
 
-  /** Returns the number of attempts that have had tasks on this node. */
+  /** Returns the number of attempts that have had tasks on this node, except those of warm-ups. */
   public long getStartedAttemptCount() {
     return registry.getStartedCount();
   }

@@ -100,7 +100,8 @@ final class NodeLoad {
   /** Takes the time that a query lost on this node beyond what data skew explains; often 0. */
   void recordStall(long nanos, long now) {
     double previous = getStallNanos(now);
-    stallNanos = previous + STALL_GAIN * ((double) Math.clamp(nanos, 0, MAX_STALL_SAMPLE_NANOS) - previous);
+    stallNanos =
+        previous + STALL_GAIN * ((double) Math.clamp(nanos, 0, MAX_STALL_SAMPLE_NANOS) - previous);
     stallSampleNanos = now;
   }
 
@@ -123,7 +124,8 @@ final class NodeLoad {
   }
 
   private long getQueuedNanos(long now) {
-    return Math.max(0, queuedNanos - (long) (DRAIN_RATE * (double) Math.max(0, now - enqueueNanos)));
+    return Math.max(
+        0, queuedNanos - (long) (DRAIN_RATE * (double) Math.max(0, now - enqueueNanos)));
   }
 
   private double getStallNanos(long now) {

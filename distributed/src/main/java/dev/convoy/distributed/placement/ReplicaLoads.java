@@ -21,7 +21,7 @@ public final class ReplicaLoads {
 
   // In a longer query, a stall cannot be distinguished from data skew.
   private static final int MAX_STALL_PROBE_NANOS = 30_000_000;
-  private static final double MAX_SKEW_RATIO = 2;
+  private static final double MAX_SKEW_RATIO = 2.5;
   // One message from each worker, and one to it.
   private static final long RELAY_NANOS_PER_SHARD = 500_000;
   // About what a retry costs. With a longer backlog on its peers, an avoided node is worth a try.
@@ -107,7 +107,8 @@ public final class ReplicaLoads {
     double median = sorted.length == 0 ? 0 : (double) sorted[sorted.length / 2];
     if (median <= MAX_STALL_PROBE_NANOS) {
       shardNanosByNode.forEach(
-          (nodeId, nanos) -> getNode(nodeId).recordStall(nanos - (long) (MAX_SKEW_RATIO * median), now));
+          (nodeId, nanos) ->
+              getNode(nodeId).recordStall(nanos - (long) (MAX_SKEW_RATIO * median), now));
     }
     if (median >= MIN_WORK_NANOS) {
       shardNanosByNode.forEach(

@@ -23,6 +23,7 @@ import java.util.function.IntFunction;
  * @param memoryLimitBytes the memory of the query on one node, past which operators spill
  * @param isCacheEnabled whether to use cached results; a profiled query never does
  * @param isProfiled whether to measure each operator
+ * @param isWarmUp whether a node runs the query for its warm-up, and no client waits for it
  */
 public record QueryRequest(
     PhysicalPlan plan,
@@ -37,6 +38,7 @@ public record QueryRequest(
     long memoryLimitBytes,
     boolean isCacheEnabled,
     boolean isProfiled,
+    boolean isWarmUp,
     StragglerPolicy stragglerPolicy,
     ForwardingPolicy forwarding) {
 
@@ -74,6 +76,7 @@ public record QueryRequest(
         memoryLimitBytes,
         isCacheEnabled,
         isProfiled,
+        isWarmUp,
         stragglerPolicy,
         forwarding);
   }

@@ -84,7 +84,7 @@ public final class AttemptRegistry {
     // Without an exchange no message can arrive.
     Slot slot = program.layout().workers().isEmpty() ? new Slot() : getSlot(attemptId);
     running.add(attempt);
-    startedCount.increment();
+    startedCount.add(program.isWarmUp() ? 0 : 1);
     slot.attach(attempt);
     var _ =
         attempt

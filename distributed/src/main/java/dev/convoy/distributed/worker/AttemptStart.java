@@ -32,6 +32,7 @@ public record AttemptStart(long attemptId, byte[] encodedProgram, Map<Integer, b
       long memoryLimitBytes,
       boolean isCacheEnabled,
       boolean isProfiled,
+      boolean isWarmUp,
       boolean isShort) {}
 
   /** Stops a node's tasks. */

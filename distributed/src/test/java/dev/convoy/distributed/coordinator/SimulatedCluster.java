@@ -135,6 +135,7 @@ final class SimulatedCluster {
         Long.MAX_VALUE,
         isCacheEnabled,
         false,
+        false,
         policy,
         forwarding);
   }

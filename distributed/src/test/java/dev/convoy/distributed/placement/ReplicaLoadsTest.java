@@ -42,7 +42,8 @@ class ReplicaLoadsTest {
   void avoidsReplicaThatIsUsuallyFastButOftenStalls() {
     for (int i = 0; i < 100; i++) {
       long millis = i % 5 == 0 ? 100 : 3;
-      loads.recordSpeeds(Map.of(1, millis * MILLISECOND, 2, 3 * MILLISECOND, 3, 3 * MILLISECOND), 0);
+      loads.recordSpeeds(
+          Map.of(1, millis * MILLISECOND, 2, 3 * MILLISECOND, 3, 3 * MILLISECOND), 0);
     }
 
     assertThat(assignFirstShard(4, 0, 0)).containsExactlyInAnyOrder(2, 2, 3, 3);

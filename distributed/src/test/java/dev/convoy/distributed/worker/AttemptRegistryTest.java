@@ -215,6 +215,7 @@ class AttemptRegistryTest {
         16 << 20,
         false,
         false,
+        false,
         false);
   }
 

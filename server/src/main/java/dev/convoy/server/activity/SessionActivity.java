@@ -3,6 +3,7 @@ package dev.convoy.server.activity;
 import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a session that other threads see. */
 public final class SessionActivity {
+  private static final int WARM_UP_PROCESS_ID = -1;
+
   private final int processId;
   private final int secretKey;
   private final Role loginRole;
@@ -44,6 +47,25 @@ public final class SessionActivity {
     this.clientAddress = clientAddress;
     this.queryLog = queryLog;
     this.disconnector = disconnector;
+  }
+
+  /**
+   * Returns a session that is in no registry and has its own query log. No system function can act
+   * for it.
+   */
+  public static SessionActivity createForWarmUp(int nodeId) {
+    return new SessionActivity(
+        WARM_UP_PROCESS_ID,
+        0,
+        Role.ADMINISTRATOR,
+        TemporarySchema.createName(nodeId),
+        "",
+        new QueryLog(nodeId, new PrometheusRegistry()),
+        () -> {});
+  }
+
+  public boolean isWarmUp() {
+    return processId == WARM_UP_PROCESS_ID;
   }
 
   public int getProcessId() {

@@ -84,7 +84,7 @@ public final class StatementTrace {
    * Returns the parameters with which the statement was bound, or null if they were too large to
    * retain.
    */
-  @Nullable List<Constant> getParameters() {
+  public @Nullable List<Constant> getParameters() {
     return parameters;
   }
 

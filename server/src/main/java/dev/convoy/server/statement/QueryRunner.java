@@ -277,6 +277,7 @@ public record QueryRunner(StatementContext context) {
                     memoryLimit == 0 ? Long.MAX_VALUE : memoryLimit,
                     isCacheEnabled,
                     isProfiled,
+                    context.session().isWarmUp(),
                     StragglerPolicy.valueOf(
                         context
                             .settings()

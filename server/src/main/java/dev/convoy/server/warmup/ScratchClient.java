@@ -1,7 +1,9 @@
 package dev.convoy.server.warmup;
 
 import dev.convoy.parser.ParsedStatement;
-import dev.convoy.server.security.Role;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
@@ -10,6 +12,7 @@ import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.format.ValueWriter;
@@ -28,23 +31,45 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
   private final ByteWriter output = new ByteWriter();
 
   ScratchClient(NodeServices node) {
-    session =
-        new Session(
-            node,
-            node.sessions().register(Role.ADMINISTRATOR, "", () -> {}),
-            Settings.DEFAULTS,
-            this);
+    this(node, SessionActivity.createForWarmUp(node.nodeId()));
+  }
+
+  ScratchClient(NodeServices node, SessionActivity activity) {
+    session = new Session(node, activity, Settings.DEFAULTS, this);
   }
 
   void runStatement(String sql) {
-    for (ParsedStatement statement : session.parseStatements(sql)) {
-      try (Portal portal =
-          new Portal(new PreparedQuery(statement, List.of()), List.of(), List.of())) {
-        if (session.startPortal(portal, Successor.SYNC) instanceof StatementResult.Rows) {
-          formatRows(portal.fetchRows(Long.MAX_VALUE, true));
-        }
+    session.parseStatements(sql).forEach(statement -> runStatement(statement, List.of()));
+  }
+
+  private void runStatement(ParsedStatement statement, List<Constant> parameters) {
+    PreparedQuery prepared =
+        new PreparedQuery(statement, parameters.stream().map(Constant::type).toList());
+    try (Portal portal = new Portal(prepared, parameters, List.of())) {
+      if (session.startPortal(portal, Successor.SYNC) instanceof StatementResult.Rows) {
+        formatRows(portal.fetchRows(Long.MAX_VALUE, true));
       }
-      session.synchronize();
+    }
+    session.synchronize();
+  }
+
+  /**
+   * Runs {@code query} on {@code node} if it is a SELECT, and returns whether it succeeded. Its
+   * tables may have been dropped since it was saved.
+   */
+  static boolean replayQuery(NodeServices node, RecentQueries.Query query) {
+    try (ScratchClient client = new ScratchClient(node)) {
+      client.runStatement(
+          "SET default_transaction_read_only = on; SET statement_timeout = '5s'; SET convoy.enable_cache = off");
+      List<ParsedStatement> statements = client.session.parseStatements(query.sql());
+      if (statements.size() != 1
+          || !(statements.getFirst().statement() instanceof Statement.Select)) {
+        return false;
+      }
+      client.runStatement(statements.getFirst(), query.parameters());
+      return true;
+    } catch (SqlException _) {
+      return false;
     }
   }
 
