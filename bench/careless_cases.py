@@ -33,7 +33,8 @@ class Clients:
         except psycopg.Error as error:
             outcome = error.sqlstate or "disconnected"
         delay = time.perf_counter() - start - timeout_seconds
-        if timeout_seconds and delay > 0:
+        # Each statement of a script has a timeout of its own.
+        if timeout_seconds and delay > 0 and (outcome == "57014" or ";" not in str(statement)):
             self.timeout_delays.append(delay)
         self.outcomes.append(outcome)
         return outcome == "ok"
@@ -205,6 +206,7 @@ CASES = {
     "log_readers": create_burst(50, LOG_READS),
     "plans_and_log_readers": lambda clients: clients.run_concurrently([SLOW_PLAN] * 20 + [LOG_READS] * 50),
     "all_budgets": lambda clients: clients.run_concurrently([JOIN, TABLE_COPY, STRING_AGGREGATE] * 10, 30),
+    "endless_recursion": create_burst(8, "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r) SELECT count(*) FROM r"),
     "numeric_logarithms": create_burst(4, f"SELECT max(ln({LONG_NUMERIC})) FROM shipments"),
     "large_delete": delete_large_table,
     "long_transaction": lambda clients: clients.run_serially(

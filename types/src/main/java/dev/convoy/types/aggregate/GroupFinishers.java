@@ -3,6 +3,7 @@ package dev.convoy.types.aggregate;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.ValueMemory;
 import dev.convoy.types.vector.Batch;
@@ -89,6 +90,7 @@ final class GroupFinishers {
     TextVector result = (TextVector) output;
     boolean isFirst = true;
     for (int row : rows) {
+      pollCancellation(row);
       if (values.isNull(row)) {
         continue;
       }
@@ -107,12 +109,19 @@ final class GroupFinishers {
     }
   }
 
+  private static void pollCancellation(int row) {
+    if (row % Batch.MAX_ROW_COUNT == 0) {
+      Cancellation.checkCancellation();
+    }
+  }
+
   private static void appendArray(Batch arguments, int[] rows, FlatVector output) {
     Vector values = arguments.getVector(0);
     long meanValueBytes = values.flatten().getRetainedBytes() / Math.max(1, values.getRowCount());
     ValueMemory.checkAllocation(rows.length * (BoxedValues.estimateBytes(0L) + meanValueBytes));
     List<@Nullable Object> elements = new ArrayList<>(rows.length);
     for (int row : rows) {
+      pollCancellation(row);
       elements.add(values.getValue(row));
     }
     output.appendValue(rows.length == 0 ? null : elements);
