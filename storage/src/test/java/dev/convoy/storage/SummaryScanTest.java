@@ -196,6 +196,31 @@ final class SummaryScanTest {
   }
 
   @Test
+  void returnsTheDeletedRowsAmongInversions() {
+    List<List<Object>> deleted = new ArrayList<>();
+    ScanRequest request =
+        requestMatches(
+            TABLE,
+            columns ->
+                new Comparison(ComparisonOperator.GREATER, columns.get(DAY), columns.get(DUE_DAY)));
+    try (SplittableScan scan =
+        (SplittableScan) shard.startScan(request, rowsByVersion.size() - 1)) {
+      scan.detachParts(0)
+          .forEach(part -> deleted.addAll(TestShard.readRows(scan.openDeletedRows(part))));
+    }
+    assertThat(deleted).isNotEmpty();
+    assertSameRows(
+        deleted,
+        rowsByVersion.get(rowsByVersion.size() - 2).stream()
+            .filter(
+                row ->
+                    isDeleted(row)
+                        && row.get(DUE_DAY) instanceof Long dueDay
+                        && (Long) row.get(DAY) > dueDay)
+            .toList());
+  }
+
+  @Test
   void comparesDatesByInversions() {
     Map<ComparisonOperator, IntPredicate> operators =
         Map.of(

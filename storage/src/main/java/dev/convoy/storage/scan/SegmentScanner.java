@@ -132,7 +132,8 @@ final class SegmentScanner {
     }
     addCodeFilter(versionReader, ValueSet.ofRange(0, visibility.version()));
     pureFilters.addAll(keyFilters);
-    InversionFilter inversions = InversionFilter.find(filter, segment);
+    // Only one list of positions can start a block's selection.
+    InversionFilter inversions = selectsDeletedRows ? null : InversionFilter.find(filter, segment);
     readsInversions = inversions != null;
     for (BlockFilter.Conjunct conjunct : conjuncts) {
       if (inversions == null || !inversions.residual().equals(conjunct.getResidual())) {
