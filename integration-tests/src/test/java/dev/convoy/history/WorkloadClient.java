@@ -56,6 +56,11 @@ final class WorkloadClient implements AutoCloseable {
       if (connection == null) {
         connection = cluster.openConnection(nodeId - 1, STATEMENT_TIMEOUT.plusSeconds(10));
         executeStatement("SET statement_timeout = " + STATEMENT_TIMEOUT.toMillis());
+        if (nodeId % 2 == 0) {
+          // These queries route their messages as in a large cluster.
+          executeStatement(
+              "SET convoy.forwarding_node_count = 2; SET convoy.enable_forwarding_trees = on");
+        }
       }
       return true;
     } catch (SQLException failure) {
