@@ -1,0 +1,63 @@
+# Fewer messages: forwarded exchanges, trees and shared packets
+
+## Problem
+
+Without indexes a query sent up to 5,952 streams, at about [0.45 ms of CPU each](replica_choice.md#the-cost-of-a-message). With indexes
+few remain, but they pass through one core: in a trace on 192 one-core nodes, a request reached the median worker after 10 ms and the
+last after 21 ms, and the slowest report took another 13 ms. q04 ran for 44 ms with 3.4 ms of work per shard.
+
+Besides its streams, a query on 64 nodes sends 64 requests and 64 reports, three messages to or from the scheduler, and two for planning.
+There were no credits or releases to remove, the plan was already encoded once, and the last frame already marked the end of its stream.
+
+## The grid
+
+| Option | Assessment |
+|---|---|
+| Two exchanges in the plan, chosen by cost | Decodes and partitions twice, waits for a CPU permit in between, and a low estimate doubles a large shuffle. Not built |
+| Forward every frame, with a window per hop | A paused receiver blocks the others behind its forwarder. Not built |
+| **Forward only the streams that end within one short frame** | Chosen. It needs no estimate, no flow control and no task. A large exchange pays for 14 empty messages a node |
+
+These counts follow from the golden plans for 64 nodes at `e979051c`, and include the streams within a node. "Grid" assumes that all streams are short.
+
+| Template | Direct | Grid | Of which at the coordinator | With indexes | Of which at the coordinator |
+|---|---|---|---|---|---|
+| q01 | 1,408 | 416 | 128 | 256 | 128 |
+| q02 | 5,952 | 1,568 | 64 | 192 | 64 |
+| q03 | 1,291 | 299 | 1 | 193 | 1 |
+| q04 | 64 | 64 | 64 | 64 | 64 |
+| q05 | 388 | 228 | 132 | 128 | 128 |
+| q06 | 3,850 | 1,059 | 25 | 192 | 64 |
+| q07 | 3,225 | 809 | 25 | 192 | 64 |
+| q08 | 388 | 228 | 132 | 192 | 64 |
+| q09 | 256 | 256 | 256 | 256 | 256 |
+
+On 16 local nodes (a grid of 4 x 4), the TCP data segments of a query without indexes fell from 301 to 170 for q02, from 609 to 322
+for q11 and from 550 to 269 for q13. CPU time did not fall there, because a loopback packet costs little.
+
+Three hazards shaped the code:
+
+- A sender can end while its rows wait at a forwarder. The check for lost last frames therefore asks the forwarder until its message arrives.
+- A merging receiver pauses a long stream while it waits for a short one. So a sender sends its empty bundle with its first direct frame, not with its last.
+- The first version of the trees waited forever for a paused node, because only the coordinator probed it and the forwarder held the request.
+
+## Packets and thread switches
+
+16 nodes, each pinned to one core of a shared machine, with C1 only. One client ran the dashboard mix with indexes. Each build
+includes the one above it, and the builds were alternated three times. Figures are per query, and cover the query threads and the data event loop.
+
+| Build | Data segments | Switches, coordinator | Switches, other nodes | CPU of the other nodes, ms |
+|---|---|---|---|---|
+| Each frame waits 1 ms on a timer | 69, 69, 70 | 78, 76, 81 | 303, 294, 317 | 81, 74, 82 |
+| One flush per burst; the last frames of gathers wait for each other and for the report | 66, 66, 65 | 71, 70, 71 | 287, 289, 280 | 84, 99, 73 |
+| The waker requests the woken task's CPU permit | 63, 65, 65 | 71, 71, 73 | 271, 275, 289 | 86, 85, 93 |
+| A reader wakes when its open streams have halved | 60, 65, 66 | 57, 59, 60 | 244, 244, 269 | 76, 71, 81 |
+
+The counts fell by 8% to 25%. The change in CPU time is within the noise of that machine.
+
+## Not built
+
+| Idea | Reason |
+|---|---|
+| A cache of decoded plans or table descriptors | Decoding is 1.4% of a data node's JVM, and constants differ between queries |
+| Starting an attempt on the event loop | A node's first task starts a median of 0.23 ms after the request arrives |
+| Aggregating at the forwarder | It would save about 12 MB of q01 without indexes, or 0.14 of 2.5 core-seconds, and needs a task there |
