@@ -34,11 +34,31 @@ These counts follow from the golden plans for 64 nodes at `e979051c`, and includ
 On 16 local nodes (a grid of 4 x 4), the TCP data segments of a query without indexes fell from 301 to 170 for q02, from 609 to 322
 for q11 and from 550 to 269 for q13. CPU time did not fall there, because a loopback packet costs little.
 
-Three hazards shaped the code:
+On 192 one-core nodes at the `window` size, without indexes, in one run each (times in ms):
 
-- A sender can end while its rows wait at a forwarder. The check for lost last frames therefore asks the forwarder until its message arrives.
-- A merging receiver pauses a long stream while it waits for a short one. So a sender sends its empty bundle with its first direct frame, not with its last.
-- The first version of the trees waited forever for a paused node, because only the coordinator probed it and the forwarder held the request.
+| | Dashboard p50 / p99 | q02 | p99 of q04, q05, q08, q09 |
+|---|---|---|---|
+| Direct | 270 / 947 | 608 / 1,026 | 413, 704, 366, 557 |
+| Grid | 289 / 877 | 648 / 1,131 | 293, 570, 469, 393 |
+
+So no gain in latency is established. The streams of q01 and q02 average about 20 kB, half of the break-even size, and the extra hop
+waits for the slowest of eight senders. CPU time was not compared, and neither was a limit other than 32 kB.
+
+A sender can end while its rows wait at a forwarder. The check for lost last frames therefore asks the forwarder until its message arrives.
+
+## Trees
+
+The same grid with a single node on one side is a tree. With it, a coordinator sent 8 requests and got 8 replies instead of 64, and
+gathers and scatters took the same path. It is complete in the commit "Probe the silent members of a forwarded request".
+
+| 192 nodes with indexes; dashboard p50 / p99, ms | Trees | Direct |
+|---|---|---|
+| Runs 1 to 3 | 128 / 381; 106 / 356 | 118 / 368 |
+| Later runs | 96 / 250 | 96 / 261 |
+
+The guess was a gain of 15 ms. The last request arrived only 4 ms earlier (15 against 19 ms), and twice in 750 queries a slow
+forwarder delayed the result by over 220 ms. **Trees were removed.** They also needed three special cases: an early notice of a member's failure,
+probes by the forwarder (the first version would have waited forever for a paused node), and early bundles for merging receivers.
 
 ## Packets and thread switches
 
@@ -61,3 +81,5 @@ The counts fell by 8% to 25%. The change in CPU time is within the noise of that
 | A cache of decoded plans or table descriptors | Decoding is 1.4% of a data node's JVM, and constants differ between queries |
 | Starting an attempt on the event loop | A node's first task starts a median of 0.23 ms after the request arrives |
 | Aggregating at the forwarder | It would save about 12 MB of q01 without indexes, or 0.14 of 2.5 core-seconds, and needs a task there |
+| Delayed TCP acknowledgements | An idle connection acknowledges at once. On loopback, setting `TCP_QUICKACK` to 0 beforehand deferred every acknowledgement, and ten requests answered in 10 ms took 29 segments instead of 33. Unmeasured on many machines |
+| A lower priority for query threads | Beside a spinning process on one core, 5 ms of work took 10.2 ms, and 6.8 ms with the spinner at nice 5. The p98 of a wake-up fell from 3.6 to 0.4 ms. Unmeasured on many machines |

@@ -59,7 +59,7 @@ final class WorkloadClient implements AutoCloseable {
         if (nodeId % 2 == 0) {
           // These queries route their messages as in a large cluster.
           executeStatement(
-              "SET convoy.forwarding_node_count = 2; SET convoy.enable_forwarding_trees = on");
+              "SET convoy.forwarding_node_count = 2");
         }
       }
       return true;

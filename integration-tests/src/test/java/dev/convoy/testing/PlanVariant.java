@@ -47,8 +47,6 @@ public record PlanVariant(
         + (noiseSeed % 4 == 0 ? "DEFAULT" : "2")
         + "; SET convoy.forwarded_stream_size = "
         + List.of("DEFAULT", "0", "'100B'", "DEFAULT").get(Math.floorMod(noiseSeed, 4))
-        + "; SET convoy.enable_forwarding_trees = "
-        + (noiseSeed % 3 == 0 ? "DEFAULT" : "on")
         + ";";
   }
 }

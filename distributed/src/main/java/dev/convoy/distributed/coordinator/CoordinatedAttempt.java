@@ -10,7 +10,6 @@ import dev.convoy.distributed.scheduler.QueryUsage;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStart;
 import dev.convoy.distributed.worker.AttemptStatus;
-import dev.convoy.distributed.worker.GroupStart;
 import dev.convoy.distributed.worker.NodeAttempt;
 import dev.convoy.distributed.worker.NodeReport;
 import dev.convoy.runtime.TaskContext;
@@ -118,17 +117,7 @@ final class CoordinatedAttempt implements BatchSource {
     List<Integer> nodeIds = prepared.schedule().getRemoteNodeIds();
     try {
       byte[] encoded = nodeIds.isEmpty() ? new byte[0] : RecordCodec.encodeSharing(program);
-      prepared
-          .schedule()
-          .groupRemoteNodes(program.forwarding())
-          .forEach(
-              (nodeId, memberIds) -> {
-                if (memberIds.size() == 1) {
-                  startNode(nodeId, encoded);
-                } else {
-                  startGroup(nodeId, memberIds, encoded);
-                }
-              });
+      nodeIds.forEach(nodeId -> startNode(nodeId, encoded));
     } catch (RuntimeException | Error e) {
       local.fail(e);
       stopNodes();
@@ -204,15 +193,6 @@ final class CoordinatedAttempt implements BatchSource {
 
   void acceptStatus(int nodeId, AttemptStatus.State state) {
     detector.acceptStatus(nodeId, state);
-  }
-
-  /** Fails the attempt with the {@code failure} that {@code nodeId} has reported. */
-  void acceptFailure(int nodeId, NodeReport.Failure failure) {
-    if (local.getFailure() == null) {
-      // Either end of a broken link may be the cause.
-      suspectNodeIds.add(nodeId);
-      local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
-    }
   }
 
   /** Completes, with the reports by node, when every node has reported or is lost. */
@@ -295,56 +275,18 @@ final class CoordinatedAttempt implements BatchSource {
   }
 
   private void startNode(int nodeId, byte[] encodedProgram) {
-    AttemptStart start = new AttemptStart(attemptId, encodedProgram, getReadTokens(nodeId));
+    AttemptStart start = new AttemptStart(attemptId, encodedProgram, prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
     var _ =
         transport
             .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())
             .whenComplete((report, failure) -> handleReport(nodeId, report, failure));
   }
 
-  private void startGroup(int forwarderId, List<Integer> memberIds, byte[] encodedProgram) {
-    Map<Integer, Map<Integer, byte[]>> readTokens = new HashMap<>();
-    memberIds.forEach(nodeId -> readTokens.put(nodeId, getReadTokens(nodeId)));
-    GroupStart start = new GroupStart(attemptId, encodedProgram, readTokens);
-    var _ =
-        transport
-            .call(forwarderId, GroupStart.ENDPOINT, start, null, local.getCounters())
-            .whenComplete(
-                (reply, failure) -> {
-                  if (reply == null) {
-                    local.fail(failure, forwarderId);
-                  } else {
-                    reply.reports().forEach((nodeId, report) -> handleReport(nodeId, report, null));
-                  }
-                  memberIds.forEach(this::abandonUnreportedNode);
-                });
-  }
-
-  /** The node may still be running, if only its forwarder or their connection was lost. */
-  private void abandonUnreportedNode(int nodeId) {
-    if (!requireNonNull(pendingReports.get(nodeId)).isDone()) {
-      handleReport(
-          nodeId,
-          null,
-          new SqlException(
-              SqlState.CONNECTION_FAILURE, "the report of node " + nodeId + " was lost"));
-      stopNode(nodeId);
-    }
-  }
-
-  private Map<Integer, byte[]> getReadTokens(int nodeId) {
-    return prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId));
-  }
-
-  private void stopNode(int nodeId) {
-    transport.send(nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId));
-  }
-
   private void stopNodes() {
     if (isStopSent.compareAndSet(false, true)) {
       for (int nodeId : listUnreportedNodes()) {
         if (nodeId != transport.getLocalNodeId()) {
-          stopNode(nodeId);
+          transport.send(nodeId, AttemptStart.Stop.ENDPOINT, new AttemptStart.Stop(attemptId));
         }
       }
     }
@@ -371,8 +313,10 @@ final class CoordinatedAttempt implements BatchSource {
     } else {
       selector.recordCoreCount(nodeId, report.coreCount());
       NodeReport.Failure failure = report.failure();
-      if (failure != null) {
-        acceptFailure(nodeId, failure);
+      if (failure != null && local.getFailure() == null) {
+        // Either end of a broken link may be the cause.
+        suspectNodeIds.add(nodeId);
+        local.fail(new SqlException(failure.state(), failure.message()), failure.suspectNodeId());
       }
     }
     requireNonNull(pendingReports.get(nodeId)).complete(Optional.ofNullable(report));

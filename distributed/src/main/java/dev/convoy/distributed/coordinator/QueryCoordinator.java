@@ -9,7 +9,6 @@ import dev.convoy.distributed.scheduler.NodeScheduler;
 import dev.convoy.distributed.scheduler.QueryLease;
 import dev.convoy.distributed.worker.AttemptRegistry;
 import dev.convoy.distributed.worker.AttemptStatus;
-import dev.convoy.distributed.worker.GroupStart;
 import dev.convoy.runtime.NodeClock;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
@@ -74,11 +73,6 @@ public final class QueryCoordinator implements AutoCloseable {
         (nodeId, status) ->
             findAttempt(status.attemptId())
                 .ifPresent(attempt -> attempt.acceptStatus(nodeId, status.state())));
-    transport.registerReceiver(
-        GroupStart.FailureNotice.ENDPOINT,
-        (_, notice) ->
-            findAttempt(notice.attemptId())
-                .ifPresent(attempt -> attempt.acceptFailure(notice.nodeId(), notice.failure())));
   }
 
   /**

@@ -43,7 +43,7 @@ final class ForwardedExchange {
     this.fragment = fragment;
     this.layout = layout;
     int exchangeId = fragment.exchange().exchangeId();
-    int[] senders = fragment.getNetworkSenderIndexes(layout);
+    int[] senders = layout.getWorkerIndexes(fragment.exchange().source());
     for (Cell cell : fragment.createCells(layout, policy)) {
       if (cell.hasReceiver(nodeId)) {
         inboundCells.add(cell);

@@ -49,10 +49,7 @@ final class OutboundBundle {
     return sendIfComplete();
   }
 
-  /**
-   * Call with the first direct frame of a stream. A merging receiver may pause that stream until it
-   * has the rows of other senders, which wait at the forwarder for this bundle.
-   */
+  /** Call with the first direct frame of a stream. */
   CompletableFuture<Void> omitStream() {
     return sendIfComplete();
   }

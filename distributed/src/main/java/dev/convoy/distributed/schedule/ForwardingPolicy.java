@@ -5,15 +5,14 @@ package dev.convoy.distributed.schedule;
  *
  * @param minNodeCount the senders or receivers from which an exchange has a grid; 0 for never
  * @param maxStreamBytes the largest stream of partitioned rows that is forwarded
- * @param usesTrees whether the requests, and the exchanges from or to a single node, are forwarded
  */
-public record ForwardingPolicy(long minNodeCount, long maxStreamBytes, boolean usesTrees) {
-  public static final ForwardingPolicy NONE = new ForwardingPolicy(0, 0, false);
+public record ForwardingPolicy(long minNodeCount, long maxStreamBytes) {
+  public static final ForwardingPolicy NONE = new ForwardingPolicy(0, 0);
 
   /** Returns whether messages between that many nodes are forwarded. Monotonic in both counts. */
   boolean isForwarded(int senderNodeCount, int receiverNodeCount) {
     return minNodeCount > 0
-        && Math.max(senderNodeCount, receiverNodeCount) >= Math.max(2, minNodeCount)
-        && (usesTrees || Math.min(senderNodeCount, receiverNodeCount) > 1);
+        && Math.max(senderNodeCount, receiverNodeCount) >= minNodeCount
+        && Math.min(senderNodeCount, receiverNodeCount) > 1;
   }
 }

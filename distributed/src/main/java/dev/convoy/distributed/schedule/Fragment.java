@@ -60,25 +60,16 @@ public record Fragment(Exchange exchange, Placement target, boolean isLimited) {
       // A forwarder would hold the first rows until its slowest sender ends.
       return List.of();
     }
-    int[] senderNodeIds = layout.getNodeIds(getNetworkSource());
-    int[] receiverNodeIds = layout.getNodeIds(getNetworkTarget());
-    // All trees use the forwarders of the requests, so that their messages can share packets.
-    boolean isTree = senderNodeIds.length == 1 || receiverNodeIds.length == 1;
     return ForwardingGrid.createCells(
-        senderNodeIds,
-        receiverNodeIds,
-        layout.rotation() + (isTree ? 0 : exchange.exchangeId()),
+        layout.getNodeIds(getNetworkSource()),
+        layout.getNodeIds(getNetworkTarget()),
+        layout.rotation() + exchange.exchangeId(),
         policy);
   }
 
   /** Returns whether all rows that leave their node go to one node. */
   public boolean isGather() {
     return getWidth(getNetworkTarget(), Integer.MAX_VALUE) == 1;
-  }
-
-  /** Returns the workers that can have a stream to another node. */
-  public int[] getNetworkSenderIndexes(WorkerLayout layout) {
-    return layout.getWorkerIndexes(getNetworkSource());
   }
 
   private Placement getNetworkSource() {

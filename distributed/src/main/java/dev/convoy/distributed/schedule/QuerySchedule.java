@@ -27,33 +27,6 @@ public record QuerySchedule(
         .toList();
   }
 
-  /**
-   * Returns the nodes that get a request, by the node to which the coordinator sends it. The groups
-   * are those in which all workers send rows to the coordinator.
-   */
-  public Map<Integer, List<Integer>> groupRemoteNodes(ForwardingPolicy policy) {
-    int coordinatorId = layout.coordinatorNodeId();
-    List<ForwardingGrid.Cell> cells =
-        ForwardingGrid.createCells(
-            layout.getNodeIds(new Placement.AllWorkers()),
-            new int[] {coordinatorId},
-            layout.rotation(),
-            policy);
-    Map<Integer, List<Integer>> groups = new HashMap<>();
-    for (int nodeId : getRemoteNodeIds()) {
-      int forwarderId = nodeId;
-      for (ForwardingGrid.Cell cell : cells) {
-        if (cell.hasSender(nodeId)
-            && cell.forwarderNodeId() != coordinatorId
-            && shardIdsByNode.containsKey(cell.forwarderNodeId())) {
-          forwarderId = cell.forwarderNodeId();
-        }
-      }
-      groups.computeIfAbsent(forwarderId, _ -> new ArrayList<>()).add(nodeId);
-    }
-    return groups;
-  }
-
   public Set<Integer> getShardIds(int nodeId) {
     return shardIdsByNode.getOrDefault(nodeId, Set.of());
   }

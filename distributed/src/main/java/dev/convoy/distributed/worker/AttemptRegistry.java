@@ -38,7 +38,6 @@ public final class AttemptRegistry {
   private final NodeResources resources;
   private final ShardOpener shardOpener;
   private final NodeCache cache;
-  private final RequestForwarder requestForwarder;
   private final Map<Long, Slot> slots = new ConcurrentHashMap<>();
   private final Set<NodeAttempt> running = ConcurrentHashMap.newKeySet();
 
@@ -59,8 +58,6 @@ public final class AttemptRegistry {
         (_, start) ->
             CompletableFuture.supplyAsync(() -> startRemote(start), Thread::startVirtualThread)
                 .thenCompose(NodeAttempt::getReport));
-    requestForwarder = new RequestForwarder(transport);
-    transport.registerHandler(GroupStart.ENDPOINT, requestForwarder::forwardRequests);
     transport.registerReceiver(
         SenderReport.ENDPOINT,
         (_, report) ->
@@ -132,7 +129,6 @@ public final class AttemptRegistry {
     inquiries.forEach(
         (peerId, entries) ->
             transport.send(peerId, AttemptInquiry.ENDPOINT, new AttemptInquiry(entries)));
-    requestForwarder.probeMembers(attemptId -> findRunning(attemptId).isEmpty());
     slots.values().removeIf(Slot::isForgettable);
   }
 
@@ -157,16 +153,8 @@ public final class AttemptRegistry {
     slot.deliver(attempt -> attempt.acceptMessage(peerId, message));
   }
 
-  private Optional<NodeAttempt> findRunning(long attemptId) {
-    return running.stream().filter(attempt -> attempt.getAttemptId() == attemptId).findAny();
-  }
-
   private void sendStatus(int coordinatorId, AttemptStatus.Request request) {
-    Optional<NodeAttempt> attempt = findRunning(request.attemptId());
-    if (attempt.isEmpty()) {
-      requestForwarder.probeMembers(attemptId -> attemptId == request.attemptId());
-    }
-    AttemptStatus.State state = attempt.map(NodeAttempt::getState).orElse(AttemptStatus.State.IDLE);
+    AttemptStatus.State state = running.stream().filter(attempt -> attempt.getAttemptId() == request.attemptId()).findAny().map(NodeAttempt::getState).orElse(AttemptStatus.State.IDLE);
     transport.send(
         coordinatorId, AttemptStatus.ENDPOINT, new AttemptStatus(request.attemptId(), state));
   }

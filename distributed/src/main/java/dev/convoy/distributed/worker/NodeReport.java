@@ -18,20 +18,6 @@ public record NodeReport(
     long spilledBytes,
     List<StageTime> stages,
     List<OperatorProfile> profiles) {
-  NodeReport addTraffic(TrafficCounters counters) {
-    return new NodeReport(
-        failure,
-        coreCount,
-        roundTripCount + counters.roundTrips().sum(),
-        frameCount + counters.frames().sum(),
-        networkBytes + counters.bytes().sum(),
-        cpuNanos,
-        peakMemoryBytes,
-        spilledBytes,
-        stages,
-        profiles);
-  }
-
   /** The CPU time of the tasks of one fragment, and the attempt's age when the last one ended. */
   public record StageTime(long cpuNanos, long elapsedNanos) {
     public static final StageTime ZERO = new StageTime(0, 0);

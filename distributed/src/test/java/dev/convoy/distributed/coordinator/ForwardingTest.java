@@ -47,7 +47,7 @@ class ForwardingTest {
   @ParameterizedTest
   @CsvSource({"16, 3", "64, 7", "324, 17"})
   void repartitionsAlongRowsAndColumns(int shardCount, int peersPerRow) {
-    startCluster(shardCount, 1024, false);
+    startCluster(shardCount, 1024);
     checkRows(createRepartition(ALL), 1);
     assertThat(cluster.getNetwork().takeMessageCounts())
         .containsEntry("query.stream", shardCount * (2L * peersPerRow + 1));
@@ -56,7 +56,7 @@ class ForwardingTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 5, 10, 17, 63})
   void deliversEachRowOnceAtAnyWidth(int shardCount) {
-    startCluster(shardCount, 1024, true);
+    startCluster(shardCount, 1024);
     for (int width : new int[] {1, 2, 4, 10, 25, 64}) {
       Placement some = new Placement.SomeWorkers(width);
       checkRows(createRepartition(some), 1);
@@ -69,7 +69,7 @@ class ForwardingTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 100_000})
   void sendsStreamsAboveTheLimitDirectly(int rowCount) {
-    startCluster(16, 0, false);
+    startCluster(16, 0);
     cluster.setRowCount(rowCount);
     long roundTripCount = checkRows(createRepartition(ALL), rowCount).roundTripCount();
     cluster.setRowCount(0);
@@ -79,27 +79,8 @@ class ForwardingTest {
   }
 
   @Test
-  void mergesStreamsThatPassThroughForwarders() {
-    startCluster(16, 1024, true);
-    checkRows(
-        new Exchange(1, SCAN, ALL, new Routing.Merge(List.of(new SortKey(VALUE, false, false)))),
-        1);
-  }
-
-  @Test
-  void coordinatorSendsOneRequestPerRow() {
-    startCluster(64, 1024, true);
-    assertThat(checkRows(GATHER, 1).roundTripCount()).isEqualTo(1 + 64 + 64 + 8);
-    assertThat(cluster.getNetwork().takeMessageCounts())
-        .containsEntry("query.start.group", 8L)
-        .containsEntry("query.start", 56L)
-        .containsEntry("query.stream", 64L);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retriesAfterErrorOfOneNode(boolean usesTrees) {
-    startCluster(16, 1024, usesTrees);
+  void retriesAfterErrorOfOneNode() {
+    startCluster(16, 1024);
     AtomicBoolean hasFailed = new AtomicBoolean();
     cluster.setShardOpenListener(
         _ -> {
@@ -110,10 +91,9 @@ class ForwardingTest {
     assertThat(checkRows(createRepartition(ALL), 1).attemptCount()).isEqualTo(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void retriesAfterLossOfForwarder(boolean usesTrees) {
-    startCluster(4, 1024, usesTrees);
+  @Test
+  void retriesAfterLossOfForwarder() {
+    startCluster(4, 1024);
     CompletableFuture<Integer> blockedId = blockLastReplica();
     CompletableFuture<QueryExecution> query =
         cluster.startQuery(0, createRequest(createRepartition(ALL)));
@@ -127,10 +107,9 @@ class ForwardingTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void cancellationFreesTheBundlesThatForwardersHold(boolean usesTrees) {
-    startCluster(16, 1024, usesTrees);
+  @Test
+  void cancellationFreesTheBundlesThatForwardersHold() {
+    startCluster(16, 1024);
     CompletableFuture<Integer> blockedId = blockLastReplica();
     PlanNode broadcast = new Exchange(2, GATHER, ALL, new Routing.Broadcast());
     QueryExecution execution = cluster.getNode(0).execute(createRequest(broadcast));
@@ -142,27 +121,10 @@ class ForwardingTest {
     waitUntil(cluster::isIdle);
   }
 
-  @Test
-  void everyNodeThatAwaitsTheReportOfPausedNodeProbesIt() {
-    startCluster(16, 1024, true);
-    checkRows(GATHER, 1);
-    CompletableFuture<Integer> blockedId = blockLastReplica();
-    CompletableFuture<QueryExecution> query = cluster.startQuery(0, createRequest(GATHER));
-    InMemoryNetwork network = cluster.getNetwork();
-    network.pauseNode(blockedId.join());
-    waitUntil(
-        () -> {
-          cluster.advanceClock(1);
-          return query.isDone() && network.areCallersProbing(blockedId.join());
-        });
-    network.disconnectNode(blockedId.join());
-    assertThat(query.join().getStatistics().join().attemptCount()).isGreaterThan(1);
-  }
-
-  private void startCluster(int shardCount, long maxStreamBytes, boolean usesTrees) {
+  private void startCluster(int shardCount, long maxStreamBytes) {
     this.shardCount = shardCount;
     cluster = new SimulatedCluster(shardCount);
-    cluster.setForwarding(new ForwardingPolicy(2, maxStreamBytes, usesTrees));
+    cluster.setForwarding(new ForwardingPolicy(2, maxStreamBytes));
   }
 
   private static PlanNode createRepartition(Placement receivers) {

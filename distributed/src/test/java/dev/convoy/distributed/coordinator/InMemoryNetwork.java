@@ -30,7 +30,7 @@ final class InMemoryNetwork {
   private final Map<String, Long> messageCounts = new ConcurrentHashMap<>();
   private final Set<Integer> pausedNodeIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> lostNodeIds = ConcurrentHashMap.newKeySet();
-  private final Set<PendingCall> pendingCalls = ConcurrentHashMap.newKeySet();
+  private final Set<Runnable> pendingCallChecks = ConcurrentHashMap.newKeySet();
   private final AtomicInteger deliveryCount = new AtomicInteger();
   private volatile BiConsumer<Transport, TrafficCounters> streamListener = (_, _) -> {};
 
@@ -47,15 +47,8 @@ final class InMemoryNetwork {
   void disconnectNode(int nodeId) {
     pauseNode(nodeId);
     lostNodeIds.add(nodeId);
-    pendingCalls.forEach(call -> failIfLost(call.reply(), call.receiverId()));
+    pendingCallChecks.forEach(Runnable::run);
     transports.values().forEach(peer -> peer.listeners.forEach(each -> each.accept(nodeId)));
-  }
-
-  /** Returns whether every node that waits for a reply of {@code nodeId} has probed it. */
-  boolean areCallersProbing(int nodeId) {
-    return pendingCalls.stream()
-        .filter(call -> call.receiverId() == nodeId)
-        .allMatch(call -> call.caller().probedNodeIds.contains(nodeId));
   }
 
   /** Calls {@code listener} for each stream that is opened. */
@@ -79,8 +72,6 @@ final class InMemoryNetwork {
     }
   }
 
-  private record PendingCall(NodeTransport caller, int receiverId, CompletableFuture<?> reply) {}
-
   private record Handler<Q>(
       Class<Q> type, BiFunction<Integer, Q, ? extends CompletableFuture<?>> function) {
     CompletableFuture<?> handleMessage(int senderId, Object message) {
@@ -94,7 +85,6 @@ final class InMemoryNetwork {
 
   private final class NodeTransport implements Transport {
     private final int localId;
-    private final Set<Integer> probedNodeIds = ConcurrentHashMap.newKeySet();
     private final Map<String, Handler<?>> handlers = new ConcurrentHashMap<>();
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
 
@@ -153,10 +143,10 @@ final class InMemoryNetwork {
           deliverMessage(nodeId, endpoint, request)
               .thenApply(
                   value -> RecordCodec.decode(RecordCodec.encode(value), endpoint.responseType()));
-      PendingCall call = new PendingCall(this, nodeId, reply);
-      pendingCalls.add(call);
-      failIfLost(reply, nodeId);
-      return reply.whenComplete((_, _) -> pendingCalls.remove(call));
+      Runnable check = () -> failIfLost(reply, nodeId);
+      pendingCallChecks.add(check);
+      check.run();
+      return reply.whenComplete((_, _) -> pendingCallChecks.remove(check));
     }
 
     @Override
@@ -202,9 +192,7 @@ final class InMemoryNetwork {
     public void removePeer(int nodeId) {}
 
     @Override
-    public void probe(int nodeId) {
-      probedNodeIds.add(nodeId);
-    }
+    public void probe(int nodeId) {}
 
     @Override
     public void probeOverdue(int nodeId) {}

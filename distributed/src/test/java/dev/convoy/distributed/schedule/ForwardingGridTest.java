@@ -7,15 +7,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ForwardingGridTest {
-  private static final int[] SIZES = {1, 2, 3, 4, 5, 7, 10, 16, 17, 25, 63, 64, 65, 66, 1000};
+  private static final int[] SIZES = {2, 3, 4, 5, 7, 10, 16, 17, 25, 63, 64, 65, 66, 1000};
 
   @Test
   void coversEachPairOnceWithinTheBound() {
     for (int senderCount : SIZES) {
       for (int receiverCount : SIZES) {
-        if (senderCount * receiverCount > 1) {
-          checkCells(senderCount, receiverCount);
-        }
+                  checkCells(senderCount, receiverCount);
       }
     }
   }
@@ -26,7 +24,7 @@ class ForwardingGridTest {
             IntStream.range(0, senderCount).toArray(),
             IntStream.range(0, receiverCount).toArray(),
             senderCount + 3,
-            new ForwardingPolicy(2, 0, true));
+            new ForwardingPolicy(2, 0));
     int[] cellCountsByPair = new int[senderCount * receiverCount];
     int messageCount = 0;
     for (ForwardingGrid.Cell cell : cells) {

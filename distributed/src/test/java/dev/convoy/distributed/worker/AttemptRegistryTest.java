@@ -42,6 +42,8 @@ class AttemptRegistryTest {
   private static final long ATTEMPT_ID = 7;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final PlanNode ONE_ROW = new Values(List.of(), List.of(List.of()));
+  private static final PlanNode BROADCAST_TO_TWO =
+      new Exchange(1, createExchange(0, ONE_ROW), new Placement.SomeWorkers(2), new Routing.Broadcast());
 
   @TempDir Path spillDirectory;
   private final List<Transport> transports =
@@ -93,15 +95,15 @@ class AttemptRegistryTest {
 
   @Test
   void attemptFailsIfTheLastFrameIsLostBeforeItStarts() {
-    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1));
+    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1), 1);
   }
 
-  private void checkLostMessageIsNoticed(AttemptStart.Program program) {
+  private void checkLostMessageIsNoticed(AttemptStart.Program program, int senderId) {
     CompletableFuture<StreamMessage> lostFrame = new CompletableFuture<>();
     transports
         .getFirst()
         .registerReceiver(StreamMessage.ENDPOINT, (_, frame) -> lostFrame.complete(frame));
-    startAttempt(createRegistry(1), program).release();
+    startAttempt(createRegistry(senderId), program).release();
     assertThat(lostFrame).succeedsWithin(TIMEOUT);
 
     AttemptRegistry receiver = createRegistry(0);
@@ -113,14 +115,14 @@ class AttemptRegistryTest {
     checkPeersUntil(receiver, read, TIMEOUT);
     assertThat(read).isCompletedExceptionally();
     assertThat(attempt.getFailure().state()).isEqualTo(SqlState.CONNECTION_FAILURE);
-    assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(1);
+    assertThat(attempt.getFailure().suspectNodeId()).isEqualTo(senderId);
   }
 
   @Test
   void endedSenderIsNotLostWhileItsForwarderWaitsForAnother() {
     // Workers 1 and 2 form a row, whose forwarder is on node 1.
-    forwarding = new ForwardingPolicy(2, 1024, true);
-    AttemptStart.Program program = createProgram(createExchange(0, ONE_ROW), 0, 1, 2);
+    forwarding = new ForwardingPolicy(2, 1024);
+    AttemptStart.Program program = createProgram(BROADCAST_TO_TWO, 0, 1, 2);
     AttemptRegistry receiver = createRegistry(0);
     AttemptRegistry forwarder = createRegistry(1);
     NodeAttempt attempt = startAttempt(receiver, program);
@@ -131,14 +133,15 @@ class AttemptRegistryTest {
     assertThat(attempt.getFailure()).isNull();
 
     startAttempt(forwarder, program).release();
-    assertThat(countRows(attempt)).isEqualTo(3);
+    assertThat(countRows(attempt)).isEqualTo(6);
   }
 
   @Test
-  void attemptFailsIfTheForwardedMessageIsLostBeforeItStarts() {
-    forwarding = new ForwardingPolicy(2, 1024, true);
-    createRegistry(2);
-    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1, 2));
+  void attemptFailsIfBundleIsLostBeforeItStarts() {
+    forwarding = new ForwardingPolicy(2, 1024);
+    // Node 0 forwards for node 2.
+    createRegistry(1);
+    checkLostMessageIsNoticed(createProgram(BROADCAST_TO_TWO, 1, 0, 2), 2);
   }
 
   @Test

@@ -20,10 +20,6 @@ public enum Setting {
   STRAGGLER_POLICY("convoy.straggler_policy", "retry", oneOf("wait", "retry", "hedge")),
   FORWARDING_NODE_COUNT("convoy.forwarding_node_count", "16", Units.COUNT::normalize),
   FORWARDED_STREAM_SIZE("convoy.forwarded_stream_size", "32kB", Units.BYTES::normalize),
-  // Cuts a coordinator's messages from n to sqrt(n) for one more hop. It is off until it is
-  // measured
-  // on many machines; turn it on if the fan-out dominates latency (journal/forwarded_exchanges.md).
-  ENABLE_FORWARDING_TREES("convoy.enable_forwarding_trees", "off", Setting::normalizeBoolean),
   ENABLE_CACHE("convoy.enable_cache", "on", Setting::normalizeBoolean),
   ENABLE_INDEXES("convoy.enable_indexes", "on", Setting::normalizeBoolean),
   MEMO_TASK_BUDGET(

@@ -34,7 +34,6 @@ public final class Settings {
           Setting.FALSE_DISTINCT_COUNT,
           Setting.FORWARDING_NODE_COUNT,
           Setting.FORWARDED_STREAM_SIZE,
-          Setting.ENABLE_FORWARDING_TREES,
           Setting.FALSE_NODE_COUNT,
           Setting.COST_NOISE_SEED);
 
@@ -129,8 +128,7 @@ public final class Settings {
   public ForwardingPolicy getForwardingPolicy() {
     return new ForwardingPolicy(
         getCount(Setting.FORWARDING_NODE_COUNT),
-        getByteCount(Setting.FORWARDED_STREAM_SIZE),
-        isEnabled(Setting.ENABLE_FORWARDING_TREES));
+        getByteCount(Setting.FORWARDED_STREAM_SIZE));
   }
 
   private long parseValue(Setting setting, Units units) {
