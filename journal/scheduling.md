@@ -36,6 +36,24 @@ B times that share, so it is now 500 ms. The next runs were on a quiet machine, 
 Each run draws its own arrivals, and its p99 is that of its worst burst. The dashboard p99 rose in the first table and fell in the second, so
 neither change is established. The gain of the light templates is.
 
+### A boost of one second
+
+On 192 nodes without indexes, the light templates still had a p99 of 293 to 822 ms. In a burst, the heavy queries are more than 500 ms old, so
+they precede a new light one. A simulation tested that explanation: 192 nodes of unequal speed, queries in fours, each template's measured CPU time times 1.75
+in up to three stages with barriers, and no network. Figures are p99 in ms, for three seeds.
+
+| Boost; share of the mean that is light | q04 | q05 | q08 | q09 | Dashboard |
+|---|---|---|---|---|---|
+| None | 983; 501; 664 | 1,059; 587; 921 | 936; 555; 813 | 1,270; 543; 781 | 1,094; 645; 877 |
+| 500 ms; 35% | 435; 190; 295 | 525; 390; 614 | 267; 214; 415 | 633; 134; 384 | 1,027; 661; 872 |
+| 500 ms; 50% | 496; 137; 243 | 625; 195; 708 | 490; 195; 477 | 681; 149; 454 | 1,060; 659; 906 |
+| 1 s; 35% | 147; 72; 115 | 264; 229; 224 | 96; 73; 94 | 141; 63; 102 | 1,096; 675; 912 |
+| **1 s; 40%** | 112; 91; 80 | 132; 122; 152 | 103; 82; 87 | 109; 89; 102 | 1,084; 668; 938 |
+| 8 s; 50% | 96; 108; 82 | 118; 115; 112 | 103; 87; 95 | 87; 107; 72 | 1,089; 687; 993 |
+
+The second row resembles the real runs. q05 takes 37% of the mean, so it often had only a part of the boost. The chosen row costs the
+dashboard 1% to 8%.
+
 ## 200 joins beside a dashboard
 
 Three one-core nodes of 2 GB. The join takes about 0.5 s of each core. Figures are the dashboard's p50 / p99 / maximum in ms; without the

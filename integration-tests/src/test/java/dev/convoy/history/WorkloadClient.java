@@ -58,8 +58,7 @@ final class WorkloadClient implements AutoCloseable {
         executeStatement("SET statement_timeout = " + STATEMENT_TIMEOUT.toMillis());
         if (nodeId % 2 == 0) {
           // These queries route their messages as in a large cluster.
-          executeStatement(
-              "SET convoy.forwarding_node_count = 2");
+          executeStatement("SET convoy.forwarding_node_count = 2");
         }
       }
       return true;

@@ -275,7 +275,11 @@ final class CoordinatedAttempt implements BatchSource {
   }
 
   private void startNode(int nodeId, byte[] encodedProgram) {
-    AttemptStart start = new AttemptStart(attemptId, encodedProgram, prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
+    AttemptStart start =
+        new AttemptStart(
+            attemptId,
+            encodedProgram,
+            prepared.request().getReadTokens(prepared.schedule().getShardIds(nodeId)));
     var _ =
         transport
             .call(nodeId, AttemptStart.ENDPOINT, start, null, local.getCounters())

@@ -2,9 +2,7 @@ package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -25,11 +25,12 @@ final class ShapeHistory {
   private static final double MEAN_GAIN = 0.02;
   // Queries with at most this fraction of the mean CPU time are at most that fraction of the load,
   // so they delay the others little by overtaking them.
-  private static final double MAX_LIGHT_RATIO = 0.35;
+  private static final double MAX_LIGHT_RATIO = 0.4;
   // The boost falls to nothing at this fraction.
-  private static final double MAX_BOOSTED_RATIO = 0.6;
+  private static final double MAX_BOOSTED_RATIO = 0.65;
   // Other queries lose at most this time multiplied by the load of the light ones.
-  private static final long MAX_BOOST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  // A light query waits for those older than this, so it should cover their tail latency.
+  private static final long MAX_BOOST_NANOS = TimeUnit.SECONDS.toNanos(1);
   // A query is overtaken for this many times its CPU time above the lower of the next two limits.
   private static final int HEAVY_DELAY_FACTOR = 12;
   private static final int MIN_HEAVY_RATIO = 8;

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -154,7 +153,12 @@ public final class AttemptRegistry {
   }
 
   private void sendStatus(int coordinatorId, AttemptStatus.Request request) {
-    AttemptStatus.State state = running.stream().filter(attempt -> attempt.getAttemptId() == request.attemptId()).findAny().map(NodeAttempt::getState).orElse(AttemptStatus.State.IDLE);
+    AttemptStatus.State state =
+        running.stream()
+            .filter(attempt -> attempt.getAttemptId() == request.attemptId())
+            .findAny()
+            .map(NodeAttempt::getState)
+            .orElse(AttemptStatus.State.IDLE);
     transport.send(
         coordinatorId, AttemptStatus.ENDPOINT, new AttemptStatus(request.attemptId(), state));
   }

@@ -1,7 +1,6 @@
 package dev.convoy.distributed.worker;
 
 import dev.convoy.plan.node.OperatorProfile;
-import dev.convoy.transport.TrafficCounters;
 import dev.convoy.types.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,6 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.Placement;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Routing;
-import dev.convoy.plan.node.SortKey;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;

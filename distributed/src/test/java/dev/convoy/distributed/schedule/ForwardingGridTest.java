@@ -13,7 +13,7 @@ class ForwardingGridTest {
   void coversEachPairOnceWithinTheBound() {
     for (int senderCount : SIZES) {
       for (int receiverCount : SIZES) {
-                  checkCells(senderCount, receiverCount);
+        checkCells(senderCount, receiverCount);
       }
     }
   }

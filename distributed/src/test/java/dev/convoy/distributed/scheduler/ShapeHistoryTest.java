@@ -21,7 +21,7 @@ class ShapeHistoryTest {
     for (int i = 0; i < 50; i++) {
       List.of(5, 5, 35, 35, 130, 2000).forEach(millis -> recordUsage(millis, millis, true));
     }
-    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(500 * MILLISECOND);
+    assertThat(getPriority(5, 1).boostNanos()).isEqualTo(1000 * MILLISECOND);
     assertThat(getPriority(35, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).boostNanos()).isZero();
     assertThat(getPriority(130, 1).startsInBackground()).isFalse();

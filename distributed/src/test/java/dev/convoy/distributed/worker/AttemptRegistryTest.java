@@ -43,7 +43,8 @@ class AttemptRegistryTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final PlanNode ONE_ROW = new Values(List.of(), List.of(List.of()));
   private static final PlanNode BROADCAST_TO_TWO =
-      new Exchange(1, createExchange(0, ONE_ROW), new Placement.SomeWorkers(2), new Routing.Broadcast());
+      new Exchange(
+          1, createExchange(0, ONE_ROW), new Placement.SomeWorkers(2), new Routing.Broadcast());
 
   @TempDir Path spillDirectory;
   private final List<Transport> transports =

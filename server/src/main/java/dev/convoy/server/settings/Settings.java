@@ -127,8 +127,7 @@ public final class Settings {
 
   public ForwardingPolicy getForwardingPolicy() {
     return new ForwardingPolicy(
-        getCount(Setting.FORWARDING_NODE_COUNT),
-        getByteCount(Setting.FORWARDED_STREAM_SIZE));
+        getCount(Setting.FORWARDING_NODE_COUNT), getByteCount(Setting.FORWARDED_STREAM_SIZE));
   }
 
   private long parseValue(Setting setting, Units units) {
