@@ -34,6 +34,7 @@ public record ColumnEstimate(
   /** How many times the mean frequency the most frequent value of a skewed column has. */
   private static final double MIN_SKEW = 50;
 
+  private static final double MIN_ROWS_PER_RECURRING_VALUE = 100;
   private static final double MAX_DICTIONARY_SIZE = 64;
   private static final int GROUP_SIZE_BUCKET_COUNT = 20;
 
@@ -190,6 +191,11 @@ public record ColumnEstimate(
         && !statistics.frequentValues().isEmpty()
         && statistics.frequentValues().getFirst().fraction() * statistics.distinctCount()
             > MIN_SKEW;
+  }
+
+  /** Returns whether the table has so many rows per value that a value is expected in every period. */
+  boolean hasRecurringValues() {
+    return statistics != null && tableRowCount >= MIN_ROWS_PER_RECURRING_VALUE * statistics.distinctCount();
   }
 
   /** Returns whether filters have removed most of the values that the table column has. */

@@ -224,8 +224,10 @@ public final class JoinEstimator {
   public static double estimatePassFraction(
       RelationEstimate probe, Column probeKey, RelationEstimate build, Column buildKey) {
     ColumnEstimate probed = probe.getColumn(probeKey);
+    // An integer column is also clustered if each day is sorted by it.
+    boolean followsTime = probed.isClustered() && !(probeKey.type().isInteger() && probed.hasRecurringValues());
     double overlap =
-        probed.isClustered() && probed.blockFraction() > 0
+        followsTime && probed.blockFraction() > 0
             ? build.getColumn(buildKey).blockFraction() / probed.blockFraction()
             : 1;
     return Math.min(
