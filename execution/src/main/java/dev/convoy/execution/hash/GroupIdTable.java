@@ -63,15 +63,14 @@ public final class GroupIdTable {
       requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
       return;
     }
-    int newCount =
-        packedIndex.insertKeys(
-            scratch.getWords(rowCount), rowCount, getGroupCount(), groupIds, newRows);
+long[] words = scratch.getWords(rowCount);
+int newCount = KeyRuns.isWorthwhile(packedIndex, words, rowCount) ? scratch.getRuns().insertKeys(packedIndex, words, rowCount, getGroupCount(), groupIds, newRows) : packedIndex.insertKeys(words, rowCount, getGroupCount(), groupIds, newRows);
     if (newCount > 0) {
       groupKeys.appendSelected(keys, newRows, 0, newCount);
       boolean becomesClustered =
           packedIndex instanceof SparseKeyIndex
               && ClusteredKeyIndex.isApplicable(packer.getBitCount(), getGroupCount())
-              && ClusteredKeyIndex.isAscending(scratch.getWords(rowCount), rowCount);
+              && ClusteredKeyIndex.isAscending(words, rowCount);
       hasAscendingKeys |= becomesClustered;
       if (becomesClustered
           || (!(packedIndex instanceof DenseKeyIndex)
@@ -210,7 +209,8 @@ public final class GroupIdTable {
         requireNonNull(wideIndex).findKeys(keys, scratch, groupIds);
       } else {
         packer.packKeys(keys, scratch, false);
-        packedIndex.findKeys(scratch.getWords(rowCount), rowCount, groupIds);
+        long[] words = scratch.getWords(rowCount);
+if (KeyRuns.isWorthwhile(packedIndex, words, rowCount)) { scratch.getRuns().findKeys(packedIndex, words, rowCount, groupIds); } else { packedIndex.findKeys(words, rowCount, groupIds); }
       }
     }
   }

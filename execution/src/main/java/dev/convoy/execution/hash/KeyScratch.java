@@ -8,6 +8,7 @@ import java.util.List;
 final class KeyScratch {
   private final VectorHasher hasher = new VectorHasher();
   private final List<ValueCodes.Cache> caches = new ArrayList<>();
+  private final KeyRuns runs = new KeyRuns();
   private long[] words = new long[0];
   private long[] slots = new long[0];
 
@@ -26,6 +27,10 @@ final class KeyScratch {
     }
     return slots;
   }
+
+  KeyRuns getRuns() {
+ return runs;
+ }
 
   VectorHasher getHasher() {
     return hasher;

@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** A stable sort of row indexes by signed long keys, which move with them. */
 final class RadixSorter {
   private static final int INSERTION_SORT_LIMIT = 32;
+  private static final int MIN_REVERSED_COUNT = 4;
   private static final int MAX_DIGIT_BITS = 11;
 
   private final int[] counts = new int[(1 << MAX_DIGIT_BITS) + 1];
@@ -13,6 +14,9 @@ final class RadixSorter {
 
   void sort(long[] keys, int[] rows, int from, int to) {
     int count = to - from;
+    if (tryReverse(keys, rows, from, to)) {
+      return;
+    }
     if (count <= INSERTION_SORT_LIMIT) {
       sortByInsertion(keys, rows, from, to);
       return;
@@ -39,6 +43,22 @@ final class RadixSorter {
     if (shift > Long.numberOfTrailingZeros(differingBits)) {
       sortBuckets(keys, rows, from, to, minimum, shift);
     }
+  }
+
+  /** Reverses the range and returns true if its keys descend strictly, as stored times do in a descending sort. */
+  private static boolean tryReverse(long[] keys, int[] rows, int from, int to) {
+    if (to - from < MIN_REVERSED_COUNT) {
+      return false;
+    }
+    for (int i = from + 1; i < to; i++) {
+      if (keys[i] >= keys[i - 1]) {
+        return false;
+      }
+    }
+for (int low = from, high = to - 1; low < high; low++, high--) {
+long key = keys[low]; keys[low] = keys[high]; keys[high] = key;
+int row = rows[low]; rows[low] = rows[high]; rows[high] = row; }
+    return true;
   }
 
   private void distribute(

@@ -34,6 +34,10 @@ class GroupIdTableTest {
         double nullFraction = new double[] {0, 0, 0.1, 1}[random.nextInt(4)];
         List<List<Object>> rows = new ArrayList<>();
         for (int count = 1 + random.nextInt(5000); count > 0; count--) {
+          if (seed % 3 == 0 && !rows.isEmpty() && random.nextInt(5) > 0) {
+            rows.add(rows.getLast());
+            continue;
+          }
           rows.add(
               types.stream()
                   .map(

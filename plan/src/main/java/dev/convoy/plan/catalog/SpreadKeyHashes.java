@@ -1,5 +1,6 @@
 package dev.convoy.plan.catalog;
 
+import java.util.BitSet;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
@@ -10,7 +11,12 @@ import java.util.List;
  * types agree. A key with a colliding hash is treated as spread by all operators. Not thread-safe.
  */
 public final class SpreadKeyHashes {
+  private static final int FILTER_BIT_COUNT = 1 << 13;
+
   private final long[] sortedHashes;
+
+  // A bit for the low bits of each hash, which rejects most other keys without a search.
+  private final BitSet filter = new BitSet(FILTER_BIT_COUNT);
   private long lastHash;
   private boolean isLastSpread;
 
@@ -20,11 +26,17 @@ public final class SpreadKeyHashes {
             .mapToLong(key -> VectorHasher.hashValue(key.type(), key.value()))
             .sorted()
             .toArray();
+for (long hash : sortedHashes) { filter.set(getFilterBit(hash)); }
     isLastSpread = Arrays.binarySearch(sortedHashes, lastHash) >= 0;
+  }
+
+  private static int getFilterBit(long hash) {
+    return (int) hash & (FILTER_BIT_COUNT - 1);
   }
 
   /** Searches only once for a run of equal hashes. */
   public boolean containsHash(long hash) {
+if (!filter.get(getFilterBit(hash))) { return false; }
     if (hash != lastHash) {
       lastHash = hash;
       isLastSpread = Arrays.binarySearch(sortedHashes, hash) >= 0;
