@@ -21,6 +21,9 @@ record JoinPlacement(Candidate left, Candidate right) {
   /** A key is frequent if its rows alone are this fraction of a worker's mean load. */
   private static final double FREQUENT_KEY_LOAD = 0.25;
 
+  /** For fewer rows, several relays would save less than their additional stage takes. */
+  private static final double MIN_LARGE_BROADCAST_ROW_COUNT = 32_768;
+
   /**
    * Returns the co-located, broadcast, repartitioned and gathered placements. An input whose
    * unmatched rows matter is replicated only together with the other.
@@ -160,7 +163,7 @@ record JoinPlacement(Candidate left, Candidate right) {
     Placement placement = fixed.distribution.placement();
     List<Candidate> partners = new ArrayList<>(2);
     if (allowsBroadcast || fixed.distribution.isSingleton()) {
-      partners.add(other.enforceDistribution(Distribution.createReplicated(placement)));
+      partners.add(other.getCheapest().estimate.rowCount() < MIN_LARGE_BROADCAST_ROW_COUNT ? other.enforceDistribution(Distribution.createReplicated(placement)) : other.enforceReplication(placement, otherKeys));
     }
     List<Integer> indexes = fixed.distribution.findKeyIndexes(fixedKeys);
     if (indexes != null) {

@@ -152,14 +152,7 @@ public final class JoinPlanner {
       RangeCollapse node, PlanSet rows, PlanSet ranges, RelationEstimate estimate, PlanSet output) {
     CostModel model = output.model;
     Candidate driver = rows.getCheapest();
-    Distribution target = Distribution.createReplicated(driver.distribution.placement());
-    Candidate build = ranges.enforceDistribution(target);
-    // A few relays need fewer streams than a direct broadcast, and less time than a single relay.
-    for (Distribution relays :
-        PlanSet.getColocatingDistributions(node.ranges().getOutputColumns(), model)) {
-      Candidate relayed = ranges.enforceDistribution(relays).addExchange(target, model);
-      build = relayed.getCost() < build.getCost() ? relayed : build;
-    }
+    Candidate build = ranges.enforceReplication(driver.distribution.placement(), node.ranges().getOutputColumns());
     double rowCount = driver.estimate.rowCount();
     double rowWork =
         CostModel.getLookupWork(rowCount, build.estimate.rowCount(), node.keys().size() + 1)

@@ -141,6 +141,25 @@ public final class PlanSet {
   }
 
   /**
+   * Returns the cheapest plan that has all rows on each worker of {@code placement}. A few relays, among which the rows are hashed by {@code keys}, need fewer streams than a direct broadcast, and less time than a single relay.
+   */
+  Candidate enforceReplication(Placement placement, List<Column> keys) {
+    Distribution target = Distribution.createReplicated(placement);
+    Candidate best = enforceDistribution(target);
+    if (target.isSingleton() || !(best.node instanceof Exchange)) {
+      return best;
+    }
+    for (Distribution relays : getColocatingDistributions(keys, model)) {
+      Candidate rows = enforceDistribution(relays);
+      if (!rows.distribution.isReplicated()) {
+        Candidate relayed = rows.addExchange(target, model);
+        best = relayed.getCost() < best.getCost() ? relayed : best;
+      }
+    }
+    return best;
+  }
+
+  /**
    * Returns the cheapest candidate that delivers {@code required}, with at most one more exchange.
    */
   Candidate findCheapest(Distribution required) {
