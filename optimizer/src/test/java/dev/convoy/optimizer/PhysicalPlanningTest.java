@@ -39,7 +39,7 @@ class PhysicalPlanningTest {
     String plan =
         planner.explainQuery(
             "SELECT max(s.cost * l.distance_km) FROM shipments s JOIN lanes l USING (lane_id)");
-    assertThat(plan).containsPattern("Exchange broadcast.*\n *Scan lanes");
+    assertThat(plan).containsPattern("Exchange broadcast.*\n( *Exchange .*\n)* *Scan lanes");
   }
 
   @Test

@@ -63,8 +63,13 @@ public final class GroupIdTable {
       requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
       return;
     }
-long[] words = scratch.getWords(rowCount);
-int newCount = KeyRuns.isWorthwhile(packedIndex, words, rowCount) ? scratch.getRuns().insertKeys(packedIndex, words, rowCount, getGroupCount(), groupIds, newRows) : packedIndex.insertKeys(words, rowCount, getGroupCount(), groupIds, newRows);
+    long[] words = scratch.getWords(rowCount);
+    int newCount =
+        KeyRuns.isWorthwhile(packedIndex, words, rowCount)
+            ? scratch
+                .getRuns()
+                .insertKeys(packedIndex, words, rowCount, getGroupCount(), groupIds, newRows)
+            : packedIndex.insertKeys(words, rowCount, getGroupCount(), groupIds, newRows);
     if (newCount > 0) {
       groupKeys.appendSelected(keys, newRows, 0, newCount);
       boolean becomesClustered =
@@ -210,7 +215,11 @@ int newCount = KeyRuns.isWorthwhile(packedIndex, words, rowCount) ? scratch.getR
       } else {
         packer.packKeys(keys, scratch, false);
         long[] words = scratch.getWords(rowCount);
-if (KeyRuns.isWorthwhile(packedIndex, words, rowCount)) { scratch.getRuns().findKeys(packedIndex, words, rowCount, groupIds); } else { packedIndex.findKeys(words, rowCount, groupIds); }
+        if (KeyRuns.isWorthwhile(packedIndex, words, rowCount)) {
+          scratch.getRuns().findKeys(packedIndex, words, rowCount, groupIds);
+        } else {
+          packedIndex.findKeys(words, rowCount, groupIds);
+        }
       }
     }
   }

@@ -1,6 +1,9 @@
 package dev.convoy.execution.hash;
 
-/** Looks up one key for each run of equal packed keys, as the rows of an index have them. Not thread-safe. */
+/**
+ * Looks up one key for each run of equal packed keys, as the rows of an index have them. Not
+ * thread-safe.
+ */
 final class KeyRuns {
   private static final int SAMPLE_SIZE = 32;
 
@@ -11,7 +14,9 @@ final class KeyRuns {
   private int[] runGroupIds = new int[0];
   private int[] rowRuns = new int[0];
 
-  /** Returns whether {@code index} is slow, and {@code keys[0, rowCount)} seem to have long runs. */
+  /**
+   * Returns whether {@code index} is slow, and {@code keys[0, rowCount)} seem to have long runs.
+   */
   static boolean isWorthwhile(PackedKeyIndex index, long[] keys, int rowCount) {
     int stride = rowCount / SAMPLE_SIZE;
     if (index instanceof DenseKeyIndex || stride < 2) {
@@ -32,7 +37,13 @@ final class KeyRuns {
   }
 
   /** As {@link PackedKeyIndex#insertKeys}. */
-  int insertKeys(PackedKeyIndex index, long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  int insertKeys(
+      PackedKeyIndex index,
+      long[] keys,
+      int rowCount,
+      int groupCount,
+      int[] groupIds,
+      int[] newRows) {
     int runCount = findRuns(keys, rowCount);
     int newCount = index.insertKeys(runKeys, runCount, groupCount, runGroupIds, newRows);
     if (newCount > 0) {

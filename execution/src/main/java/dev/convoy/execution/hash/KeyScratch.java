@@ -29,8 +29,8 @@ final class KeyScratch {
   }
 
   KeyRuns getRuns() {
- return runs;
- }
+    return runs;
+  }
 
   VectorHasher getHasher() {
     return hasher;

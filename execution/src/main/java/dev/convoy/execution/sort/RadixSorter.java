@@ -45,7 +45,10 @@ final class RadixSorter {
     }
   }
 
-  /** Reverses the range and returns true if its keys descend strictly, as stored times do in a descending sort. */
+  /**
+   * Reverses the range and returns true if its keys descend strictly, as stored times do in a
+   * descending sort.
+   */
   private static boolean tryReverse(long[] keys, int[] rows, int from, int to) {
     if (to - from < MIN_REVERSED_COUNT) {
       return false;
@@ -55,9 +58,14 @@ final class RadixSorter {
         return false;
       }
     }
-for (int low = from, high = to - 1; low < high; low++, high--) {
-long key = keys[low]; keys[low] = keys[high]; keys[high] = key;
-int row = rows[low]; rows[low] = rows[high]; rows[high] = row; }
+    for (int low = from, high = to - 1; low < high; low++, high--) {
+      long key = keys[low];
+      keys[low] = keys[high];
+      keys[high] = key;
+      int row = rows[low];
+      rows[low] = rows[high];
+      rows[high] = row;
+    }
     return true;
   }
 

@@ -1,30 +1,32 @@
 package dev.convoy.execution.range;
 
-import dev.convoy.plan.node.AggregateCall;
-import java.util.Arrays;
-import dev.convoy.types.SqlType;
-import dev.convoy.types.vector.Batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.TestContexts;
-import dev.convoy.execution.ColumnLayout;
-import java.util.ArrayList;
-import dev.convoy.types.vector.BatchBuilder;
-import java.nio.file.Path;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.node.JoinKey;
-import dev.convoy.plan.node.SortKey;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.plan.node.RangeSelfJoin;
-import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
-import dev.convoy.execution.operator.BatchSlicer;
-import java.util.List;
-import org.junit.jupiter.api.io.TempDir;
-import dev.convoy.plan.node.Values;
-import java.util.SplittableRandom;
 import dev.convoy.execution.buffer.RowBuffer;
+import dev.convoy.execution.operator.BatchSlicer;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.JoinKey;
+import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.Values;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Compares the join of ordered runs with nested loops. */
 class MergingSelfJoinTest {
   private static final Column KEY = new Column(0, "key", SqlType.BIGINT);
@@ -50,22 +52,39 @@ class MergingSelfJoinTest {
               seed / 3 % 3 == 0 ? null : new RangeSelfJoin.Bound(POSITION, seed / 3 % 3 == 1),
               List.of(
                   new AggregateCall(new Column(5, "sum", SqlType.BIGINT), "sum", List.of(AMOUNT)),
-                  new AggregateCall(new Column(6, "count", SqlType.BIGINT), "count", List.of(AMOUNT))),
+                  new AggregateCall(
+                      new Column(6, "count", SqlType.BIGINT), "count", List.of(AMOUNT))),
               List.of(KEY, POSITION));
       List<Row> rows = createRuns(new SplittableRandom(seed), seed >= 27);
       BatchBuilder input = new BatchBuilder(ColumnLayout.getTypes(LAYOUT));
-      rows.forEach(row -> input.appendValues(Arrays.asList(row.key, row.position, row.lower, row.amount, row.role)));
+      rows.forEach(
+          row ->
+              input.appendValues(
+                  Arrays.asList(row.key, row.position, row.lower, row.amount, row.role)));
       RowBuffer buffer = new RowBuffer(ColumnLayout.getTypes(LAYOUT));
       readAll(new BatchSlicer(input.toBatch()), buffer::addBatch);
 
       List<List<Object>> actual = new ArrayList<>();
-      readAll(MergingSelfJoin.tryCreate(node, buffer, context), batch -> IntStream.range(0, batch.getRowCount()).forEach(row -> actual.add(batch.getRow(row))));
+      readAll(
+          MergingSelfJoin.tryCreate(node, buffer, context),
+          batch ->
+              IntStream.range(0, batch.getRowCount())
+                  .forEach(row -> actual.add(batch.getRow(row))));
 
-      assertThat(actual).as("seed " + seed).isEqualTo(rows.stream().filter(row -> row.role != RangeSelfJoin.RIGHT).map(row -> joinRow(node, row, rows)).toList());
+      assertThat(actual)
+          .as("seed " + seed)
+          .isEqualTo(
+              rows.stream()
+                  .filter(row -> row.role != RangeSelfJoin.RIGHT)
+                  .map(row -> joinRow(node, row, rows))
+                  .toList());
     }
   }
 
-  /** Returns a long run of each key, and shorter and sparser ones. Irregular runs have extreme positions, and bounds that are NULL or unordered. */
+  /**
+   * Returns a long run of each key, and shorter and sparser ones. Irregular runs have extreme
+   * positions, and bounds that are NULL or unordered.
+   */
   private static List<Row> createRuns(SplittableRandom random, boolean isIrregular) {
     List<Row> rows = new ArrayList<>();
     for (int length : new int[] {800, 1 + random.nextInt(200), 1 + random.nextInt(20), 2, 1, 1}) {
@@ -80,7 +99,13 @@ class MergingSelfJoinTest {
             lower = random.nextBoolean() ? null : lower - 500;
           }
           boolean isExtreme = isIrregular && length == 1 && key == 1 && random.nextBoolean();
-          rows.add(new Row(key == 0 ? null : key, isExtreme ? Long.MAX_VALUE + random.nextInt(2) : position, lower, index % 9 == 0 ? null : (long) random.nextInt(-3, 4), role));
+          rows.add(
+              new Row(
+                  key == 0 ? null : key,
+                  isExtreme ? Long.MAX_VALUE + random.nextInt(2) : position,
+                  lower,
+                  index % 9 == 0 ? null : (long) random.nextInt(-3, 4),
+                  role));
         }
       }
     }
@@ -91,8 +116,12 @@ class MergingSelfJoinTest {
     long sum = 0;
     long count = 0;
     for (Row right : rows) {
-      if (right.role != RangeSelfJoin.LEFT && right.amount != null && left.key != null && left.key.equals(right.key)
-          && isOrdered(node.lower(), left.lower, right.position) && isOrdered(node.upper(), right.position, left.position)) {
+      if (right.role != RangeSelfJoin.LEFT
+          && right.amount != null
+          && left.key != null
+          && left.key.equals(right.key)
+          && isOrdered(node.lower(), left.lower, right.position)
+          && isOrdered(node.upper(), right.position, left.position)) {
         sum += right.amount;
         count++;
       }
@@ -101,7 +130,8 @@ class MergingSelfJoinTest {
   }
 
   private static boolean isOrdered(RangeSelfJoin.Bound bound, Long first, long second) {
-    return bound == null || (first != null && (bound.isInclusive() ? first <= second : first < second));
+    return bound == null
+        || (first != null && (bound.isInclusive() ? first <= second : first < second));
   }
 
   private static void readAll(BatchSource source, Consumer<Batch> consumer) {

@@ -193,9 +193,12 @@ public record ColumnEstimate(
             > MIN_SKEW;
   }
 
-  /** Returns whether the table has so many rows per value that a value is expected in every period. */
+  /**
+   * Returns whether the table has so many rows per value that a value is expected in every period.
+   */
   boolean hasRecurringValues() {
-    return statistics != null && tableRowCount >= MIN_ROWS_PER_RECURRING_VALUE * statistics.distinctCount();
+    return statistics != null
+        && tableRowCount >= MIN_ROWS_PER_RECURRING_VALUE * statistics.distinctCount();
   }
 
   /** Returns whether filters have removed most of the values that the table column has. */

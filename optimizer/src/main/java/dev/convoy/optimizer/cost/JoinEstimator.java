@@ -225,7 +225,8 @@ public final class JoinEstimator {
       RelationEstimate probe, Column probeKey, RelationEstimate build, Column buildKey) {
     ColumnEstimate probed = probe.getColumn(probeKey);
     // An integer column is also clustered if each day is sorted by it.
-    boolean followsTime = probed.isClustered() && !(probeKey.type().isInteger() && probed.hasRecurringValues());
+    boolean followsTime =
+        probed.isClustered() && !(probeKey.type().isInteger() && probed.hasRecurringValues());
     double overlap =
         followsTime && probed.blockFraction() > 0
             ? build.getColumn(buildKey).blockFraction() / probed.blockFraction()

@@ -163,7 +163,10 @@ record JoinPlacement(Candidate left, Candidate right) {
     Placement placement = fixed.distribution.placement();
     List<Candidate> partners = new ArrayList<>(2);
     if (allowsBroadcast || fixed.distribution.isSingleton()) {
-      partners.add(other.getCheapest().estimate.rowCount() < MIN_LARGE_BROADCAST_ROW_COUNT ? other.enforceDistribution(Distribution.createReplicated(placement)) : other.enforceReplication(placement, otherKeys));
+      partners.add(
+          other.getCheapest().estimate.rowCount() < MIN_LARGE_BROADCAST_ROW_COUNT
+              ? other.enforceDistribution(Distribution.createReplicated(placement))
+              : other.enforceReplication(placement, otherKeys));
     }
     List<Integer> indexes = fixed.distribution.findKeyIndexes(fixedKeys);
     if (indexes != null) {

@@ -152,7 +152,9 @@ public final class JoinPlanner {
       RangeCollapse node, PlanSet rows, PlanSet ranges, RelationEstimate estimate, PlanSet output) {
     CostModel model = output.model;
     Candidate driver = rows.getCheapest();
-    Candidate build = ranges.enforceReplication(driver.distribution.placement(), node.ranges().getOutputColumns());
+    Candidate build =
+        ranges.enforceReplication(
+            driver.distribution.placement(), node.ranges().getOutputColumns());
     double rowCount = driver.estimate.rowCount();
     double rowWork =
         CostModel.getLookupWork(rowCount, build.estimate.rowCount(), node.keys().size() + 1)

@@ -141,7 +141,9 @@ public final class PlanSet {
   }
 
   /**
-   * Returns the cheapest plan that has all rows on each worker of {@code placement}. A few relays, among which the rows are hashed by {@code keys}, need fewer streams than a direct broadcast, and less time than a single relay.
+   * Returns the cheapest plan that has all rows on each worker of {@code placement}. A few relays,
+   * among which the rows are hashed by {@code keys}, need fewer streams than a direct broadcast,
+   * and less time than a single relay.
    */
   Candidate enforceReplication(Placement placement, List<Column> keys) {
     Distribution target = Distribution.createReplicated(placement);

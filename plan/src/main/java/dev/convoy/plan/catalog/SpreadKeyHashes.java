@@ -1,9 +1,9 @@
 package dev.convoy.plan.catalog;
 
-import java.util.BitSet;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -26,7 +26,9 @@ public final class SpreadKeyHashes {
             .mapToLong(key -> VectorHasher.hashValue(key.type(), key.value()))
             .sorted()
             .toArray();
-for (long hash : sortedHashes) { filter.set(getFilterBit(hash)); }
+    for (long hash : sortedHashes) {
+      filter.set(getFilterBit(hash));
+    }
     isLastSpread = Arrays.binarySearch(sortedHashes, lastHash) >= 0;
   }
 
@@ -36,7 +38,9 @@ for (long hash : sortedHashes) { filter.set(getFilterBit(hash)); }
 
   /** Searches only once for a run of equal hashes. */
   public boolean containsHash(long hash) {
-if (!filter.get(getFilterBit(hash))) { return false; }
+    if (!filter.get(getFilterBit(hash))) {
+      return false;
+    }
     if (hash != lastHash) {
       lastHash = hash;
       isLastSpread = Arrays.binarySearch(sortedHashes, hash) >= 0;
