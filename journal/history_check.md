@@ -86,7 +86,8 @@ The check passed 66 faults, but comparing it with the manual showed what it coul
 | Every node had all roles, and no column changed. | `--metadata-nodes`; a third of the indexes come with a column of their own |
 
 The first query for the comparison was a correlated one. On these small tables the optimizer chose an index for 2 of 12 shapes of it, and
-for 4 of 12 of the grouping query. It chose no partial index, so only their rows are checked under faults.
+for 4 of 12 of the grouping query. It chose no partial index, so only their rows were checked under faults. The cause was the
+predicate: an index `WHERE abs(x) % 2 = 0` is not chosen, and one `WHERE x % 2 = 0` is. The check now draws both, and counts the answers from partial indexes.
 
 None of the four faults was a violation of the check as it was:
 
@@ -109,7 +110,7 @@ These directed scenarios ran once each on real processes, and gave all acknowled
 - Directories of 0.1.0 and 4b7d926 after moves and `kill -9`: 129 and 143 checked benchmark answers, none wrong. A backup of 0.1.0 with 16 tables restored
   byte for byte, except that zero bytes became U+FFFD.
 
-One wait remains. With one of three metadata members dead, stopping the other two one after the other leaves the last without a witness, so
+One wait remained [until later](recovery_protocol.md#two-needless-waits). With one of three metadata members dead, stopping the other two one after the other leaves the last without a witness, so
 it needs `confirm-disks`. Stopping both at once worked.
 
 ## 1,046 faults with overlaps and indexes
@@ -130,7 +131,7 @@ compiler tier (about 45 core-seconds), and the last eight also with a class data
 | Violations | Seed | Cause |
 |---|---|---|
 | 1: after SIGTERM with one of three nodes isolated, the restarted node waited until that node returned | 9011 | **A fault of the product.** The third node had resumed from a pause about half a second earlier and still seemed unreachable, so the shutdown had no witness. A directed scenario reproduced the wait. 3f19b01c polls until the witnesses are a quorum. |
-| 2: no service for 30 s after a crash while another node was absent | 9040 | The process took 19.7 and 20.9 s to listen, and its shards 11 and 20 s more to get lasting leaders. In the second case, starved leaders stepped down, and two replicas passed their gate and a fence twice, which cost 9 s. That repetition is not fixed. |
+| 2: no service for 30 s after a crash while another node was absent | 9040 | The process took 19.7 and 20.9 s to listen, and its shards 11 and 20 s more to get lasting leaders. In the second case, starved leaders stepped down, and two replicas passed their gate and a fence twice, which cost 9 s. That repetition was [fixed later](recovery_protocol.md#two-needless-waits). |
 | 4: `CREATE INDEX` on a healthy node exceeded 20 s | 9011 | Likely starvation: a build runs in the background, and each time another node was starting or catching up. Not proven. |
 | 1: a read exceeded 20 s on a node that had started listening 4 s earlier | 9061 | Likely starvation: the first such read takes 1.5 core-seconds, against 0.2 later, and that node's replicas took 9 to 12 s to become current. Not proven. |
 
@@ -145,6 +146,6 @@ On 28b3cbde, seeds 10209 to 10258 ran on 50 machines with 4 cores each, without 
 - In 21, a restarted node logged "Address already in use". Those machines' ephemeral ports, 16384 to 32767, overlap the ports that the check assigns.
 - **With seed 10252 and five nodes, node 5 did not recover from `CORRUPT_DISK`.** Its metadata log, the metadata snapshot's `__raft_snapshot_meta`
   and one shard's log were corrupted together. The metadata replica then failed to start with "Invalid peer str", so the damaged snapshot file
-  apparently went undetected. This is not fixed.
+  apparently went undetected. It was [fixed later](recovery_protocol.md#corrupt-files).
 
 With the ports reserved, the same 50 seeds ran 10 faults each without a violation. That does not show that the corruption case is gone.

@@ -54,6 +54,16 @@ The gate assumed "at most one restarted member is old" everywhere, although only
 Incarnations alone would have been simpler evidence, but they miss a snapshot of a running node's disk, and a log that corruption has shortened.
 Closing the last 2 s would put a second fsync on every commit.
 
+## Two needless waits
+
+Two restarted replicas of a shard could fence in turn. The second fence restarted the first replica, which then waited 3 s and fenced again.
+Such a restart happens within one process and forgets nothing, so it now counts as a clean shutdown that needs no witness. Sharing one fence
+was rejected: a replica cannot tell that another's era was allocated after its own start.
+
+With one of three members dead, the second of the others to stop had no witness. But the proof never needed witnesses to be reachable at the shutdown:
+any fixed quorum works, because a later process must poll one of its members. The replica now completes the quorum with the peers that polled it last.
+The simulation picks them at random, and 100,000 schedules and all 10,648 orderings of three events passed with both changes.
+
 ## Corrupt files
 
 A flipped byte in JRaft's snapshot manifest stopped a replica for good with "Invalid peer str". Position and members already had a checksummed

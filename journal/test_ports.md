@@ -12,3 +12,6 @@ port, each with an open connection, all bound. `TransportTest` keeps 30 of them.
 | A range per fork number | Modules, and separate builds on one machine, reuse the fork numbers. |
 | A lock file per range | Needs a directory that all users and containers on one network namespace share. |
 | Listen on one extra port of each range (chosen) | The lock lives in the same namespace as the ports, and ends with its process. |
+
+The ranges first lay between 20,000 and 32,767. On machines whose ephemeral ports are 16,384 to 32,767, 21 of 51 history checks lost a port that way.
+They now avoid the range that the kernel reports.

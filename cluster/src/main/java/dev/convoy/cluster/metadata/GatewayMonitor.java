@@ -46,7 +46,7 @@ final class GatewayMonitor {
   private volatile List<Integer> fullNodeIds = List.of();
   private volatile boolean hasIncompleteShard;
 
-  private volatile Map<Integer, Integer> loadPercents = Map.of();
+  private volatile Heartbeat.EncodedLoads loads = Heartbeat.EncodedLoads.encode(Map.of());
 
   private record Report(Heartbeat heartbeat, long nanos) {}
 
@@ -71,18 +71,19 @@ final class GatewayMonitor {
         suspectNodeIds,
         fullNodeIds,
         hasIncompleteShard,
-        loadPercents);
+        loads);
   }
 
   /** Recomputes the node lists of the heartbeat replies. */
   void updateNodeLists() {
-    loadPercents =
+    Map<Integer, Integer> loadPercents =
         reports.entrySet().stream()
             .filter(entry -> entry.getValue().heartbeat().health().disk().largestReplicaBytes() > 0)
             .collect(
                 Collectors.toMap(
                     Map.Entry::getKey,
                     entry -> entry.getValue().heartbeat().health().loadPercent()));
+    loads = Heartbeat.EncodedLoads.encode(loadPercents);
     fullNodeIds =
         reports.entrySet().stream()
             .filter(entry -> entry.getValue().heartbeat().health().disk().spareBytes() < 0)

@@ -2,6 +2,7 @@ package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.storage.TransactionId;
+import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,20 @@ public record Heartbeat(
       List<Integer> suspectNodeIds,
       List<Integer> fullNodeIds,
       boolean hasIncompleteShard,
-      Map<Integer, Integer> loadPercents) {}
+      EncodedLoads loads) {}
+
+  /** The load of each node in percent. The leader encodes it once for many replies. */
+  public record EncodedLoads(byte[] bytes) {
+    private record Loads(Map<Integer, Integer> percentsByNodeId) {}
+
+    static EncodedLoads encode(Map<Integer, Integer> percentsByNodeId) {
+      return new EncodedLoads(RecordCodec.encode(new Loads(percentsByNodeId)));
+    }
+
+    public Map<Integer, Integer> decode() {
+      return RecordCodec.decode(bytes, Loads.class).percentsByNodeId();
+    }
+  }
 
   /** Returns the period of the heartbeats, which bounds the leader's load in a large cluster. */
   public static Duration getInterval(Topology topology) {

@@ -22,6 +22,9 @@ public sealed interface MetadataCommand {
   record CommitBatch(long epoch, long batchNumber, List<CommitRequest> requests)
       implements MetadataCommand {}
 
+  /** The batches of several gateways. The reply has the reply to each, in order. */
+  record CommitGroup(List<CommitBatch> batches) implements MetadataCommand {}
+
   /** Raises the horizon, and drops the outcomes that shards have logged. */
   record RecordProgress(long horizon, List<ShardProgress> shards) implements MetadataCommand {}
 

@@ -37,6 +37,8 @@ final class MetadataLeader {
   private final ShardClient shards;
   private final Duration replacementDelay;
   private final GatewayMonitor monitor;
+  private final CommitPacer pacer =
+      new CommitPacer(this::propose, interval -> Futures.delay(interval.toMillis()));
   private final Set<Integer> busyShardIds = ConcurrentHashMap.newKeySet();
   private final Queue<MetadataCommand.ShardProgress> progress = new ConcurrentLinkedQueue<>();
   private long tickCount;
@@ -97,6 +99,12 @@ final class MetadataLeader {
     if (command instanceof MetadataCommand.RegisterGateway registration) {
       monitor.recordRegistration(registration.node().nodeId());
     }
+    return command instanceof MetadataCommand.CommitBatch batch
+        ? pacer.submit(batch, state.getTopology().nodes().size())
+        : propose(command);
+  }
+
+  private CompletableFuture<MetadataReply> propose(MetadataCommand command) {
     return replica.propose(RecordCodec.encode(command), MetadataReply.class);
   }
 

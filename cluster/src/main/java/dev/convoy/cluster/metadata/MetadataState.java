@@ -96,6 +96,10 @@ public final class MetadataState implements ReplicatedState {
       case MetadataCommand.CommitBatch batch -> {
         return epochs.commitOnce(batch, request -> rejectOnFailure(() -> commit(request)));
       }
+      case MetadataCommand.CommitGroup(var batches) -> {
+        return new MetadataReply.BatchResults(
+            batches.stream().map(batch -> rejectOnFailure(() -> execute(batch))).toList());
+      }
       case MetadataCommand.AllocateTableId _ -> {
         return new MetadataReply.AllocatedId(catalog.allocateTableId());
       }

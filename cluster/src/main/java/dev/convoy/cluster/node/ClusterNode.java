@@ -285,7 +285,7 @@ public final class ClusterNode implements Cluster {
    * Calls {@code listener} at least once a second with the query load of each node that holds data.
    */
   public void addLoadListener(Consumer<Map<Integer, Integer>> listener) {
-    gateway.addHeartbeatListener(reply -> listener.accept(reply.loadPercents()));
+    gateway.addHeartbeatListener(reply -> listener.accept(reply.loads().decode()));
   }
 
   @Override

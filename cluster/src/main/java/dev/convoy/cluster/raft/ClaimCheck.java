@@ -2,6 +2,8 @@ package dev.convoy.cluster.raft;
 
 import dev.convoy.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +23,20 @@ final class ClaimCheck {
   private @Nullable LeaderClaim claim;
   private int pendingCount;
 
-  /** Asks {@code memberIds}; only the local node if that and the leader are a majority. */
+  /**
+   * Asks enough of {@code memberIds} for a majority and one spare, so that a slow member delays
+   * nothing; only the local node if that and the leader are a majority. A retry asks all.
+   */
   ClaimCheck(
       Transport transport, int groupId, int leaderId, List<Integer> memberIds, boolean isRetry) {
     this.leaderId = leaderId;
+    List<Integer> rotatedIds = new ArrayList<>(memberIds);
+    // Spreads the requests of all nodes evenly.
+    Collections.rotate(rotatedIds, transport.getLocalNodeId());
     List<Integer> otherIds =
-        memberIds.stream()
+        rotatedIds.stream()
             .filter(nodeId -> nodeId != leaderId && transport.isReachable(nodeId))
+            .limit(isRetry ? memberIds.size() : memberIds.size() / 2 + 1)
             .toList();
     boolean isLocalEnough =
         !isRetry && memberIds.size() <= 3 && otherIds.contains(transport.getLocalNodeId());

@@ -47,16 +47,21 @@ final class MetadataStateTest {
         .epoch();
   }
 
-  /** Commits the transaction {@code batchNumber}, prepared on shard 0 at {@code prepareIndex}. */
-  private MetadataReply commit(long batchNumber, long prepareIndex) {
+  /**
+   * The batch has the transaction {@code batchNumber}, prepared on shard 0 at {@code prepareIndex}.
+   */
+  private MetadataCommand.CommitBatch createBatch(long batchNumber, long prepareIndex) {
     CommitRequest request =
         new CommitRequest(
             new TransactionId(epoch, batchNumber),
             List.of(new CommitRequest.Participant(0, new LogPosition(1, prepareIndex), 0)),
             List.of(),
             List.of());
-    MetadataReply reply =
-        apply(new MetadataCommand.CommitBatch(epoch, batchNumber, List.of(request)));
+    return new MetadataCommand.CommitBatch(epoch, batchNumber, List.of(request));
+  }
+
+  private MetadataReply commit(long batchNumber, long prepareIndex) {
+    MetadataReply reply = apply(createBatch(batchNumber, prepareIndex));
     return reply instanceof MetadataReply.BatchResults(List<MetadataReply> results)
         ? results.getFirst()
         : reply;
@@ -65,6 +70,19 @@ final class MetadataStateTest {
   private static ClusterView refresh(ClusterView view, MetadataState source) {
     return view.applyUpdate(
         source.createUpdate(new ViewUpdate.Request(view.index(), view.version(), 0)));
+  }
+
+  @Test
+  void answersEachBatchOfAGroupByItselfAndOnce() {
+    MetadataCommand.CommitBatch ended = createBatch(1, 1);
+    epoch = register(8);
+    MetadataCommand.CommitBatch batch = createBatch(2, 2);
+    MetadataReply committed =
+        new MetadataReply.BatchResults(List.of(new MetadataReply.Committed(1)));
+    assertThat(apply(new MetadataCommand.CommitGroup(List.of(batch, ended, batch))))
+        .isEqualTo(new MetadataReply.BatchResults(List.of(committed, apply(ended), committed)));
+    assertThat(apply(batch)).isEqualTo(committed);
+    assertThat(state.getVersion()).isOne();
   }
 
   @Test
