@@ -110,6 +110,11 @@ abstract sealed class BlockFilter {
         selection.retainRows(scratch, reader.readNullRows(block, scratch));
         return;
       }
+      if (codes.overlaps(minimum, maximum)
+          && codes.findFirst(minimum) == codes.findLast(maximum)
+          && reader.tryFilterEqual(selection, codes.findFirst(minimum), scratch)) {
+        return;
+      }
       ToIntBiFunction<LongVector, int[]> selectCodes =
           (vector, rows) -> selector.selectRows(codes, vector, minimum, maximum, rows);
       if (!reader.tryFilterRuns(selection, selectCodes, scratch)) {

@@ -35,6 +35,9 @@ public final class TableScan implements SplittableScan {
 
   private static final BitSet NO_BLOCKS = new BitSet();
 
+  // An estimate precedes the runtime filters, which may exclude nearly all segments.
+  private static final int MAX_SAMPLED_SEGMENT_COUNT = 32;
+
   private final ScanFilter filter;
   private final Visibility visibility;
   private final StoredTable.Contents contents;
@@ -183,8 +186,9 @@ public final class TableScan implements SplittableScan {
     SummaryReader summaries = new SummaryReader(filter, visibility, statistics);
     double rowCount = 1;
     double runCount = 1;
-    for (StoredSegment stored : segments) {
-      Segment segment = stored.segment();
+    int stride = Math.ceilDiv(segments.size(), MAX_SAMPLED_SEGMENT_COUNT);
+    for (int index = 0; index < segments.size(); index += stride) {
+      Segment segment = segments.get(index).segment();
       if (scanner.mayMatchRanges(segment)) {
         rowCount += segment.getRowCount();
         KeySummary summary = summaries.findSummary(segment);

@@ -300,7 +300,7 @@ public final class ColumnReader {
   public boolean tryFilterRuns(
       RowSelection selection, ToIntBiFunction<LongVector, int[]> selectCodes, int[] scratch) {
     long[] runLengths =
-        !isAbsent && selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0
+        isStoredBlockWithoutNulls(selection)
             ? codec.tryReadRuns(loadBlock(selection.getBlock(0)), selectedCodes)
             : null;
     if (runLengths == null) {
@@ -311,6 +311,26 @@ public final class ColumnReader {
       selection.retainRuns(runLengths, scratch, count);
     }
     return true;
+  }
+
+  /**
+   * If {@code selection} is a whole block of narrow codes without NULLs, keeps the rows with {@code
+   * code}, and returns true.
+   */
+  public boolean tryFilterEqual(RowSelection selection, long code, int[] scratch) {
+    int count =
+        isStoredBlockWithoutNulls(selection)
+            ? LongBlockCodec.trySelectEqual(
+                loadBlock(selection.getBlock(0)), selection.getRowCount(), code, scratch)
+            : -1;
+    if (count >= 0) {
+      selection.retainRows(scratch, count);
+    }
+    return count >= 0;
+  }
+
+  private boolean isStoredBlockWithoutNulls(RowSelection selection) {
+    return !isAbsent && selection.isWholeBlock() && getNullCount(selection.getBlock(0)) == 0;
   }
 
   private void appendCodes(int block, int[] rows, int start, int count) {

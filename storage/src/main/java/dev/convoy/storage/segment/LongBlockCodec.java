@@ -217,6 +217,13 @@ final class LongBlockCodec {
     }
   }
 
+  /** See {@link PackedLongs#trySelectEqual}. */
+  static int trySelectEqual(ByteReader input, int count, long code, int[] rows) {
+    return input.readByte() == PACKED
+        ? PackedLongs.readParameters(input).trySelectEqual(input, count, code, rows)
+        : -1;
+  }
+
   private static void readPacked(ByteReader input, long[] values, int count) {
     PackedLongs.readParameters(input).read(input, values, count);
   }

@@ -22,6 +22,7 @@ record PackedLongs(long base, long step, int width) {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int MAX_SEARCHED_WIDTH = 21;
   private static final int[] STRIPE_COUNTS =
       IntStream.rangeClosed(0, Long.SIZE).map(PackedLongs::chooseStripeCount).toArray();
 
@@ -169,6 +170,27 @@ record PackedLongs(long base, long step, int width) {
                   bytes, position + (((bit + width - 1) >>> 6) * laneCount + lane) * Long.BYTES);
       values[i] = base + step * (((low >>> bit) | ((high << 1) << ~bit)) & mask);
     }
+  }
+
+  /**
+   * Writes the ascending indexes of those of {@code count} values that equal {@code value} to
+   * {@code rows}, and returns their count. Returns -1 if the values must be unpacked for that.
+   */
+  int trySelectEqual(ByteReader input, int count, long value, int[] rows) {
+    return width == 0
+            || width > MAX_SEARCHED_WIDTH
+            || STRIPE_COUNTS[width] * width > Long.SIZE
+            || step != 1
+            || (value - base) >>> width != 0
+        ? -1
+        : PackedSearch.selectEqual(
+            input.getBuffer(),
+            input.getPosition(),
+            getLaneCount(count),
+            width,
+            count,
+            value - base,
+            rows);
   }
 
   /**

@@ -168,12 +168,12 @@ public final class ValueSet {
   }
 
   /** Returns the smallest member from {@code minimum} on. There is one. */
-  long findFirst(long minimum) {
+  public long findFirst(long minimum) {
     return Math.max(minimum, bounds[findRange(minimum)]);
   }
 
   /** Returns the largest member up to {@code maximum}. There is one. */
-  long findLast(long maximum) {
+  public long findLast(long maximum) {
     int index = findRange(maximum);
     return index < bounds.length && bounds[index] <= maximum ? maximum : bounds[index - 1];
   }

@@ -8,6 +8,7 @@ import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,34 @@ final class LongBlockCodecTest {
             .map(i -> 1000 * (i / 200 * 7_777_777 % 30_000_000 + i % 200 * 9 + i % 5))
             .toArray();
     assertThat(encodeAndCheck(codes) * Byte.SIZE).isLessThan(5 * codes.length);
+  }
+
+  @Test
+  void selectsEqualCodesWithoutUnpacking() {
+    Random random = new Random(1);
+    int searchedCount = 0;
+    for (int trial = 0; trial < 2000; trial++) {
+      long base = random.nextLong() >> 1;
+      long[] codes =
+          random
+              .longs(
+                  1 + random.nextInt(Batch.MAX_ROW_COUNT), base, base + (2L << random.nextInt(22)))
+              .toArray();
+      long code = trial % 2 == 0 ? base : codes[random.nextInt(codes.length)];
+      ByteWriter output = new ByteWriter();
+      codec.write(codes, codes.length, output);
+      int[] rows = new int[codes.length];
+      int count =
+          LongBlockCodec.trySelectEqual(
+              new ByteReader(output.toByteArray()), codes.length, code, rows);
+      if (count >= 0) {
+        searchedCount++;
+        assertThat(Arrays.copyOf(rows, count))
+            .isEqualTo(
+                IntStream.range(0, codes.length).filter(row -> codes[row] == code).toArray());
+      }
+    }
+    assertThat(searchedCount).isGreaterThan(500);
   }
 
   private int encodeAndCheck(long[] codes) {
