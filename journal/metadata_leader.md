@@ -53,6 +53,8 @@ They were counted on 17 local nodes at 100 commits a second:
 In those alternating periods the leader took 27, 21 and 23% of a core without the interval, and 24, 20 and 21% with it. Messages are cheap on loopback.
 A commit waits about 9 ms more on average, by calculation; the measured medians were 51 to 78 ms without it and 50 to 142 ms with it, at a load average of 75.
 
+The history check has too few nodes for that interval, so it ran once with the interval forced on 5 nodes: 21 faults, one of each kind, and no violation.
+
 Two smaller changes were not measured alone. The loads in the heartbeat replies are encoded four times a second instead of once per reply.
 A read asks three of four followers for their terms, which still tolerates a slow one.
 
