@@ -7,13 +7,14 @@ import java.util.List;
 /**
  * A statement and its text, without the terminating semicolon.
  *
+ * @param fromAndJoinCount how often the text has the keywords FROM and JOIN
  * @param parameterNumbers the number of each parameter reference, in the order of the text
  */
 public record ParsedStatement(
-    Statement statement, String sql, int tokenCount, List<Integer> parameterNumbers) {
+    Statement statement, String sql, int tokenCount, int fromAndJoinCount, List<Integer> parameterNumbers) {
   /** Returns the statement that PREPARE or DECLARE contains, with the text of the whole. */
   public ParsedStatement withStatement(Statement inner) {
-    return new ParsedStatement(inner, sql, tokenCount, parameterNumbers);
+    return new ParsedStatement(inner, sql, tokenCount, fromAndJoinCount, parameterNumbers);
   }
 
   /**

@@ -36,9 +36,20 @@ public final class SqlParser {
               new StatementBuilder().visit(context),
               Lexemes.getSourceText(context),
               tokens.size(),
+ countFromAndJoin(tokens),
               listParameterNumbers(tokens)));
     }
     return statements;
+  }
+
+  private static int countFromAndJoin(List<CommonToken> tokens) {
+    int count = 0;
+    for (CommonToken token : tokens) {
+      if (token.getType() == PostgresParser.FROM || token.getType() == PostgresParser.JOIN) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private static List<Integer> listParameterNumbers(List<CommonToken> tokens) {

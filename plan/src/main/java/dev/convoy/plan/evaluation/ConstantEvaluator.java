@@ -1,5 +1,6 @@
 package dev.convoy.plan.evaluation;
 
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -59,6 +60,7 @@ public final class ConstantEvaluator {
   static Expression foldNode(Expression node, EvaluationContext context) {
     if (node instanceof Constant
         || node instanceof Column
+        || Placeholders.isPlaceholder(node)
         || (node instanceof Call call && call.function().isVolatile())) {
       return node;
     }

@@ -24,7 +24,7 @@ public final class Nullability {
           comparison.operator().isNullSafe()
               || areNonNull(expression.getOperands(), nonNullColumns);
       case Call call ->
-          TOTAL_FUNCTIONS.contains(call.function().name())
+          (TOTAL_FUNCTIONS.contains(call.function().name()) || Placeholders.isPlaceholder(call))
               && areNonNull(call.arguments(), nonNullColumns);
       case Cast _, And _, Or _, Not _ -> areNonNull(expression.getOperands(), nonNullColumns);
       case InList list ->

@@ -108,10 +108,6 @@ public final class StatementTrace {
     return getNanos(Phase.PLANNING);
   }
 
-  public void setPlanningNanos(long planningNanos) {
-    phaseNanos.set(Phase.PLANNING.ordinal(), planningNanos);
-  }
-
   public void addNanos(Phase phase, long nanos) {
     phaseNanos.addAndGet(phase.ordinal(), nanos);
   }

@@ -1,5 +1,9 @@
 package dev.convoy.server.session;
 
+import dev.convoy.server.statement.RemotePlanning;
+import dev.convoy.server.statement.SelectRunner;
+import dev.convoy.parser.ParsedStatement;
+import java.util.Optional;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -123,12 +127,16 @@ final class DataStatementRunner {
     }
   }
 
+  /** The statement of {@code parsed} must be bindable. */
   StatementResult runBindable(
-      Statement.Bindable statement,
-      List<Constant> parameters,
-      StatementTrace trace,
-      Successor successor) {
-    if (statement instanceof Statement.Select || statement instanceof Statement.CopyTo) {
+      ParsedStatement parsed, List<Constant> parameters, StatementTrace trace, Successor successor) {
+    Statement.Bindable statement = (Statement.Bindable) parsed.statement();
+    if (statement instanceof Statement.Select) {
+      SelectRunner runner =
+          new SelectRunner(parsed, parameters, () -> requestPlan(parsed.sql(), parameters, trace));
+      return runRead(trace, runner::runSelect);
+    }
+    if (statement instanceof Statement.CopyTo) {
       return runRead(
           trace,
           context ->
@@ -158,6 +166,19 @@ final class DataStatementRunner {
           .awaitAfterCommit(transactions, client);
     }
     return result;
+  }
+
+  /** Another node would not resolve the names of this session's temporary tables. */
+  private Optional<RemotePlanning.PendingPlan> requestPlan(
+      String sql, List<Constant> parameters, StatementTrace trace) {
+    return transactions.getTemporaryTables().hasCreatedTable()
+        ? Optional.empty()
+        : node.remotePlanning()
+            .requestPlan(
+                sql,
+                parameters,
+                transactions.getSettings(),
+                createEvaluationContext(trace.getStartTime()));
   }
 
   private StatementResult runAttempt(

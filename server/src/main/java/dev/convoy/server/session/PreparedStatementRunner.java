@@ -23,12 +23,12 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
     objects.addPreparedQuery(prepare.name(), query);
   }
 
-  Statement.Bindable getPreparedStatement(Statement.Execute execute) {
+  ParsedStatement getBindableStatement(Statement.Execute execute) {
     ParsedStatement parsed = objects.getPreparedQuery(execute.name()).getParsed();
-    if (parsed == null || !(parsed.statement() instanceof Statement.Bindable statement)) {
+    if (parsed == null || !(parsed.statement() instanceof Statement.Bindable)) {
       throw SqlException.createUnsupported("EXECUTE of this kind of statement");
     }
-    return statement;
+    return parsed;
   }
 
   List<Constant> evaluateArguments(Statement.Execute execute) {

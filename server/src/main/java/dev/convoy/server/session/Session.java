@@ -322,8 +322,7 @@ public final class Session implements AutoCloseable {
       Successor successor) {
 
     return switch (parsed.statement()) {
-      case Statement.Bindable statement ->
-          dataRunner.runBindable(statement, parameters, trace, successor);
+      case Statement.Bindable _ -> dataRunner.runBindable(parsed, parameters, trace, successor);
       case Statement.Explain explain ->
           dataRunner.runRead(trace, context -> explainStatement(explain, parameters, context));
       case Statement.Begin begin -> controlRunner.beginBlock(begin);
@@ -348,8 +347,7 @@ public final class Session implements AutoCloseable {
       case Statement.Prepare prepare ->
           runCommand("PREPARE", () -> preparedRunner.prepareStatement(prepare, parsed));
       case Statement.Execute execute ->
-          dataRunner.runBindable(
-              preparedRunner.getPreparedStatement(execute),
+          dataRunner.runBindable(preparedRunner.getBindableStatement(execute),
               preparedRunner.evaluateArguments(execute),
               trace,
               successor);
@@ -377,7 +375,7 @@ public final class Session implements AutoCloseable {
           case Statement.Bindable statement -> context.bindStatement(statement, parameters);
           case Statement.Execute execute ->
               context.bindStatement(
-                  preparedRunner.getPreparedStatement(execute),
+                  (Statement.Bindable) preparedRunner.getBindableStatement(execute).statement(),
                   preparedRunner.evaluateArguments(execute));
           default -> throw SqlException.createUnsupported("EXPLAIN of this kind of statement");
         };

@@ -25,7 +25,6 @@ final class AdaptivePlan implements Replanner {
   private final Supplier<Optimizer> optimizer;
   private final PhysicalPlan firstPlan;
   private final int coreCount;
-  private final int planningRequestCount;
   private final long minRowCount;
   private final StatementTrace trace;
   private volatile OptimizedPlan current;
@@ -37,9 +36,7 @@ final class AdaptivePlan implements Replanner {
       PlanCache.Entry first,
       Supplier<Optimizer> optimizer,
       PlanCache.Environment environment,
-      StatementTrace trace,
-      int planningRequestCount) {
-    this.planningRequestCount = planningRequestCount;
+      StatementTrace trace) {
     this.optimizer = optimizer;
     this.trace = trace;
     coreCount = environment.coreCount();
@@ -52,11 +49,6 @@ final class AdaptivePlan implements Replanner {
 
   OptimizedPlan getCurrent() {
     return current;
-  }
-
-  /** Returns 1 if another node was asked for the first plan, else 0. */
-  int getPlanningRequestCount() {
-    return planningRequestCount;
   }
 
   PhysicalPlan getFirstPlan() {

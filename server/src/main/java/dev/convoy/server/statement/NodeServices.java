@@ -29,6 +29,7 @@ public record NodeServices(
     SessionRegistry sessions,
     TemporaryTableCleaner temporaryTables,
     PlanCache planCache,
+    PlanningService planningService,
     RemotePlanning remotePlanning,
     QueryResources sessionMemory,
     SessionScheduler sessionScheduler,
@@ -49,7 +50,8 @@ public record NodeServices(
     cluster.addSuspectListener(coordinator::avoidNode);
     cluster.addLoadListener(coordinator::recordLoads);
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
-    PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes());
+    long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
+    PlanCache planCache = new PlanCache(HeapShare.PLAN_CACHE.getBytes() - replyCacheBytes);
     return new NodeServices(
         transport.getLocalNodeId(),
         cluster,
@@ -60,11 +62,12 @@ public record NodeServices(
         sessions,
         new TemporaryTableCleaner(transport.getLocalNodeId(), cluster, sessions),
         planCache,
-        new RemotePlanning(
+        new PlanningService(
             transport,
-            () -> RemotePlanning.VersionedCatalog.read(cluster),
+            () -> PlanningService.VersionedCatalog.read(cluster),
             planCache,
-            REMOTE_PLANNING_TIMEOUT),
+replyCacheBytes, REMOTE_PLANNING_TIMEOUT),
+ new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
         resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR),
         new SessionScheduler(resources),
         new PausedResults(Runtime.getRuntime().maxMemory()));
@@ -74,7 +77,7 @@ public record NodeServices(
   public void close() {
     temporaryTables.close();
     sessions.terminateAll();
-    remotePlanning.close();
+    planningService.close();
     coordinator.close();
     cluster.close();
   }

@@ -1,33 +1,34 @@
 package dev.convoy.server.statement;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import dev.convoy.distributed.schedule.SchedulingConfig;
-import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.node.PlanNode;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.SqlException;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.planner.Optimizer;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Repeatability;
-import dev.convoy.plan.node.PhysicalPlan;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
-import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.RecordCodec;
 import java.nio.ByteBuffer;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import com.google.common.cache.CacheBuilder;
+import java.util.List;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.SqlState;
+import java.util.Objects;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.distributed.schedule.SchedulingConfig;
+import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.plan.node.PhysicalPlan;
+import com.google.common.cache.Cache;
+import com.google.common.math.DoubleMath;
 
 /**
- * The recent plans of a node's sessions. The key is the whole bound plan, constants included,
- * because the optimizer derives filters and prunes shards from their values. Thread-safe.
+ * The recent plans of a node, by {@link PlanTemplate}. When a template comes with other operands,
+ * the template itself is optimized. That <em>generic</em> plan is right for all operands, and is
+ * used if it has the estimates and the cost of a plan for known ones. Thread-safe.
  */
 public final class PlanCache {
-  private static final int MAX_RECORD_COUNT = 20_000;
   // A plan takes about this many times the size of its encoding.
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
+  private static final double MAX_GENERIC_COST_ERROR = 0.02;
 
   private final Cache<Key, Entry> entries;
 
@@ -37,7 +38,12 @@ public final class PlanCache {
       OptimizerSettings settings,
       int coreCount,
       long replanRowCount,
-      String timeZone) {}
+      FalseStatistics falseStatistics,
+      String timeZone) {
+    Environment withCatalogVersion(long version) {
+      return new Environment(version, settings, coreCount, replanRowCount, falseStatistics, timeZone);
+    }
+  }
 
   /** A plan, and its executable form. */
   record Entry(OptimizedPlan found, PhysicalPlan executable) {
@@ -45,9 +51,31 @@ public final class PlanCache {
       OptimizedPlan found = optimizer.findParallelPlan(environment.coreCount());
       return new Entry(found, optimizer.addLimits(found, environment.replanRowCount()));
     }
+
+    boolean hasEstimatesOf(Entry other) {
+      return found.estimates().equals(other.found.estimates())
+          && Objects.equals(executable.shardIds(), other.executable.shardIds())
+          && DoubleMath.fuzzyEquals(
+              found.cost(), other.found.cost(), MAX_GENERIC_COST_ERROR * found.cost());
+    }
   }
 
-  private record Key(Environment environment, ByteBuffer encodedPlan) {}
+  private enum EntryKind {
+    /** The plan for the key's operands. */
+    SPECIFIC,
+    /** The plan for the first operands, with which the generic plan is compared. */
+    FIRST,
+    GENERIC,
+    /** Marks a template whose generic plan is not used. */
+    REJECTED
+  }
+
+  private record Key(
+      Environment environment, ByteBuffer template, EntryKind kind, List<Constant> operands) {
+    Key withoutOperands(EntryKind newKind) {
+      return new Key(environment, template, newKind, List.of());
+    }
+  }
 
   PlanCache(long capacityBytes) {
     entries =
@@ -57,56 +85,67 @@ public final class PlanCache {
             .build();
   }
 
-  /** Returns the cached plan for {@code boundPlan}, or else the one from {@code planner}. */
+  /**
+   * Returns a cached plan for {@code boundPlan}, or else one from {@code planner}, which gets {@code
+   * boundPlan} or its template.
+   */
   Entry getPlan(
-      PlanNode boundPlan, Catalog catalog, Environment environment, Supplier<Entry> planner) {
-    ByteBuffer encodedPlan = new KeyEncoder().encodePlan(boundPlan, catalog);
-    if (encodedPlan == null) {
-      return planner.get();
+      PlanNode boundPlan,
+      Catalog catalog,
+      Environment environment,
+      Function<PlanNode, Entry> planner) {
+    PlanTemplate template = PlanTemplate.tryCreate(boundPlan, catalog);
+    if (template == null) {
+      return planner.apply(boundPlan);
     }
-    Key key = new Key(environment, encodedPlan);
-    Entry entry = entries.getIfPresent(key);
-    if (entry == null) {
-      entry = planner.get();
-      // Lookups by key rarely repeat their constants.
-      if (entry.found().cost() >= SchedulingConfig.MAX_SHORT_COST_MILLIS) {
-        entries.put(key, entry);
+    Key key = new Key(environment, template.getKey(), EntryKind.SPECIFIC, template.getOperands());
+    Entry specific = entries.getIfPresent(key);
+    if (specific != null) {
+      return specific;
+    }
+    Key genericKey = key.withoutOperands(EntryKind.GENERIC);
+    Entry generic = entries.getIfPresent(genericKey);
+    if (generic != null) {
+      return template.fillPlaceholders(generic);
+    }
+    Key firstKey = key.withoutOperands(EntryKind.FIRST);
+    Key rejectedKey = key.withoutOperands(EntryKind.REJECTED);
+    Entry first = entries.getIfPresent(firstKey);
+    if (first != null && entries.getIfPresent(rejectedKey) == null) {
+      generic = findGenericPlan(template, planner);
+      if (generic != null && generic.hasEstimatesOf(first)) {
+        entries.put(genericKey, generic);
+        return template.fillPlaceholders(generic);
+      }
+      entries.put(rejectedKey, first);
+    }
+    specific = planner.apply(boundPlan);
+    // Lookups by key rarely repeat their constants.
+    if (specific.found().cost() >= SchedulingConfig.MAX_SHORT_COST_MILLIS) {
+      entries.put(key, specific);
+      if (first == null && !key.operands().isEmpty()) {
+        entries.put(firstKey, specific);
       }
     }
-    return entry;
+    return specific;
+  }
+
+  /** Returns null if the optimizer needs an operand, as it does to apply a filter to a sample. */
+  private static @Nullable Entry findGenericPlan(
+      PlanTemplate template, Function<PlanNode, Entry> planner) {
+    try {
+      return planner.apply(template.createPlan());
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.UNDEFINED_FUNCTION) {
+        throw failure;
+      }
+      return null;
+    }
   }
 
   private static int estimateBytes(Key key, Entry entry) {
     long planBytes = RecordCodec.encodeSharing(entry.executable()).length;
     return Math.clamp(
-        key.encodedPlan().capacity() + HEAP_BYTES_PER_ENCODED_BYTE * planBytes,
-        0,
-        Integer.MAX_VALUE);
-  }
-
-  private static final class KeyEncoder {
-    private final Set<Long> tableIds = new TreeSet<>();
-    private int recordCount;
-    private boolean isCacheable = true;
-
-    /** Returns null if {@code plan} is very large, or the optimizer may fold the time into it. */
-    @Nullable ByteBuffer encodePlan(PlanNode plan, Catalog catalog) {
-      ByteWriter bytes = new ByteWriter();
-      RecordCodec.writeSubstituting(plan, this::visitRecord, bytes);
-      tableIds.forEach(
-          id -> catalog.getIndexes(id).forEach(index -> RecordCodec.write(index, bytes)));
-      return isCacheable ? ByteBuffer.wrap(bytes.toByteArray()) : null;
-    }
-
-    /** Once the plan is not cacheable, a null ends the traversal. */
-    private @Nullable Object visitRecord(Object record) {
-      isCacheable &=
-          ++recordCount <= MAX_RECORD_COUNT
-              && !(record instanceof Expression node && Repeatability.variesByStatement(node));
-      if (record instanceof Scan scan) {
-        tableIds.add(scan.table().tableId());
-      }
-      return isCacheable ? record : null;
-    }
+        key.template().capacity() + HEAP_BYTES_PER_ENCODED_BYTE * planBytes, 0, Integer.MAX_VALUE);
   }
 }

@@ -1,5 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.server.activity.Phase;
+import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
@@ -38,17 +42,33 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Optimizes, runs and explains bound queries. */
-public record QueryRunner(StatementContext context) {
+public final class QueryRunner {
   public static final ResultColumns EXPLAIN_COLUMNS = ResultColumns.ofText("QUERY PLAN");
   // The rows per shard from which aggregating them on a second replica costs more than waiting for
   // a busy one.
   private static final double LONG_SCAN_ROW_COUNT = 16e6;
-  private static final long ROW_FACTOR_PER_FALSE_NODE = 32;
-  private static final int MIN_REMOTE_PLANNING_NODE_COUNT = 32;
+
+  private final StatementContext context;
+  private @Nullable PlanningBasis basis;
+  private int planningRequestCount;
+
+  public QueryRunner(StatementContext context) {
+    this.context = context;
+  }
 
   public StatementResult.Rows runSelect(BoundQuery query) {
-    return new StatementResult.Rows(
-        ResultColumns.of(query), openQuery(query), rowCount -> "SELECT " + rowCount);
+    return createSelectResult(ResultColumns.of(query), openQuery(query));
+  }
+
+  /** Runs {@code remote}, and binds {@code query} only if it needs another plan. */
+  StatementResult.Rows runSelect(RemotePlan remote, Supplier<BoundQuery> query) {
+    AdaptivePlan plan =
+        createAdaptivePlan(remote.entry(), query, getBasis().createEnvironment(context.settings()));
+    return createSelectResult(remote.columns(), openWithRetry(plan, query));
+  }
+
+  private static StatementResult.Rows createSelectResult(ResultColumns columns, BatchSource rows) {
+    return new StatementResult.Rows(columns, rows, rowCount -> "SELECT " + rowCount);
   }
 
   public StatementResult.Rows runCopyTo(BoundStatement.CopyTo copy) {
@@ -91,8 +111,28 @@ public record QueryRunner(StatementContext context) {
   BatchSource openQuery(BoundQuery query) {
     return LiteralPlans.isLiteral(query.plan())
         ? context.callInSlices(() -> LiteralPlans.openPlan(query.plan(), context.evaluation()))
-        : new StrictRetry(
-            query, context.evaluation(), bound -> openPlan(optimizeQuery(bound), false));
+        : openWithRetry(optimizeQuery(query), () -> query);
+  }
+
+  PlanningBasis getBasis() {
+    if (basis == null) {
+      basis = PlanningBasis.of(context.snapshot(), context.node());
+      context.node().remotePlanning().setBasis(basis);
+    }
+    return basis;
+  }
+
+  /** Adds a request for a plan to the round trips of the query. */
+  void countPlanningRequest() {
+    planningRequestCount++;
+  }
+
+  private BatchSource openWithRetry(AdaptivePlan plan, Supplier<BoundQuery> query) {
+    return new StrictRetry(
+        openPlan(plan, false),
+        query,
+        context.evaluation(),
+        strict -> openPlan(optimizeQuery(strict), false));
   }
 
   private static BoundQuery getExplainedQuery(BoundStatement statement, boolean isAnalyze) {
@@ -140,111 +180,35 @@ public record QueryRunner(StatementContext context) {
 
   private AdaptivePlan optimizeQuery(BoundQuery query) {
     long startNanos = System.nanoTime();
-    StatementTrace trace = context.trace();
-    PlanCache.Environment environment =
-        new PlanCache.Environment(
-            context.snapshot().getCatalogVersion(),
-            createOptimizerSettings(),
-            getCoreCount(listDataNodeIds()),
-            context.settings().getCount(Setting.REPLAN_ROW_COUNT),
-            context.evaluation().timeZone());
-    Catalog catalog = getPlanningCatalog();
-    Supplier<Optimizer> optimizer =
-        Suppliers.memoize(
-            () ->
-                new Optimizer(
-                    query.plan(),
-                    query.ids(),
-                    catalog,
-                    environment.settings(),
-                    context.evaluation()));
-    Supplier<PlanCache.Entry> planner =
-        () -> context.callInSlices(() -> PlanCache.Entry.search(optimizer.get(), environment));
-    AtomicInteger requestCount = new AtomicInteger();
+    PlanCache.Environment environment = getBasis().createEnvironment(context.settings());
+    Function<PlanNode, PlanCache.Entry> planner =
+        plan ->
+            context.callInSlices(
+                () -> PlanCache.Entry.search(createOptimizer(plan, query, environment), environment));
     PlanCache.Entry first =
-        catalog instanceof ScaledCatalog || catalog instanceof FalsifiedCatalog
-            ? planner.get()
-            : context
-                .node()
-                .planCache()
-                .getPlan(
-                    query.plan(),
-                    catalog,
-                    environment,
-                    () -> requestRemotePlan(query, environment, requestCount).orElseGet(planner));
-    AdaptivePlan plan = new AdaptivePlan(first, optimizer, environment, trace, requestCount.get());
-    trace.setPlanningNanos(trace.getPlanningNanos() + System.nanoTime() - startNanos);
-    return plan;
+        context.node().planCache().getPlan(query.plan(), context.getCatalog(), environment, planner);
+    context.trace().addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
+    return createAdaptivePlan(first, () -> query, environment);
   }
 
-  private Optional<PlanCache.Entry> requestRemotePlan(
-      BoundQuery query, PlanCache.Environment environment, AtomicInteger requestCount) {
-    if (!mayPlanRemotely()) {
-      return Optional.empty();
-    }
-    return PlanRequest.tryCreate(
-            query.plan(), query.ids(), context.getCatalog(), environment, context.evaluation())
-        .flatMap(
-            request ->
-                context
-                    .node()
-                    .remotePlanning()
-                    .requestPlan(
-                        request,
-                        context.node().cluster().listPlannerNodeIds(),
-                        requestCount::incrementAndGet));
+  private AdaptivePlan createAdaptivePlan(
+      PlanCache.Entry first, Supplier<BoundQuery> query, PlanCache.Environment environment) {
+    return new AdaptivePlan(
+        first,
+        Suppliers.memoize(() -> createOptimizer(query.get().plan(), query.get(), environment)),
+        environment,
+        context.trace());
   }
 
-  private boolean mayPlanRemotely() {
-    Set<Integer> dataNodeIds = listDataNodeIds();
-    return dataNodeIds.size() >= MIN_REMOTE_PLANNING_NODE_COUNT
-        && dataNodeIds.contains(context.node().nodeId());
-  }
-
-  private Catalog getPlanningCatalog() {
-    long distinctCount = context.settings().getCount(Setting.FALSE_DISTINCT_COUNT);
-    Catalog catalog =
-        getFalseNodeCount() == 0
-            ? context.getCatalog()
-            : new ScaledCatalog(
-                context.getCatalog(), ROW_FACTOR_PER_FALSE_NODE * getFalseNodeCount());
-    return distinctCount == 0 ? catalog : new FalsifiedCatalog(catalog, distinctCount);
-  }
-
-  private int getFalseNodeCount() {
-    return Math.clamp(
-        context.settings().getCount(Setting.FALSE_NODE_COUNT), 0, SessionRegistry.MAX_NODE_ID);
-  }
-
-  OptimizerSettings createOptimizerSettings() {
-    Snapshot snapshot = context.snapshot();
-    int shardCount = snapshot.getShardCount();
-    Set<Integer> nodeIds = listDataNodeIds();
-    int nodeCount = Math.max(getFalseNodeCount(), Math.min(shardCount, nodeIds.size()));
-    Settings settings = context.settings();
-    return new OptimizerSettings(
-        SubqueryStrategy.valueOf(
-            settings.getValue(Setting.SUBQUERY_STRATEGY).toUpperCase(Locale.ROOT)),
-        shardCount,
-        Math.min(Math.max(shardCount, nodeCount), nodeCount * getCoreCount(nodeIds)),
-        nodeCount,
-        snapshot.getReplicaNodeIds(0).size(),
-        Math.clamp(settings.getCount(Setting.MEMO_TASK_BUDGET), 0, Integer.MAX_VALUE),
-        settings.getCount(Setting.COST_NOISE_SEED),
-        settings.isEnabled(Setting.ENABLE_INDEXES));
-  }
-
-  private Set<Integer> listDataNodeIds() {
-    Snapshot snapshot = context.snapshot();
-    Set<Integer> nodeIds = new HashSet<>();
-    for (int shardId = 0; shardId < snapshot.getShardCount(); shardId++) {
-      nodeIds.addAll(snapshot.getReplicaNodeIds(shardId));
-    }
-    return nodeIds;
-  }
-
-  private int getCoreCount(Set<Integer> nodeIds) {
-    return context.node().coordinator().getMinCoreCount(nodeIds);
+  /** {@code plan} is that of {@code query}, or its template. */
+  private Optimizer createOptimizer(
+      PlanNode plan, BoundQuery query, PlanCache.Environment environment) {
+    return new Optimizer(
+        plan,
+        new IdAllocator(query.ids().getNextId()),
+        environment.falseStatistics().applyTo(context.getCatalog()),
+        environment.settings(),
+        context.evaluation());
   }
 
   private BatchSource openPlan(AdaptivePlan plan, boolean isProfiled) {
@@ -287,11 +251,11 @@ public record QueryRunner(StatementContext context) {
     context
         .trace()
         .setStatistics(
-            mayPlanRemotely()
+            getBasis().mayPlanRemotely(context.settings())
                 ? execution
                     .getStatistics()
                     .thenApply(
-                        statistics -> statistics.addRoundTrips(plan.getPlanningRequestCount(), 1))
+                        statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
     return new BatchSource() {
       @Override

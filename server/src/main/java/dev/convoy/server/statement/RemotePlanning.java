@@ -1,147 +1,107 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.cluster.Cluster;
-import dev.convoy.cluster.Snapshot;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.transport.Endpoint;
-import dev.convoy.transport.TrafficClass;
-import dev.convoy.transport.Transport;
-import dev.convoy.types.Cancellation;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.io.RecordCodec;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.Map;
+import dev.convoy.server.settings.Settings;
 import org.jspecify.annotations.Nullable;
-
+import java.util.concurrent.CompletableFuture;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.vector.VectorHasher;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.List;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.SqlState;
+import java.util.Objects;
+import java.util.Optional;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.transport.Transport;
 /**
  * Lets the nodes without shards plan for the data nodes of a large cluster. A data node there plans
  * so rarely that its optimizer is uncompiled and outside the CPU's caches
  * (journal/remote_planning.md). After any refusal or failure, the caller plans by itself.
  */
-public final class RemotePlanning implements AutoCloseable {
-  private static final Endpoint<Encoded, Encoded> ENDPOINT =
-      new Endpoint<>("query.plan", TrafficClass.INTERACTIVE, Encoded.class, Encoded.class);
-  private static final int MAX_REQUEST_BYTES = 64 << 10;
-  private static final int MAX_QUEUED_COUNT = 6;
+public final class RemotePlanning {
+  private static final int MAX_REQUEST_BYTES = 16 << 10;
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Transport transport;
-  private final Supplier<VersionedCatalog> catalogReader;
-  private final PlanCache cache;
+  private final Supplier<List<Integer>> plannerIds;
   private final Duration timeout;
   private final Map<Integer, Long> failureNanosByNode = new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor planner =
-      new ThreadPoolExecutor(
-          1,
-          1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_COUNT),
-          Thread.ofPlatform().daemon().name("planner").factory(),
-          (_, _) -> {
-            throw createRefusal("its queue is full");
-          });
-  // Only the planner's thread uses it.
-  private @Nullable VersionedCatalog latest;
+  private volatile @Nullable PlanningBasis basis;
 
-  record VersionedCatalog(Catalog catalog, long version) {
-    static VersionedCatalog read(Cluster cluster) {
-      try (Snapshot snapshot = cluster.acquireSnapshot()) {
-        return new VersionedCatalog(snapshot.getCatalog(), snapshot.getCatalogVersion());
-      }
+  /** A request that has been sent. */
+  public static final class PendingPlan {
+    private final CompletableFuture<Optional<PlanningService.Reply>> reply;
+
+    private PendingPlan(CompletableFuture<Optional<PlanningService.Reply>> reply) {
+      this.reply = reply;
+    }
+
+    /** Waits for the plan. Returns nothing if there is none for the schema of {@code catalog}. */
+    Optional<RemotePlan> awaitPlan(Catalog catalog) {
+      String schemaDigest = SchemaDigests.getDigest(catalog);
+      return reply
+          .join()
+          .map(encoded -> RecordCodec.decode(encoded.bytes(), RemotePlan.class))
+          .filter(plan -> plan.schemaDigest().equals(schemaDigest));
     }
   }
 
-  /** A record in an encoding that keeps shared subplans shared. */
-  record Encoded(byte[] bytes) {}
-
-  /** {@code timeout} limits both the wait for a plan and the planner's search. */
-  RemotePlanning(
-      Transport transport,
-      Supplier<VersionedCatalog> catalogReader,
-      PlanCache cache,
-      Duration timeout) {
+  RemotePlanning(Transport transport, Supplier<List<Integer>> plannerIds, Duration timeout) {
     this.transport = transport;
-    this.catalogReader = catalogReader;
-    this.cache = cache;
+    this.plannerIds = plannerIds;
     this.timeout = timeout;
-    transport.registerHandler(
-        ENDPOINT,
-        (_, request) -> {
-          long arrivalNanos = System.nanoTime();
-          return CompletableFuture.supplyAsync(() -> planRequest(request, arrivalNanos), planner);
-        });
   }
 
-  /** Asks one of {@code plannerIds}, and runs {@code requestCounter} if it sends a request. */
-  Optional<PlanCache.Entry> requestPlan(
-      PlanRequest request, List<Integer> plannerIds, Runnable requestCounter) {
-    List<Integer> availableIds = plannerIds.stream().filter(this::isAvailable).toList();
-    byte[] bytes = RecordCodec.encodeSharing(request);
-    if (availableIds.isEmpty() || bytes.length > MAX_REQUEST_BYTES) {
-      return Optional.empty();
-    }
-    int plannerId = availableIds.get(ThreadLocalRandom.current().nextInt(availableIds.size()));
-    requestCounter.run();
-    try {
-      Encoded reply = transport.call(plannerId, ENDPOINT, new Encoded(bytes), timeout).join();
-      return Optional.of(RecordCodec.decode(reply.bytes(), PlanCache.Entry.class));
-    } catch (CompletionException failure) {
-      if (SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE) {
-        failureNanosByNode.put(plannerId, System.nanoTime());
-      }
-      return Optional.empty();
+  /** Sets the basis of later requests, which are sent before their snapshot has been read. */
+  void setBasis(PlanningBasis latestBasis) {
+    // A negative version is private to a transaction.
+    if (latestBasis.catalogVersion() >= 0) {
+      basis = latestBasis;
     }
   }
 
-  @Override
-  public void close() {
-    planner.shutdownNow();
+  /** Sends a {@link PlanRequest} without blocking. Returns nothing if this node is to plan. */
+  public Optional<PendingPlan> requestPlan(
+      String sql, List<Constant> parameters, Settings settings, EvaluationContext evaluation) {
+    PlanningBasis knownBasis = basis;
+    if (knownBasis == null || !knownBasis.mayPlanRemotely(settings)) {
+      return Optional.empty();
+    }
+    PlanRequest request =
+        new PlanRequest(sql, parameters, knownBasis.createEnvironment(settings), evaluation);
+    List<Integer> availableIds = plannerIds.get().stream().filter(this::isAvailable).toList();
+    if (availableIds.isEmpty() || request.estimateBytes() > MAX_REQUEST_BYTES) {
+      return Optional.empty();
+    }
+    // Equal queries go to the node that has cached their reply.
+    int plannerId =
+        availableIds.get(
+            Math.floorMod(
+                VectorHasher.hashLong(
+                    Objects.hash(sql, parameters.stream().map(Constant::value).toList())),
+                availableIds.size()));
+    return Optional.of(new PendingPlan(
+        transport
+            .call(plannerId, PlanningService.ENDPOINT, request, timeout)
+            .handle(
+                (reply, failure) -> {
+                  if (failure != null
+                      && SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE) {
+                    failureNanosByNode.put(plannerId, System.nanoTime());
+                  }
+                  return Optional.ofNullable(reply);
+                })));
   }
 
   private boolean isAvailable(int nodeId) {
     Long failureNanos = failureNanosByNode.get(nodeId);
     return transport.isReachable(nodeId)
         && (failureNanos == null || System.nanoTime() - failureNanos > AVOIDANCE_NANOS);
-  }
-
-  private Encoded planRequest(Encoded encoded, long arrivalNanos) {
-    PlanRequest request = RecordCodec.decode(encoded.bytes(), PlanRequest.class);
-    Catalog current = getCatalog(request.environment().catalogVersion());
-    if (!request.hasTablesIn(current)) {
-      throw createRefusal("its tables differ");
-    }
-    Runnable timeoutCheck =
-        () -> {
-          if (System.nanoTime() - arrivalNanos > timeout.toNanos()) {
-            throw createRefusal("the search exceeded " + timeout.toMillis() + " ms");
-          }
-        };
-    return new Encoded(
-        RecordCodec.encodeSharing(
-            Cancellation.callWithCheck(timeoutCheck, () -> request.findPlan(current, cache))));
-  }
-
-  private Catalog getCatalog(long minVersion) {
-    if (latest == null || latest.version() < minVersion) {
-      latest = catalogReader.get();
-    }
-    return latest.catalog();
-  }
-
-  private static SqlException createRefusal(String reason) {
-    return new SqlException(
-        SqlState.QUERY_CANCELED, "the planning node refuses the query: " + reason);
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.server.activity.Phase;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -46,7 +47,7 @@ public record StatementContext(
         trace,
         settings,
         node.workload(),
-        new QueryRunner(this)::createOptimizerSettings);
+        () -> PlanningBasis.of(snapshot, node).createEnvironment(settings).settings());
   }
 
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
@@ -59,7 +60,7 @@ public record StatementContext(
                     .bind(statement, parameters, checker));
     checker.checkChanges(bound);
     trace.setParameters(parameters);
-    trace.setPlanningNanos(System.nanoTime() - startNanos);
+    trace.addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
     return bound;
   }
 

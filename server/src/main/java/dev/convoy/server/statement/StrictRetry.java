@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.Supplier;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.rewrite.StrictPlans;
 import dev.convoy.plan.node.PlanNode;
@@ -15,18 +16,22 @@ import org.jspecify.annotations.Nullable;
  * error before its first row.
  */
 final class StrictRetry implements BatchSource {
-  private final BoundQuery query;
+  private final Supplier<BoundQuery> query;
   private final EvaluationContext evaluation;
   private final Function<BoundQuery, BatchSource> openQuery;
   private volatile BatchSource source;
   private boolean canRetry = true;
 
+  /** {@code source} has the rows of {@code query}, which is bound only for a retry. */
   StrictRetry(
-      BoundQuery query, EvaluationContext evaluation, Function<BoundQuery, BatchSource> openQuery) {
+      BatchSource source,
+      Supplier<BoundQuery> query,
+      EvaluationContext evaluation,
+      Function<BoundQuery, BatchSource> openQuery) {
+    this.source = source;
     this.query = query;
     this.evaluation = evaluation;
     this.openQuery = openQuery;
-    source = openQuery.apply(query);
   }
 
   @Override
@@ -36,11 +41,12 @@ final class StrictRetry implements BatchSource {
       try {
         return source.readBatch();
       } catch (SqlException failure) {
+        BoundQuery bound = query.get();
         PlanNode strictPlan =
-            StrictPlans.findPlan(query.plan(), failure.getState(), query.ids(), evaluation)
+            StrictPlans.findPlan(bound.plan(), failure.getState(), bound.ids(), evaluation)
                 .orElseThrow(() -> failure);
         source.close();
-        source = openQuery.apply(new BoundQuery(strictPlan, query.columnNames(), query.ids()));
+        source = openQuery.apply(new BoundQuery(strictPlan, bound.columnNames(), bound.ids()));
       }
     }
     return source.readBatch();

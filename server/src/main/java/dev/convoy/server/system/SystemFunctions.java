@@ -20,10 +20,12 @@ public record SystemFunctions(SessionActivity session, Settings settings)
   public Optional<SqlFunction> findFunction(String name, int argumentCount) {
     return Optional.ofNullable(argumentCount == 0 ? getSessionValue(name) : null)
         .map(sql -> new SqlFunction(List.of(), sql))
-        .or(
-            () ->
-                Optional.ofNullable(
-                    FUNCTIONS.get(new SystemScripts.FunctionKey(name, argumentCount))));
+        .or(() -> findSessionlessFunction(name, argumentCount));
+  }
+
+  /** As {@link #findFunction}, without the functions that return a property of the session. */
+  public static Optional<SqlFunction> findSessionlessFunction(String name, int argumentCount) {
+    return Optional.ofNullable(FUNCTIONS.get(new SystemScripts.FunctionKey(name, argumentCount)));
   }
 
   private @Nullable String getSessionValue(String name) {

@@ -1,5 +1,10 @@
 package dev.convoy.server.statement;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.convoy.server.settings.Settings;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.optimizer.OptimizerSettings;
@@ -62,22 +67,13 @@ class RemotePlanningTest {
           null,
           List.of(),
           true);
-  private static final PlanCache.Environment ENVIRONMENT =
-      new PlanCache.Environment(
-          1,
-          new OptimizerSettings(
-              SubqueryStrategy.AUTO, 64, 64, 64, OptimizerSettings.DEFAULT_TASK_BUDGET),
-          1,
-          0,
-          "UTC");
+  private static final Catalog WITH_INDEX = new OneTable(TABLE, List.of(INDEX));
+  private static final String SELF_JOIN = "SELECT a.key FROM events a JOIN events b ON a.key = b.key";
 
   private final Transport clientTransport = startTransport(1);
   private final Transport plannerTransport = startTransport(2);
   private final RemotePlanning client =
-      startService(clientTransport, new OneTable(TABLE, List.of()));
-  private final AtomicInteger requestCount = new AtomicInteger();
-  private final IdAllocator ids = new IdAllocator();
-  private final PlanNode selfJoin = createSelfJoin();
+      new RemotePlanning(clientTransport, () -> List.of(2), Duration.ofSeconds(60));
 
   private record OneTable(TableDescriptor table, List<IndexDescriptor> indexes) implements Catalog {
     @Override
@@ -111,76 +107,76 @@ class RemotePlanningTest {
     }
   }
 
+  @BeforeEach
+  void connectNodes() {
+    clientTransport.setPeer(2, plannerTransport.getListenAddress());
+    client.setBasis(new PlanningBasis(1, 64, 1, 64, 1, true));
+  }
+
   @AfterEach
   void closeNodes() {
-    client.close();
     clientTransport.close();
     plannerTransport.close();
   }
 
   @Test
-  void returnsThePlanThatTheCallerWouldFind() {
-    Catalog catalog = new OneTable(TABLE, List.of(INDEX));
-    try (var _ = startService(plannerTransport, new OneTable(TABLE, List.of()))) {
-      PlanCache.Entry remote = requestPlan(catalog).orElseThrow();
-      assertThat(remote.executable().root().toString()).contains("events_by_key");
-      assertThat(remote)
-          .isEqualTo(
-              PlanCache.Entry.search(
-                  new Optimizer(
-                      selfJoin, ids, catalog, ENVIRONMENT.settings(), EvaluationContext.DEFAULT),
-                  ENVIRONMENT));
+  void returnsThePlanItsColumnsAndItsReads() {
+    try (var _ = startService()) {
+      RemotePlan remote = requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX).orElseThrow();
+      assertThat(remote.entry().executable().root().toString()).contains("events_by_key");
+      assertThat(remote.columns()).isEqualTo(new ResultColumns(List.of("key"), List.of(KEY.type())));
+      assertThat(remote.reads()).containsExactly(new RemotePlan.RelationRead("public", "events", null));
     }
   }
 
   @Test
-  void ignoresAnIndexThatTheSnapshotOfTheQueryLacks() {
-    try (var _ = startService(plannerTransport, new OneTable(TABLE, List.of(INDEX)))) {
-      PlanCache.Entry remote = requestPlan(new OneTable(TABLE, List.of())).orElseThrow();
-      assertThat(remote.executable().root().toString()).doesNotContain("events_by_key");
+  void discardsAPlanForAnotherSchema() {
+    try (var _ = startService()) {
+      RemotePlanning.PendingPlan pending = requestPlan(SELF_JOIN, 0);
+      assertThat(pending.awaitPlan(new OneTable(TABLE, List.of()))).isEmpty();
+      assertThat(pending.awaitPlan(new OneTable(TABLE.withTableId(3), List.of(INDEX)))).isEmpty();
+      assertThat(pending.awaitPlan(new OneTable(TABLE, List.of(INDEX)))).isPresent();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"now()", "statement_timestamp()", "current_date", "DATE 'today'",
+        "'{now}'::timestamp[]", "age(TIMESTAMP '1970-01-01')", "now() > '1970-01-02'"})
+  void doesNotCacheAReplyThatDependsOnTheClock(String value) {
+    try (var _ = startService()) {
+      String sql = SELF_JOIN.replace("SELECT", "SELECT " + value + ",");
+      assertThat(requestPlan(sql, 0).awaitPlan(WITH_INDEX).orElseThrow())
+          .isNotEqualTo(requestPlan(sql, 2).awaitPlan(WITH_INDEX).orElseThrow());
     }
   }
 
   @Test
-  void refusesATableThatDiffersFromItsOwn() {
-    try (var _ = startService(plannerTransport, new OneTable(TABLE.withTableId(3), List.of()))) {
-      assertThat(requestPlan(new OneTable(TABLE, List.of()))).isEmpty();
+  void refusesAFunctionOfTheSession() {
+    try (var _ = startService()) {
+      assertThat(requestPlan(SELF_JOIN + " AND current_user = 'a'", 0).awaitPlan(WITH_INDEX)).isEmpty();
     }
   }
 
   @Test
   void avoidsAPlannerThatHasFailed() {
-    assertThat(requestPlan(new OneTable(TABLE, List.of()))).isEmpty();
-    assertThat(requestPlan(new OneTable(TABLE, List.of()))).isEmpty();
-    assertThat(requestCount).hasValue(1);
+    assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
+    assertThat(client.requestPlan(SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT)).isEmpty();
   }
 
-  private Optional<PlanCache.Entry> requestPlan(Catalog catalog) {
-    clientTransport.setPeer(2, plannerTransport.getListenAddress());
-    return client.requestPlan(
-        PlanRequest.tryCreate(selfJoin, ids, catalog, ENVIRONMENT, EvaluationContext.DEFAULT)
-            .orElseThrow(),
-        List.of(2),
-        requestCount::incrementAndGet);
+  private RemotePlanning.PendingPlan requestPlan(String sql, int epochDay) {
+    long time = TimeUnit.DAYS.toMicros(epochDay);
+    return client
+        .requestPlan(sql, List.of(), Settings.DEFAULTS, new EvaluationContext("UTC", time, time))
+        .orElseThrow();
   }
 
-  private PlanNode createSelfJoin() {
-    Scan left = new Scan(TABLE, List.of(ids.createColumn("key", KEY.type())), List.of(1));
-    Scan right = new Scan(TABLE, List.of(ids.createColumn("key", KEY.type())), List.of(1));
-    return new Join(
-        JoinKind.INNER,
-        left,
-        right,
-        new Comparison(
-            ComparisonOperator.EQUAL, left.columns().getFirst(), right.columns().getFirst()),
-        null);
-  }
-
-  private static RemotePlanning startService(Transport transport, Catalog catalog) {
-    return new RemotePlanning(
-        transport,
-        () -> new RemotePlanning.VersionedCatalog(catalog, 1),
+  private PlanningService startService() {
+    return new PlanningService(
+        plannerTransport,
+        () -> new PlanningService.VersionedCatalog(WITH_INDEX, 1),
         new PlanCache(1 << 20),
+        1 << 20,
         Duration.ofSeconds(60));
   }
 

@@ -76,6 +76,14 @@ public final class RecordCodec {
     writeRoot(record, new Encoder(output, null, substitution));
   }
 
+  /** Returns a deep copy of {@code record} that has what {@code substitution} returns for each record. */
+  public static <T> T copySubstituting(
+      T record, Class<T> type, Function<Object, @Nullable Object> substitution) {
+    ByteWriter output = new ByteWriter();
+    writeRoot(record, new Encoder(output, new IdentityHashMap<>(), substitution));
+    return decode(output.toByteArray(), type);
+  }
+
   public static <T> T decode(byte[] bytes, Class<T> type) {
     return read(new ByteReader(bytes), type);
   }

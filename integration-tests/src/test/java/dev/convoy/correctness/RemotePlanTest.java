@@ -1,0 +1,99 @@
+package dev.convoy.correctness;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.AfterAll;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import dev.convoy.testing.SqlClient;
+import org.junit.jupiter.api.BeforeAll;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Runs queries on a data node whose plans come from a gateway. */
+class RemotePlanTest {
+  private static final int DATA_NODE_ID = 1;
+  private static final String PLAN_REMOTELY = "SET convoy.false_node_count = 32";
+  private static final String COUNT_PAIRS = "SELECT count(*) FROM %1$s a JOIN %1$s b ON a.k = b.id";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 4);
+    TestCluster.runConvoy("cluster", "start", "--directory=" + cluster.getDirectory(), "--nodes=2",
+            "--", "--role=gateway", "--warm-up-rounds=0")
+        .getCheckedOutput();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void countsOneRequestAlsoForAView() throws SQLException {
+    try (SqlClient client = createTable("counted")) {
+      client.execute("CREATE VIEW counted_pairs AS " + COUNT_PAIRS.formatted("counted"));
+      client.execute("SET convoy.enable_cache = off");
+      for (String sql : List.of(COUNT_PAIRS.formatted("counted"), "SELECT * FROM counted_pairs")) {
+        assertThat(client.queryValue(sql)).isEqualTo("90");
+        assertThat(client.queryValue("SELECT round_trip_count FROM convoy.last_query")).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void followsSchemaChangesAndTemporaryTables() throws SQLException {
+    try (SqlClient client = createTable("changed")) {
+      String sql = COUNT_PAIRS.formatted("changed");
+      assertThat(client.queryValue(sql)).isEqualTo("90");
+      client.execute("BEGIN; TRUNCATE changed; INSERT INTO changed VALUES (1, 1)");
+      assertThat(client.queryValue(sql)).isEqualTo("1");
+      client.execute("ROLLBACK");
+      assertThat(client.queryValue(sql)).isEqualTo("90");
+      client.execute("ALTER TABLE changed RENAME k TO renamed");
+      client.assertFails("42703", sql);
+      client.execute("ALTER TABLE changed ADD k integer DEFAULT 1");
+      assertThat(client.queryValue(sql)).isEqualTo("100");
+      client.execute("CREATE TEMPORARY TABLE changed (id integer, k integer)");
+      assertThat(client.queryValue(sql)).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void checksPrivilegesOfACachedPlan() throws SQLException {
+    try (SqlClient owner = createTable("granted")) {
+      String sql = COUNT_PAIRS.formatted("granted");
+      owner.execute("CREATE ROLE reader LOGIN; ALTER ROLE reader " + PLAN_REMOTELY);
+      try (SqlClient reader = cluster.connectAs(DATA_NODE_ID, "reader")) {
+        assertThat(owner.queryValue(sql)).isEqualTo("90");
+        reader.assertFails("42501", sql);
+        owner.execute("GRANT SELECT ON granted TO reader");
+        assertThat(reader.queryValue(sql)).isEqualTo("90");
+        owner.execute("REVOKE SELECT ON granted FROM reader");
+        reader.assertFails("42501", sql);
+      }
+    }
+  }
+
+  @Test
+  void runsPreparedStatementsCursorsAndRetries() throws SQLException {
+    try (SqlClient client = createTable("prepared")) {
+      String sql = COUNT_PAIRS.formatted("prepared");
+      client.execute("PREPARE pairs (integer) AS " + sql + " WHERE a.id <= $1");
+      assertThat(client.queryValue("EXECUTE pairs (5)")).isEqualTo("5");
+      assertThat(client.queryValue("EXECUTE pairs (20)")).isEqualTo("18");
+      client.execute("BEGIN; DECLARE pairs CURSOR FOR " + sql);
+      assertThat(client.queryValue("FETCH pairs")).isEqualTo("90");
+      client.execute("COMMIT; SET convoy.replan_row_count = 1");
+      assertThat(client.queryValue(sql)).isEqualTo("90");
+      client.assertFails("21000", "SELECT (SELECT b.id FROM prepared b WHERE b.k = a.k) FROM prepared a");
+    }
+  }
+
+  private static SqlClient createTable(String name) throws SQLException {
+    SqlClient client = new SqlClient(cluster.connect(DATA_NODE_ID));
+    client.execute("CREATE TABLE " + name + " (id integer PRIMARY KEY, k integer)");
+    client.execute("INSERT INTO " + name + " SELECT n, n % 10 FROM generate_series(1, 100) n");
+    client.execute(PLAN_REMOTELY);
+    return client;
+  }
+}

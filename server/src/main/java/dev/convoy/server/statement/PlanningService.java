@@ -1,0 +1,185 @@
+package dev.convoy.server.statement;
+
+import java.util.Set;
+import dev.convoy.server.system.SystemFunctions;
+import org.jspecify.annotations.Nullable;
+import dev.convoy.transport.Endpoint;
+import java.util.concurrent.CompletableFuture;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.SqlException;
+import dev.convoy.cluster.Cluster;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.optimizer.planner.Optimizer;
+import dev.convoy.plan.expression.IdAllocator;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import dev.convoy.parser.SqlParser;
+import dev.convoy.types.Cancellation;
+import java.util.concurrent.TimeUnit;
+import com.google.common.cache.CacheBuilder;
+import java.time.Duration;
+import java.util.concurrent.ThreadPoolExecutor;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.List;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.types.SqlState;
+import java.util.LinkedHashSet;
+import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.parser.syntax.QualifiedName;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.optimizer.binder.Binder;
+import java.util.concurrent.ArrayBlockingQueue;
+import dev.convoy.transport.Transport;
+import com.google.common.cache.Cache;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.parser.syntax.Statement;
+
+/** Answers the {@link PlanRequest}s of other nodes. A repeated one does not wait for the others. */
+public final class PlanningService implements AutoCloseable {
+  static final Endpoint<PlanRequest, Reply> ENDPOINT =
+      new Endpoint<>("query.plan", TrafficClass.INTERACTIVE, PlanRequest.class, Reply.class);
+  private static final int MAX_QUEUED_COUNT = 6;
+  private static final int MAX_REPLY_BYTES = 1 << 20;
+
+  private final Supplier<VersionedCatalog> catalogReader;
+  private final PlanCache plans;
+  private final Cache<ByteBuffer, Reply> replies;
+  private final Duration timeout;
+  private final ThreadPoolExecutor planner =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_COUNT),
+          Thread.ofPlatform().daemon().name("planner").factory(),
+          (_, _) -> {
+            throw createRefusal("its queue is full");
+          });
+  // Only the planner's thread uses it.
+  private @Nullable VersionedCatalog latest;
+
+  record VersionedCatalog(Catalog catalog, long version) {
+    static VersionedCatalog read(Cluster cluster) {
+      try (Snapshot snapshot = cluster.acquireSnapshot()) {
+        return new VersionedCatalog(snapshot.getCatalog(), snapshot.getCatalogVersion());
+      }
+    }
+  }
+
+  /** A {@link RemotePlan} in an encoding that keeps shared subplans shared. */
+  record Reply(byte[] bytes) {}
+
+  /** {@code timeout} limits the time from a request's arrival to its plan. */
+  PlanningService(
+      Transport transport,
+      Supplier<VersionedCatalog> catalogReader,
+      PlanCache plans,
+      long replyCacheBytes,
+      Duration timeout) {
+    this.catalogReader = catalogReader;
+    this.plans = plans;
+    this.timeout = timeout;
+    replies =
+        CacheBuilder.newBuilder()
+            .maximumWeight(replyCacheBytes)
+            .<ByteBuffer, Reply>weigher(
+                (key, reply) -> key.capacity() + reply.bytes().length)
+            .build();
+    transport.registerHandler(ENDPOINT, (_, request) -> handleRequest(request));
+  }
+
+  @Override
+  public void close() {
+    planner.shutdownNow();
+  }
+
+  private CompletableFuture<Reply> handleRequest(PlanRequest request) {
+    Reply cached = replies.getIfPresent(request.createKey());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    long arrivalNanos = System.nanoTime();
+    Runnable timeoutCheck =
+        () -> {
+          if (System.nanoTime() - arrivalNanos > timeout.toNanos()) {
+            throw createRefusal("planning exceeded " + timeout.toMillis() + " ms");
+          }
+        };
+    return CompletableFuture.supplyAsync(
+        () -> Cancellation.callWithCheck(timeoutCheck, () -> computeReply(request)), planner);
+  }
+
+  private Reply computeReply(PlanRequest request) {
+    long catalogVersion = request.environment().catalogVersion();
+    if (latest == null || latest.version() != catalogVersion) {
+      latest = catalogReader.get();
+    }
+    try {
+      Reply reply = planQuery(request.withoutClock(), latest);
+      if (latest.version() == catalogVersion) {
+        replies.put(request.createKey(), reply);
+      }
+      return reply;
+    } catch (EvaluationContext.MissingClockException _) {
+      return planQuery(request, latest);
+    }
+  }
+
+  private Reply planQuery(PlanRequest request, VersionedCatalog current) {
+    PlanCache.Environment environment = request.environment().withCatalogVersion(current.version());
+    // No session has this name as its temporary schema.
+    Catalog catalog =
+        environment
+            .falseStatistics()
+            .applyTo(new SystemCatalog(current.catalog(), QualifiedName.TEMPORARY_SCHEMA));
+    Set<RemotePlan.RelationRead> reads = new LinkedHashSet<>();
+    BoundQuery query =
+        (BoundQuery)
+            new Binder(catalog, request.evaluation(), SystemFunctions::findSessionlessFunction)
+                .bind(
+                    parseQuery(request.sql()),
+                    request.parameters(),
+                    (schema, name, view) ->
+                        reads.add(new RemotePlan.RelationRead(schema, name, view)));
+    PlanCache.Entry entry =
+        plans.getPlan(
+            query.plan(),
+            catalog,
+            environment,
+            plan ->
+                PlanCache.Entry.search(
+                    new Optimizer(
+                        plan,
+                        new IdAllocator(query.ids().getNextId()),
+                        catalog,
+                        environment.settings(),
+                        request.evaluation()),
+                    environment));
+    byte[] bytes =
+        RecordCodec.encodeSharing(
+            new RemotePlan(
+                SchemaDigests.getDigest(current.catalog()),
+                List.copyOf(reads),
+                ResultColumns.of(query),
+                entry));
+    if (bytes.length > MAX_REPLY_BYTES) {
+      throw createRefusal("its plan has " + bytes.length + " bytes");
+    }
+    return new Reply(bytes);
+  }
+
+  private static Statement.Select parseQuery(String sql) {
+    return (Statement.Select)
+        switch (SqlParser.parseStatements(sql).getFirst().statement()) {
+          case Statement.Prepare prepare -> prepare.statement();
+          case Statement.DeclareCursor declare -> declare.query();
+          case Statement statement -> statement;
+        };
+  }
+
+  private static SqlException createRefusal(String reason) {
+    return new SqlException(
+        SqlState.QUERY_CANCELED, "the planning node refuses the query: " + reason);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.convoy.server.statement;
+
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.optimizer.binder.BoundQuery;
+import dev.convoy.plan.node.Scan;
+import java.util.function.Supplier;
+import dev.convoy.parser.ParsedStatement;
+import dev.convoy.server.activity.Phase;
+import java.util.List;
+import dev.convoy.plan.catalog.Catalog;
+import com.google.common.base.Suppliers;
+import java.util.Optional;
+import dev.convoy.plan.expression.Constant;
+import com.google.common.graph.Traverser;
+import com.google.common.collect.Streams;
+import dev.convoy.parser.syntax.Statement;
+
+/** Runs one SELECT statement, with a plan from another node if there is one. */
+public final class SelectRunner {
+  private static final int MIN_REMOTE_SCAN_COUNT = 2;
+  private static final int MAX_VISITED_NODE_COUNT = 200;
+
+  private final Statement.Select statement;
+  private final List<Constant> parameters;
+  private final Supplier<Optional<RemotePlanning.PendingPlan>> planRequester;
+  private Optional<RemotePlanning.PendingPlan> pendingPlan;
+
+  /**
+   * Call it before reading the snapshot. If the text shows several tables, the plan is requested at
+   * once, so that the two round trips overlap.
+   */
+  public SelectRunner(
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      Supplier<Optional<RemotePlanning.PendingPlan>> planRequester) {
+    statement = (Statement.Select) parsed.statement();
+    this.parameters = parameters;
+    this.planRequester = planRequester;
+    pendingPlan =
+        parsed.fromAndJoinCount() >= MIN_REMOTE_SCAN_COUNT ? planRequester.get() : Optional.empty();
+  }
+
+  public StatementResult.Rows runSelect(StatementContext context) {
+    Supplier<BoundQuery> query =
+        Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
+    QueryRunner runner = new QueryRunner(context);
+    if (pendingPlan.isEmpty() && runner.getBasis().mayPlanRemotely(context.settings()) && hasSeveralScans(query.get().plan())) {
+      pendingPlan = planRequester.get();
+    }
+    Catalog catalog = context.snapshot().getCatalog();
+    Optional<RemotePlan> plan =
+        pendingPlan.flatMap(
+            pending -> {
+              runner.countPlanningRequest();
+              return context.trace().measurePhase(Phase.PLANNING, () -> pending.awaitPlan(catalog));
+            });
+    if (plan.isEmpty()) {
+      return runner.runSelect(query.get());
+    }
+    context.trace().setParameters(parameters);
+    plan.get()
+        .reportReads(new PrivilegeChecker(context.authorizer(), context.getCatalog(), statement));
+    return runner.runSelect(plan.get(), query);
+  }
+
+  /** Visits few nodes, because a plan with shared inputs has exponentially many paths. */
+  private static boolean hasSeveralScans(PlanNode plan) {
+    return Streams.stream(Traverser.forTree(PlanNode::getInputs).breadthFirst(plan))
+            .limit(MAX_VISITED_NODE_COUNT)
+            .filter(Scan.class::isInstance)
+            .count()
+        >= MIN_REMOTE_SCAN_COUNT;
+  }
+}
