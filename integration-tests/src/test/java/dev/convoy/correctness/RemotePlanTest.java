@@ -1,5 +1,6 @@
 package dev.convoy.correctness;
 
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.AfterAll;
@@ -16,11 +17,15 @@ class RemotePlanTest {
   private static TestCluster cluster;
 
   @BeforeAll
-  static void startCluster() {
+  static void startCluster() throws SQLException {
     cluster = new TestCluster(1, 4);
     TestCluster.runConvoy("cluster", "start", "--directory=" + cluster.getDirectory(), "--nodes=2",
             "--", "--role=gateway", "--warm-up-rounds=0")
         .getCheckedOutput();
+    // Loading the optimizer's classes would exceed the timeout of a request.
+    try (var _ = createTable("loaded"); SqlClient gateway = new SqlClient(cluster.connect(2))) {
+      gateway.execute(PLAN_REMOTELY + "; " + COUNT_PAIRS.formatted("loaded"));
+    }
   }
 
   @AfterAll
@@ -30,12 +35,17 @@ class RemotePlanTest {
 
   @Test
   void countsOneRequestAlsoForAView() throws SQLException {
-    try (SqlClient client = createTable("counted")) {
+    try (SqlClient client = createTable("counted");
+ SqlClient local = new SqlClient(cluster.connect(DATA_NODE_ID))) {
       client.execute("CREATE VIEW counted_pairs AS " + COUNT_PAIRS.formatted("counted"));
-      client.execute("SET convoy.enable_cache = off");
+      local.execute(PLAN_REMOTELY + "; CREATE TEMPORARY TABLE forces_local_planning (id integer)");
       for (String sql : List.of(COUNT_PAIRS.formatted("counted"), "SELECT * FROM counted_pairs")) {
-        assertThat(client.queryValue(sql)).isEqualTo("90");
-        assertThat(client.queryValue("SELECT round_trip_count FROM convoy.last_query")).isEqualTo("1");
+        int expectedCount = countRoundTrips(local, sql) + 1;
+        // After a timeout, the gateway gets no request for some seconds.
+        Instant deadline = Instant.now().plusSeconds(30);
+        while (countRoundTrips(client, sql) != expectedCount) {
+          assertThat(Instant.now()).as("the time of a plan request").isBefore(deadline);
+        }
       }
     }
   }
@@ -87,6 +97,12 @@ class RemotePlanTest {
       assertThat(client.queryValue(sql)).isEqualTo("90");
       client.assertFails("21000", "SELECT (SELECT b.id FROM prepared b WHERE b.k = a.k) FROM prepared a");
     }
+  }
+
+  private static int countRoundTrips(SqlClient client, String sql) throws SQLException {
+    client.execute("SET convoy.enable_cache = off");
+    assertThat(client.queryValue(sql)).isEqualTo("90");
+    return Integer.parseInt(client.queryValue("SELECT round_trip_count FROM convoy.last_query"));
   }
 
   private static SqlClient createTable(String name) throws SQLException {

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.optimizer.memo.SearchDecisions;
+import java.util.Map;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.explain.PlanExplainer;
@@ -53,6 +55,17 @@ record TestPlanner(StatisticsCatalog catalog, OptimizerSettings settings) {
     BoundQuery query = (BoundQuery) catalog.bindStatement(sql);
     return Optimizer.optimize(
         query.plan(), query.ids(), catalog, settings, EvaluationContext.DEFAULT);
+  }
+
+  /** As {@link #planQuery}, and replays or adds to {@code decisions}. */
+  OptimizedPlan planWithDecisions(String sql, Map<Long, SearchDecisions> decisions) {
+    BoundQuery query = (BoundQuery) catalog.bindStatement(sql);
+    Optimizer optimizer =
+        new Optimizer(query.plan(), query.ids(), catalog, settings, EvaluationContext.DEFAULT);
+    optimizer.shareDecisions(decisions);
+    OptimizedPlan plan = optimizer.findPlan();
+    PhysicalPlanVerifier.verifyPlan(plan.plan());
+    return plan;
   }
 
   OptimizedPlan planQuery(String sql) {

@@ -82,6 +82,19 @@ public final class IndexMatcher {
     return matches;
   }
 
+  /** Returns the partial indexes that hold all rows of {@code scan} that satisfy {@code filter}. */
+  public List<Long> listImpliedIndexIds(Scan scan, Expression filter) {
+    List<Long> indexIds = new ArrayList<>();
+    for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
+      Expression predicate =
+          isEnabled && index.predicateSql() != null ? bindPredicate(scan, index, index.predicateSql()) : null;
+      if (predicate != null && Implication.isImplied(predicate, Expressions.getConjuncts(filter))) {
+        indexIds.add(index.storage().tableId());
+      }
+    }
+    return indexIds;
+  }
+
   /** Returns the spread keys of {@code table}; none unless it stores an index that has matched. */
   public Set<Constant> getSpreadKeys(TableDescriptor table) {
     Match match = matched.get(table.tableId());

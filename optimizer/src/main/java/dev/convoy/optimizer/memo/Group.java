@@ -1,5 +1,6 @@
 package dev.convoy.optimizer.memo;
 
+import java.util.Collections;
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanSet;
@@ -37,7 +38,8 @@ final class Group {
 
   final boolean isDeterministic;
   private final Set<Integer> workTableIds;
-  boolean isExplored;
+  /** That of each expression, once the group is explored. */
+  final List<SearchDecisions.Derivation> derivations = new ArrayList<>();
 
   Group(PlanNode node, RelationEstimate estimate, List<Group> inputs) {
     this.node = node;
@@ -60,5 +62,17 @@ final class Group {
 
   boolean readsWorkTable() {
     return !workTableIds.isEmpty();
+  }
+
+  /** Returns the indexes of the winners of {@code replayed}, or of all expressions if it has none. */
+  List<Integer> listExpressionIndexes(SearchDecisions.GroupDecision replayed) {
+    boolean hasWinner = !Collections.disjoint(replayed.winners.keySet(), derivations);
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < derivations.size(); index++) {
+      if (!hasWinner || replayed.winners.containsKey(derivations.get(index))) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
   }
 }

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.memo;
 
+import dev.convoy.plan.node.NodeShapes;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Limit;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
@@ -54,7 +57,7 @@ final class Memo {
   private final Set<Column> filterOnlyColumns;
   private final int taskBudget;
   private final SubqueryStrategy forcedStrategy;
-  private int groupCount;
+  private final List<Group> insertedGroups = new ArrayList<>();
   private int expressionCount;
   private int taskCount;
 
@@ -120,7 +123,7 @@ final class Memo {
             adjustment.apply(correctEstimate(node, estimateNode(node, estimates), inputs)),
             inputs);
     groups.put(node, group);
-    groupCount++;
+    insertedGroups.add(group);
     addExpression(group, node);
     return group;
   }
@@ -249,9 +252,27 @@ final class Memo {
     return taskBudget - taskCount;
   }
 
+  /**
+   * Returns a hash of the groups so far. Constants count only by the usable indexes, and by the
+   * binary exponent of the rows that a filter or limit returns.
+   */
+  long hashShape() {
+    long hash = 0;
+    for (Group group : insertedGroups) {
+      hash = 31 * hash + NodeShapes.hashNode(group.node);
+      if (group.node instanceof Filter || group.node instanceof Limit) {
+        hash = 31 * hash + Math.getExponent(group.estimate.rowCount());
+      }
+      if (group.node instanceof Filter(Scan scan, Expression predicate)) {
+        hash = 31 * hash + indexes.listImpliedIndexIds(scan, predicate).hashCode();
+      }
+    }
+    return hash;
+  }
+
   OptimizedPlan.SearchCounters getCounters() {
     return new OptimizedPlan.SearchCounters(
-        groupCount, expressionCount, taskCount, getRemainingTaskCount() <= 0);
+        insertedGroups.size(), expressionCount, taskCount, getRemainingTaskCount() <= 0);
   }
 
   /** Returns the columns of the group of {@code input}, and {@code added}. */

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.memo;
 
+import org.jspecify.annotations.Nullable;
+import dev.convoy.optimizer.memo.SearchDecisions.GroupDecision;
+import dev.convoy.optimizer.memo.SearchDecisions.Derivation;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
@@ -89,6 +92,7 @@ public final class MemoSearch {
   private final SubqueryStrategy forcedStrategy;
   private final LeafPlanner.Storage storage;
   private final Map<Integer, SpoolPlanner> spoolPlanners = new HashMap<>();
+  private DecisionTracker tracker = new DecisionTracker(GroupDecision.NONE);
 
   public MemoSearch(
       PlanNode root,
@@ -104,9 +108,26 @@ public final class MemoSearch {
         new LeafPlanner.Storage(settings.getShardReaderCount(), context.ids(), estimator, indexes);
   }
 
-  /** Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. */
-  public Candidate findBestPlan() {
+  /** Returns a hash that is equal for searches that are likely to make equal decisions. */
+  public long hashShape() {
+    memo.getGroup(root);
+    return memo.hashShape();
+  }
+
+  /**
+   * Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. With {@code
+   * replayed}, only the expressions that won that search are derived and costed.
+   */
+  public Candidate findBestPlan(@Nullable SearchDecisions replayed) {
+    if (replayed != null) {
+      tracker = new DecisionTracker(replayed.root());
+    }
     return optimizeGroup(root, SubqueryStrategy.AUTO).enforceDistribution(Distribution.COORDINATOR);
+  }
+
+  /** Returns the decisions of a complete search that has found {@code best}. */
+  public SearchDecisions collectDecisions(Candidate best) {
+    return new SearchDecisions(tracker.collectDecisions(best), best.getCost(), getCounters().taskCount());
   }
 
   public OptimizedPlan.SearchCounters getCounters() {
@@ -120,39 +141,49 @@ public final class MemoSearch {
   private PlanSet optimizeGroup(PlanNode node, SubqueryStrategy enclosingStrategy) {
     Group group = memo.getGroup(node);
     SubqueryStrategy strategy = group.containsDomain ? enclosingStrategy : SubqueryStrategy.AUTO;
+    GroupDecision replayed = tracker.takeNextInput();
     PlanSet plans = group.plans.get(strategy);
-    if (plans != null) {
-      return plans;
-    }
-    exploreGroup(group);
-    plans = new PlanSet(context.model());
-    for (PlanNode expression : context.model().selectAlternatives(group.expressions)) {
-      if (plans.isEmpty() || memo.getRemainingTaskCount() > 0) {
-        memo.countTask();
-        implementExpression(expression, group.estimate, strategy, plans);
+    if (plans == null) {
+      exploreGroup(group, replayed);
+      plans = new PlanSet(context.model());
+      for (int index : context.model().selectAlternatives(group.listExpressionIndexes(replayed))) {
+        if (plans.isEmpty() || memo.getRemainingTaskCount() > 0) {
+          memo.countTask();
+          tracker.startExpression(plans, group.derivations.get(index), replayed);
+          implementExpression(group.expressions.get(index), group.estimate, strategy, plans);
+          tracker.finishExpression(plans);
+        }
       }
+      plans.pruneCandidates();
+      group.plans.put(strategy, plans);
     }
-    plans.pruneCandidates();
-    group.plans.put(strategy, plans);
+    tracker.recordInput(plans);
     return plans;
   }
 
-  private void exploreGroup(Group group) {
-    // Many rules rely on an exchange, through which the rows of a work table cannot pass.
-    if (group.isExplored || group.readsWorkTable()) {
+  private void exploreGroup(Group group, GroupDecision replayed) {
+    if (!group.derivations.isEmpty()) {
       return;
     }
-    group.isExplored = true;
+    for (int index = 0; index < group.expressions.size(); index++) {
+      group.derivations.add(Derivation.ofOriginal(index));
+    }
+    // Many rules rely on an exchange, through which the rows of a work table cannot pass.
+    if (group.readsWorkTable()) {
+      return;
+    }
     // Each rule runs once, on the original expressions and on those that earlier rules have added.
-    for (ExplorationRule rule : RULES) {
-      for (PlanNode expression : List.copyOf(group.expressions)) {
+    for (int ruleIndex = 0; ruleIndex < RULES.size(); ruleIndex++) {
+      for (int index = 0, count = group.expressions.size(); index < count; index++) {
+        Derivation source = group.derivations.get(index);
         List<PlanNode> alternatives =
-            memo.getRemainingTaskCount() > 0
-                ? rule.deriveAlternatives(expression, memo)
+            memo.getRemainingTaskCount() > 0 && replayed.needsRule(source, ruleIndex)
+                ? RULES.get(ruleIndex).deriveAlternatives(group.expressions.get(index), memo)
                 : List.of();
-        for (PlanNode alternative : alternatives) {
+        for (int ordinal = 0; ordinal < alternatives.size(); ordinal++) {
           memo.countTask();
-          memo.addExpression(group, alternative);
+          memo.addExpression(group, alternatives.get(ordinal));
+          group.derivations.add(new Derivation(source, ruleIndex, ordinal));
         }
       }
     }
@@ -291,7 +322,7 @@ public final class MemoSearch {
       String name = choice.strategies().get(index);
       SubqueryStrategy strategy = SubqueryStrategy.classifyForm(name);
       if ((!isForced || strategy == forcedStrategy)
-          && (forms.isEmpty() || memo.getRemainingTaskCount() > 0)) {
+          && (forms.isEmpty() || memo.getRemainingTaskCount() > 0) && !tracker.trySkipNextInput(!forms.isEmpty())) {
         forms.addFirst(
             Map.entry(
                 name,
@@ -304,15 +335,16 @@ public final class MemoSearch {
   }
 
   private void implementReader(SpoolScan scan, RelationEstimate estimate, PlanSet output) {
+    With spool = memo.getSpool(scan.spoolId());
+    PlanSet producer = optimizeGroup(spool.producer(), SubqueryStrategy.AUTO);
     SpoolPlanner planner = spoolPlanners.get(scan.spoolId());
     if (planner == null) {
-      With spool = memo.getSpool(scan.spoolId());
       int readerCount =
           Math.max(1, countReaders(spool.body(), spool.spoolId(), new IdentityHashMap<>()));
       planner =
           new SpoolPlanner(
               spool,
-              optimizeGroup(spool.producer(), SubqueryStrategy.AUTO),
+producer,
               readerCount,
               memo.getGroup(spool.producer()).isDeterministic,
               context.ids());

@@ -127,6 +127,10 @@ public final class Candidate {
         || (node instanceof Exchange exchange && exchange.routing().replicatesKeys());
   }
 
+  public List<Candidate> getInputs() {
+    return inputs;
+  }
+
   /** Returns the cost of the whole subplan, in nanoseconds. */
   public double getCost() {
     return cost;

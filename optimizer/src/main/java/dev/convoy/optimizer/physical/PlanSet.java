@@ -33,7 +33,7 @@ public final class PlanSet {
   }
 
   /** Returns the candidates, cheapest first. */
-  List<Candidate> getCandidates() {
+  public List<Candidate> getCandidates() {
     return candidates;
   }
 

@@ -1,5 +1,8 @@
 package dev.convoy.optimizer.planner;
 
+import java.util.Objects;
+import dev.convoy.optimizer.memo.SearchDecisions;
+import java.util.Map;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
@@ -39,6 +42,8 @@ public final class Optimizer {
   private static final double MIN_COST_MILLIS_PER_WORKER = 25;
   private static final double MAX_PARALLEL_COST_RATIO = 0.75;
   private static final int MAX_RANDOM_WORKERS_PER_SHARD = 3;
+  private static final double MAX_REPLAYED_COST_RATIO = 1.25;
+  private static final int MIN_REPLAYED_TASK_COUNT = 20;
 
   private final List<Column> resultColumns;
   private final PlanNode plan;
@@ -49,6 +54,7 @@ public final class Optimizer {
   private final @Nullable List<Integer> shardIds;
   private final IndexMatcher indexes;
   private final EstimateCorrections corrections = new EstimateCorrections();
+  private @Nullable Map<Long, SearchDecisions> decisionsByShape;
 
   public Optimizer(
       PlanNode boundPlan,
@@ -105,26 +111,55 @@ public final class Optimizer {
     return parallel.cost() < MAX_PARALLEL_COST_RATIO * found.cost() ? parallel : found;
   }
 
+  /**
+   * Makes searches replay the decisions in {@code decisions}, by shape, and add theirs. All users of
+   * that map must have equal settings and indexes.
+   */
+  public void shareDecisions(Map<Long, SearchDecisions> decisions) {
+    // A replay would draw other random costs.
+    decisionsByShape = settings.costNoiseSeed() == 0 ? decisions : null;
+  }
+
   private OptimizedPlan searchPlan(int workersPerShard) {
-    PlanningContext planning =
-        new PlanningContext(
-            createCostModel(workersPerShard),
-            ids,
-            new PlanProperties(),
-            new ExpressionFactory(context));
-    MemoSearch search =
-        new MemoSearch(
-            plan,
-            planning,
-            new CardinalityEstimator(catalog, corrections, planning.model().getWorkerCount()),
-            indexes,
-            settings);
-    Candidate best = search.findBestPlan();
+    CostModel model = createCostModel(workersPerShard);
+    MemoSearch search = createSearch(model);
+    Map<Long, SearchDecisions> decisions = decisionsByShape;
+    if (decisions == null) {
+      return extractPlan(search.findBestPlan(null), search, workersPerShard, model);
+    }
+    long shape = 31 * search.hashShape() + Objects.hash(workersPerShard, model.getWorkerCount());
+    SearchDecisions replayed = decisions.get(shape);
+    if (replayed != null) {
+      Candidate best = search.findBestPlan(replayed);
+      if (Math.max(best.getCost(), replayed.cost())
+          <= MAX_REPLAYED_COST_RATIO * Math.min(best.getCost(), replayed.cost())) {
+        return extractPlan(best, search, workersPerShard, model);
+      }
+      search = createSearch(model);
+    }
+    Candidate best = search.findBestPlan(null);
+    if (search.getCounters().taskCount() >= MIN_REPLAYED_TASK_COUNT) {
+      decisions.put(shape, search.collectDecisions(best));
+    }
+    return extractPlan(best, search, workersPerShard, model);
+  }
+
+  private MemoSearch createSearch(CostModel model) {
+    return new MemoSearch(
+        plan,
+        new PlanningContext(model, ids, new PlanProperties(), new ExpressionFactory(context)),
+        new CardinalityEstimator(catalog, corrections, model.getWorkerCount()),
+        indexes,
+        settings);
+  }
+
+  private OptimizedPlan extractPlan(
+      Candidate best, MemoSearch search, int workersPerShard, CostModel model) {
     OptimizedPlan found =
         PlanExtractor.extractPlan(
             best, resultColumns, this::findShards, search.getCounters(), context);
     return ScanSplitPlanner.splitScans(
-        found, workersPerShard, settings.shardCount(), planning.model());
+        found, workersPerShard, settings.shardCount(), model);
   }
 
   private @Nullable List<Integer> findShards(PlanNode physicalPlan) {

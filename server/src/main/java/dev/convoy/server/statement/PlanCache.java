@@ -1,5 +1,9 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.optimizer.memo.SearchDecisions;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import java.util.Map;
 import dev.convoy.plan.node.PlanNode;
 import org.jspecify.annotations.Nullable;
 import dev.convoy.types.io.RecordCodec;
@@ -29,8 +33,14 @@ public final class PlanCache {
   // A plan takes about this many times the size of its encoding.
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
   private static final double MAX_GENERIC_COST_ERROR = 0.02;
+  private static final int MAX_ENVIRONMENT_COUNT = 4;
+  private static final int MAX_RECORDED_TASK_COUNT = 40_000;
 
   private final Cache<Key, Entry> entries;
+  private final LoadingCache<Environment, Map<Long, SearchDecisions>> decisions =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_ENVIRONMENT_COUNT)
+          .build(CacheLoader.from(PlanCache::createDecisionMap));
 
   /** Everything beside the bound plan and the indexes that decides the optimizer's choice. */
   record Environment(
@@ -128,6 +138,21 @@ public final class PlanCache {
       }
     }
     return specific;
+  }
+
+  /** Runs {@code optimizer} with the decisions of earlier searches in {@code environment}. */
+  Entry searchPlan(Optimizer optimizer, Environment environment) {
+    optimizer.shareDecisions(decisions.getUnchecked(environment));
+return Entry.search(optimizer, environment);
+  }
+
+  private static Map<Long, SearchDecisions> createDecisionMap() {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(MAX_RECORDED_TASK_COUNT)
+        .<Long, SearchDecisions>weigher((_, recorded) -> recorded.taskCount())
+        .build()
+        .asMap();
   }
 
   /** Returns null if the optimizer needs an operand, as it does to apply a filter to a sample. */

@@ -148,7 +148,7 @@ public final class PlanningService implements AutoCloseable {
             catalog,
             environment,
             plan ->
-                PlanCache.Entry.search(
+                plans.searchPlan(
                     new Optimizer(
                         plan,
                         new IdAllocator(query.ids().getNextId()),

@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import java.util.function.BiFunction;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.server.activity.Phase;
@@ -99,7 +100,8 @@ public final class QueryRunner {
                 SqlState.SYNTAX_ERROR, "unrecognized EXPLAIN option \"" + option.name() + "\"");
       }
     }
-    AdaptivePlan plan = optimizeQuery(getExplainedQuery(statement, isAnalyze));
+    BoundQuery query = getExplainedQuery(statement, isAnalyze);
+    AdaptivePlan plan = listsAlternatives ? optimizeQuery(query, this::searchAllPlans) : optimizeQuery(query);
     List<String> lines =
         isAnalyze
             ? analyzePlan(plan, listsAlternatives)
@@ -179,16 +181,28 @@ public final class QueryRunner {
   }
 
   private AdaptivePlan optimizeQuery(BoundQuery query) {
-    long startNanos = System.nanoTime();
+    return optimizeQuery(query, this::planWithCache);
+  }
+
+  private AdaptivePlan optimizeQuery(
+      BoundQuery query, BiFunction<BoundQuery, PlanCache.Environment, PlanCache.Entry> planner) {
     PlanCache.Environment environment = getBasis().createEnvironment(context.settings());
-    Function<PlanNode, PlanCache.Entry> planner =
-        plan ->
-            context.callInSlices(
-                () -> PlanCache.Entry.search(createOptimizer(plan, query, environment), environment));
     PlanCache.Entry first =
-        context.node().planCache().getPlan(query.plan(), context.getCatalog(), environment, planner);
-    context.trace().addNanos(Phase.PLANNING, System.nanoTime() - startNanos);
+        context.trace().measurePhase(Phase.PLANNING, () -> context.callInSlices(() -> planner.apply(query, environment)));
     return createAdaptivePlan(first, () -> query, environment);
+  }
+
+  private PlanCache.Entry planWithCache(BoundQuery query, PlanCache.Environment environment) {
+    PlanCache cache = context.node().planCache();
+    return cache.getPlan(
+        query.plan(),
+        context.getCatalog(),
+        environment,
+        plan -> cache.searchPlan(createOptimizer(plan, query, environment), environment));
+  }
+
+  private PlanCache.Entry searchAllPlans(BoundQuery query, PlanCache.Environment environment) {
+    return PlanCache.Entry.search(createOptimizer(query.plan(), query, environment), environment);
   }
 
   private AdaptivePlan createAdaptivePlan(
