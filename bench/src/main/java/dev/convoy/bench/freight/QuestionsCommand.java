@@ -1,5 +1,7 @@
 package dev.convoy.bench.freight;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.bench.client.ConnectionOptions;
@@ -43,6 +45,8 @@ public final class QuestionsCommand implements Callable<Integer> {
   static final int DAY = DataSet.LAST_DAY - WriteGenerator.RECENT_DAY_COUNT;
   private static final int WINDOW_DAY_COUNT = 30;
   private static final int FETCH_ROW_COUNT = 100_000;
+  private static final int WARM_UP_QUERY_COUNT = 20;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   @Mixin private ConnectionOptions cluster = new ConnectionOptions();
   @Mixin private DataOptions dataOptions = new DataOptions();
@@ -76,8 +80,9 @@ public final class QuestionsCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--questions " + names + " must be among " + NAMES);
     }
     System.out.printf(
-        "%-22s %5s %9s %12s %11s %8s  %s%n",
-        "", "cache", "rows", "first row ms", "last row ms", "core-s", "SHA-256");
+        "%-22s %5s %9s %12s %11s %8s %13s  %s%n",
+        "", "cache", "rows", "first row ms", "last row ms", "core-s", "client CPU ms", "SHA-256");
+    warmUpClient();
     Map<String, Set<String>> digests = new LinkedHashMap<>();
     for (String name : names) {
       for (RunCommand.CacheSetting cache : cacheSettings) {
@@ -95,6 +100,19 @@ public final class QuestionsCommand implements Callable<Integer> {
         .replace("{day}", LocalDate.ofEpochDay(DAY).toString());
   }
 
+  /**
+   * Reads generated rows from the last host. Uncompiled, the JDBC driver and the JDK's TLS would be
+   * slower than the server (journal/large_results.md).
+   */
+  private void warmUpClient() throws SQLException {
+    try (Connection connection = cluster.openStreamingConnection(cluster.getHostCount() - 1)) {
+      for (int index = 0; index < WARM_UP_QUERY_COUNT; index++) {
+        Sql.queryText(
+            connection, "SELECT n, repeat('x', 40) FROM generate_series(1, " + FETCH_ROW_COUNT + ") n");
+      }
+    }
+  }
+
   /** Prints the times of one run, and returns the digest of its answer. */
   private String runQuestion(String name, RunCommand.CacheSetting cache, int hostIndex)
       throws SQLException {
@@ -107,6 +125,7 @@ public final class QuestionsCommand implements Callable<Integer> {
       StringBuilder text = new StringBuilder();
       long rowCount = 0;
       long startTime = System.nanoTime();
+      long startCpuNanos = THREADS.getCurrentThreadCpuTime();
       long firstRowTime;
       try (ResultSet rows = statement.executeQuery(readSql(name))) {
         firstRowTime = System.nanoTime();
@@ -115,16 +134,18 @@ public final class QuestionsCommand implements Callable<Integer> {
         }
       }
       long lastRowTime = System.nanoTime();
+      long clientCpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
       String digest = computeDigest(text.toString());
       System.out.printf(
           Locale.ROOT,
-          "%-22s %5s %9d %12.0f %11.0f %8.2f  %s%n",
+          "%-22s %5s %9d %12.0f %11.0f %8.2f %13.0f  %s%n",
           name,
           cache.name().toLowerCase(Locale.ROOT),
           rowCount,
           (firstRowTime - startTime) / 1e6,
           (lastRowTime - startTime) / 1e6,
           StatementCounters.read(connection).cpuMilliseconds() / 1e3,
+          clientCpuNanos / 1e6,
           digest);
       return digest;
     }

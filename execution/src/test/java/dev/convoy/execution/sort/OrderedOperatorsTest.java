@@ -107,14 +107,41 @@ class OrderedOperatorsTest {
           createRows(i % 3 == 2 ? 0 : 5000 / (i + 1), i).stream().sorted(COMPARATOR).toList());
     }
 
+    assertMerged(inputs, ORDER, COMPARATOR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergeOrdersNullsAndExtremeLongs(boolean isDescending) {
+    List<Long> amounts = Arrays.asList(null, Long.MIN_VALUE, -1L, 0L, Long.MAX_VALUE);
+    Comparator<List<Object>> comparator =
+        (isDescending ? compareColumn(2).reversed() : compareColumn(2))
+            .thenComparing(compareColumn(0))
+            .thenComparing(compareColumn(1));
+    Random random = new Random(1);
+    List<List<List<Object>>> inputs = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      inputs.add(
+          createRows(1500 * i + 1, i).stream()
+              .map(row -> Arrays.asList(row.get(0), row.get(1), amounts.get(random.nextInt(amounts.size()))))
+              .sorted(comparator)
+              .toList());
+    }
+    List<SortKey> order =
+        List.of(new SortKey(AMOUNT, isDescending, isDescending), new SortKey(KEY, false, false), new SortKey(TEXT, false, false));
+    assertMerged(inputs, order, comparator);
+  }
+
+  private static void assertMerged(
+      List<List<List<Object>>> inputs, List<SortKey> order, Comparator<List<Object>> comparator) {
     BatchSource merged =
         new MergeOperator(
             inputs.stream().map(OrderedOperatorsTest::createSource).toList(),
             ColumnLayout.getTypes(LAYOUT),
-            new RowOrder(LAYOUT, ORDER));
+            new RowOrder(LAYOUT, order));
 
     assertThat(readRows(merged))
-        .isEqualTo(inputs.stream().flatMap(List::stream).sorted(COMPARATOR).toList());
+        .isEqualTo(inputs.stream().flatMap(List::stream).sorted(comparator).toList());
   }
 
   @ParameterizedTest

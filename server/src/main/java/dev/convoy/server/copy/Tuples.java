@@ -1,5 +1,7 @@
 package dev.convoy.server.copy;
 
+import dev.convoy.types.vector.Batch;
+import java.util.Arrays;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.FlatVector;
@@ -30,7 +32,12 @@ public final class Tuples {
 
   /** Writes the low 16 bits of {@code value} in big-endian order. */
   public static void writeShort(int value, ByteWriter output) {
-    output.writeByte(value >> 8);
-    output.writeByte(value);
+    output.writeLowBytes(Short.reverseBytes((short) value), Short.BYTES);
+  }
+
+  public static FlatVector[] flattenVectors(Batch batch) {
+    FlatVector[] vectors = new FlatVector[batch.getColumnCount()];
+    Arrays.setAll(vectors, column -> batch.getVector(column).flatten());
+    return vectors;
   }
 }

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.copy.Tuples;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.statement.StatementResult;
@@ -41,7 +42,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   /** The reusable buffers of a batch that is encoded on another thread. */
   private record EncodingTask(BatchBuilder rows, MessageWriter messages, RowEncoder encoder) {
     EncodingTask encodeRows() {
-      FlatVector[] vectors = flattenVectors(rows.toBatch());
+      FlatVector[] vectors = Tuples.flattenVectors(rows.toBatch());
       for (int row = 0; row < rows.getRowCount(); row++) {
         encoder.writeRow(vectors, row);
       }
@@ -99,7 +100,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     Deque<CompletableFuture<EncodingTask>> tasks = new ArrayDeque<>();
     long rowCount = 0;
     for (Batch encoded = firstBatch; encoded != null; encoded = source.readBatch()) {
-      Batch batch = new Batch(encoded.getRowCount(), flattenVectors(encoded));
+      Batch batch = new Batch(encoded.getRowCount(), Tuples.flattenVectors(encoded));
       if (PARALLELISM == 1
           || rowCount < Batch.MAX_ROW_COUNT
           || batch.getRetainedBytes() > MAX_PARALLEL_BATCH_BYTES) {
@@ -120,7 +121,7 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
   }
 
   private void sendBatch(Batch batch, RowEncoder encoder, boolean isBulk) throws IOException {
-    FlatVector[] vectors = flattenVectors(batch);
+    FlatVector[] vectors = Tuples.flattenVectors(batch);
     for (int row = 0; row < batch.getRowCount(); ) {
       int start = row;
       Supplier<Integer> encoding = () -> fillBuffer(encoder, vectors, start, batch.getRowCount());
@@ -162,11 +163,5 @@ record ResultSender(MessageWriter writer, CommandWatcher watcher, SessionSchedul
     while (!tasks.isEmpty()) {
       sendOldestTask(tasks);
     }
-  }
-
-  private static FlatVector[] flattenVectors(Batch batch) {
-    FlatVector[] vectors = new FlatVector[batch.getColumnCount()];
-    Arrays.setAll(vectors, column -> batch.getVector(column).flatten());
-    return vectors;
   }
 }

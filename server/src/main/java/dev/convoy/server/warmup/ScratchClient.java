@@ -1,5 +1,6 @@
 package dev.convoy.server.warmup;
 
+import dev.convoy.server.copy.Tuples;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
@@ -88,13 +89,14 @@ final class ScratchClient implements ClientChannel, AutoCloseable {
 
   private void formatRows(BatchSource source) {
     for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-      for (int column = 0; column < batch.getColumnCount(); column++) {
-        FlatVector vector = batch.getVector(column).flatten();
-        ValueWriter writer = TextFormat.createWriter(vector.getType(), EvaluationContext.DEFAULT);
-        output.clear();
-        IntStream.range(0, batch.getRowCount())
-            .filter(row -> !vector.isNull(row))
-            .forEach(row -> writer.writeValue(vector, row, output));
+      FlatVector[] vectors = Tuples.flattenVectors(batch);
+      ValueWriter[] writers =
+          batch.getTypes().stream()
+              .map(type -> TextFormat.createWriter(type, EvaluationContext.DEFAULT))
+              .toArray(ValueWriter[]::new);
+      output.clear();
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        Tuples.writeTuple(vectors, writers, row, output);
       }
     }
   }

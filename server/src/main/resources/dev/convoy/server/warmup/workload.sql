@@ -2,6 +2,7 @@
 SELECT * FROM events WHERE id = :key * 61;
 SELECT state, count(*), sum(amount), avg(amount), min(started_at), max(score) FROM events
 WHERE day BETWEEN :day - 20 AND :day GROUP BY state ORDER BY state;
+SELECT id * 100000 AS key, source_id, amount, count(*) OVER () FROM events WHERE day BETWEEN :day - 3 AND :day ORDER BY amount DESC, key;
 SELECT s.zone, k.family, count(DISTINCT e.source_id), sum(e.amount) FILTER (WHERE e.state = 'done')
 FROM events e JOIN sources s ON s.id = e.source_id LEFT JOIN kinds k ON k.id = e.kind_id
 WHERE e.day > :day - 3 AND e.day <= :day AND s.zone IN ('z1', 'z2', 'z3') GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10;

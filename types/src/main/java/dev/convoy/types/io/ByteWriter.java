@@ -74,7 +74,12 @@ public final class ByteWriter {
   }
 
   public void writeLong(long value) {
-    int offset = extend(Long.BYTES);
+    writeLowBytes(value, Long.BYTES);
+  }
+
+  /** Writes the lowest {@code byteCount} bytes of {@code value}, the lowest first. */
+  public void writeLowBytes(long value, int byteCount) {
+    int offset = extend(byteCount);
     LONGS.set(bytes, offset, value);
   }
 

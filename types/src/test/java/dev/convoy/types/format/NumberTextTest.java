@@ -1,5 +1,10 @@
 package dev.convoy.types.format;
 
+import dev.convoy.types.io.ByteWriter;
+import java.math.BigDecimal;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.nio.charset.StandardCharsets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,5 +30,27 @@ class NumberTextTest {
     assertThat(NumberText.tryParseScaled("98765432".getBytes(UTF_8), 0, 8, 0))
         .isEqualTo(98_765_432);
     assertThat(NumberText.tryParseScaled("98765.43".getBytes(UTF_8), 0, 8, 2)).isEqualTo(9_876_543);
+  }
+
+  @Test
+  void writesScaledLongsAsBigDecimalDoes() {
+    Random random = new Random(1);
+    LongStream boundaries =
+        LongStream.iterate(1, power -> 10 * power).limit(19).flatMap(power -> LongStream.of(power - 1, power, -power));
+    Stream.of(
+            LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE),
+            boundaries,
+            LongStream.range(0, 10_000).map(group -> 10_001 * group),
+            random.longs(10_000).map(value -> value >> random.nextInt(Long.SIZE)))
+        .flatMapToLong(values -> values)
+        .forEach(
+            value -> {
+              for (int scale : new int[] {0, 1 + random.nextInt(22)}) {
+                ByteWriter output = new ByteWriter(0);
+                NumberText.writeScaled(value, scale, output);
+                assertThat(new String(output.toByteArray(), StandardCharsets.US_ASCII))
+                    .isEqualTo(BigDecimal.valueOf(value, scale).toPlainString());
+              }
+            });
   }
 }
