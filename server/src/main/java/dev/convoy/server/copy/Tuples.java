@@ -32,7 +32,8 @@ public final class Tuples {
 
   /** Writes the low 16 bits of {@code value} in big-endian order. */
   public static void writeShort(int value, ByteWriter output) {
-    output.writeLowBytes(Short.reverseBytes((short) value), Short.BYTES);
+    output.writeByte(value >> 8);
+    output.writeByte(value);
   }
 
   public static FlatVector[] flattenVectors(Batch batch) {

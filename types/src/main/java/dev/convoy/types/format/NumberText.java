@@ -203,22 +203,28 @@ final class NumberText {
 
   /** Writes {@code unscaled * 10^-scale}. */
   static void writeScaled(long unscaled, int scale, ByteWriter output) {
-    if (unscaled == Long.MIN_VALUE || scale > SqlType.MAX_LONG_PRECISION) {
-      Strings.write(BigDecimal.valueOf(unscaled, scale).toPlainString(), output);
-      return;
-    }
     if (unscaled < 0) {
       output.writeByte('-');
     }
-    long magnitude = Math.abs(unscaled);
-    if (scale == 0) {
-      Digits.writeDigits(magnitude, 1, output);
-    } else {
-      long unit = ScaledLongs.getPowerOfTen(scale);
-      long whole = magnitude / unit;
-      Digits.writeDigits(whole, 1, output);
-      output.writeByte('.');
-      Digits.writeDigits(magnitude - whole * unit, scale, output);
+    // The negative range includes the magnitude of every long.
+    long remaining = unscaled < 0 ? unscaled : -unscaled;
+    int digitCount = 1;
+    while (digitCount <= SqlType.MAX_LONG_PRECISION
+        && remaining <= -ScaledLongs.getPowerOfTen(digitCount)) {
+      digitCount++;
+    }
+    int length = scale == 0 ? digitCount : Math.max(digitCount, scale + 1) + 1;
+    int start = output.extend(length);
+    byte[] bytes = output.getBuffer();
+    int point = scale == 0 ? -1 : start + length - 1 - scale;
+    for (int i = start + length - 1; i >= start; i--) {
+      if (i == point) {
+        bytes[i] = '.';
+      } else {
+        long quotient = remaining / 10;
+        bytes[i] = (byte) ('0' + quotient * 10 - remaining);
+        remaining = quotient;
+      }
     }
   }
 

@@ -74,12 +74,7 @@ public final class ByteWriter {
   }
 
   public void writeLong(long value) {
-    writeLowBytes(value, Long.BYTES);
-  }
-
-  /** Writes the lowest {@code byteCount} bytes of {@code value}, the lowest first. */
-  public void writeLowBytes(long value, int byteCount) {
-    int offset = extend(byteCount);
+    int offset = extend(Long.BYTES);
     LONGS.set(bytes, offset, value);
   }
 
