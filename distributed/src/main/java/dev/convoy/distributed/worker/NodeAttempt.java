@@ -40,6 +40,11 @@ import org.slf4j.LoggerFactory;
 
 /** The tasks of one attempt on one node. */
 public final class NodeAttempt {
+  // Every query ends with it, so it is shared to save the stack trace.
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  private static final SqlException STOP_REASON =
+      new SqlException(SqlState.QUERY_CANCELED, "the coordinator stopped the query");
+
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeAttempt.class);
 
   private final long attemptId;
@@ -206,7 +211,7 @@ public final class NodeAttempt {
   }
 
   public void stop() {
-    fail(new SqlException(SqlState.QUERY_CANCELED, "the coordinator stopped the query"));
+    fail(STOP_REASON);
   }
 
   public void release() {

@@ -1,5 +1,7 @@
 package dev.convoy.server.activity;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -20,7 +22,7 @@ public final class QueryLog {
   public static final int MAX_RECENT_COUNT = 1000;
   private static final long MAX_RECENT_BYTES = Math.min(16 << 20, HeapShare.QUERY_LOG.getBytes());
 
-  private final Deque<StatementTrace> traces = new ArrayDeque<>();
+  private final LinkedHashMap<StatementTrace, Long> bytesByTrace = new LinkedHashMap<>();
   private final SlowStatements<StatementTrace> slowTraces = new SlowStatements<>();
   private final StatementIds ids;
   private final Histogram duration;
@@ -112,15 +114,29 @@ public final class QueryLog {
 
   private synchronized void addTrace(StatementTrace trace) {
     slowTraces.addStatement(trace, trace.getServerNanos(), System.nanoTime());
-    traces.addLast(trace);
-    recentBytes += trace.estimateBytes();
-    while (traces.size() > MAX_RECENT_COUNT || recentBytes > MAX_RECENT_BYTES) {
-      recentBytes -= traces.removeFirst().estimateBytes();
+    updateSize(trace);
+  }
+
+  /** Must follow {@link #finishTrace}, but may wait until the client has its reply. */
+  void summarizeTrace(StatementTrace trace) {
+    trace.summarizePlan();
+    synchronized (this) {
+      if (bytesByTrace.containsKey(trace)) {
+        updateSize(trace);
+      }
+    }
+  }
+
+  private void updateSize(StatementTrace trace) {
+    long byteCount = trace.estimateBytes();
+    recentBytes += byteCount - Objects.requireNonNullElse(bytesByTrace.put(trace, byteCount), 0L);
+    while (bytesByTrace.size() > MAX_RECENT_COUNT || recentBytes > MAX_RECENT_BYTES) {
+      recentBytes -= bytesByTrace.pollFirstEntry().getValue();
     }
   }
 
   private synchronized List<StatementTrace> copyRecentTraces() {
-    return List.copyOf(traces);
+    return List.copyOf(bytesByTrace.keySet());
   }
 
   private static Counter.Builder createCounter(String name, String help) {

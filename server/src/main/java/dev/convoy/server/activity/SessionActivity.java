@@ -31,6 +31,7 @@ public final class SessionActivity {
   private volatile String idleState = "idle";
   private volatile @Nullable StatementTrace currentTrace;
   private volatile @Nullable StatementTrace previousTrace;
+  private volatile @Nullable StatementTrace unsummarizedTrace;
 
   SessionActivity(
       int processId,
@@ -134,9 +135,20 @@ public final class SessionActivity {
   }
 
   public void finishTrace(StatementTrace trace) {
+    summarizeFinishedTrace();
     queryLog.finishTrace(trace);
+    unsummarizedTrace = trace;
     if (!trace.readsLastQuery()) {
       previousTrace = trace;
+    }
+  }
+
+  /** Does the part of {@link #finishTrace} for which the client need not wait. */
+  public void summarizeFinishedTrace() {
+    StatementTrace trace = unsummarizedTrace;
+    if (trace != null) {
+      unsummarizedTrace = null;
+      queryLog.summarizeTrace(trace);
     }
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The record of one statement. Its session writes it; any thread may read it. Once finished, it has
+ * The record of one statement. Its session writes it; any thread may read it. Once its plan is summarized, it has
  * a bounded size.
  */
 public final class StatementTrace {
@@ -171,6 +171,7 @@ public final class StatementTrace {
 
   /** Returns the current values. The counters are 0 until all nodes have reported. */
   public StatementRecord toRecord(boolean hasPlanText) {
+    summarizePlan();
     QueryStatistics counters = statistics.getNow(QueryStatistics.EMPTY);
     long totalNanos = getDurationNanos();
     Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
@@ -251,12 +252,16 @@ public final class StatementTrace {
 
   void finish(Consumer<QueryStatistics> statisticsConsumer) {
     durationNanos = System.nanoTime() - startNanos;
+    var _ = statistics.thenAccept(statisticsConsumer);
+  }
+
+  /** Replaces the plan of a finished statement by its summary. */
+  synchronized void summarizePlan() {
     OptimizedPlan lastPlan = plan;
-    plan = null;
-    if (lastPlan != null) {
+    if (lastPlan != null && !isRunning()) {
+      plan = null;
       planSummary = PlanSummary.of(lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles());
     }
-    var _ = statistics.thenAccept(statisticsConsumer);
   }
 
   private long getNanos(Phase phase) {

@@ -230,6 +230,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     }
     writer.writeReadyForQuery(session.getTransactionStatus());
     writer.flush();
+    session.getActivity().summarizeFinishedTrace();
     isReadyForQuery = true;
   }
 

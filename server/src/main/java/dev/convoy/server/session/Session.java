@@ -261,6 +261,7 @@ public final class Session implements AutoCloseable {
     if (transactions.getTemporaryTables().hasCreatedTable()) {
       node.temporaryTables().requestCleanup();
     }
+    activity.summarizeFinishedTrace();
   }
 
   private boolean isSuperuser() {

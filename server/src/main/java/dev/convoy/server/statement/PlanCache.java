@@ -1,5 +1,8 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.optimizer.memo.SearchDecisions;
 import com.google.common.cache.LoadingCache;
 import com.google.common.cache.CacheLoader;
@@ -104,7 +107,7 @@ public final class PlanCache {
       Catalog catalog,
       Environment environment,
       Function<PlanNode, Entry> planner) {
-    PlanTemplate template = PlanTemplate.tryCreate(boundPlan, catalog);
+    PlanTemplate template = isPlainScan(boundPlan) ? null : PlanTemplate.tryCreate(boundPlan, catalog);
     if (template == null) {
       return planner.apply(boundPlan);
     }
@@ -144,6 +147,12 @@ public final class PlanCache {
   Entry searchPlan(Optimizer optimizer, Environment environment) {
     optimizer.shareDecisions(decisions.getUnchecked(environment));
 return Entry.search(optimizer, environment);
+  }
+
+  /** Optimizing such a plan takes little longer than computing its key. */
+  private static boolean isPlainScan(PlanNode plan) {
+    return plan instanceof Scan
+        || ((plan instanceof Project || plan instanceof Filter) && isPlainScan(plan.getInputs().getFirst()));
   }
 
   private static Map<Long, SearchDecisions> createDecisionMap() {

@@ -1,5 +1,8 @@
 package dev.convoy.types.format;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import static java.util.Objects.requireNonNull;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
@@ -33,6 +36,9 @@ public final class PostgresTypes {
   public static final int OID_ARRAY_OID = 1028;
 
   private static final int MODIFIER_OFFSET = 4;
+
+  private static final Map<TypeKind, Entry> ENTRIES_BY_KIND =
+      ENTRIES.stream().collect(Collectors.toMap(Entry::kind, entry -> entry, (first, _) -> first));
 
   private PostgresTypes() {}
 
@@ -87,6 +93,6 @@ public final class PostgresTypes {
   }
 
   private static Entry getEntry(SqlType type) {
-    return ENTRIES.stream().filter(entry -> entry.kind() == type.kind()).findFirst().orElseThrow();
+    return requireNonNull(ENTRIES_BY_KIND.get(type.kind()));
   }
 }
