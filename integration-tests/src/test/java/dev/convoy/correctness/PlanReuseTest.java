@@ -1,18 +1,18 @@
 package dev.convoy.correctness;
 
-import java.util.stream.Stream;
-import java.math.BigDecimal;
-import dev.convoy.testing.ReferenceServer;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.regex.Pattern;
-import dev.convoy.testing.QueryOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.testing.QueryOutcome;
+import dev.convoy.testing.ReferenceServer;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Repeats statements while something changes that their cached plans depend on. */
@@ -33,7 +33,10 @@ class PlanReuseTest {
               "s.k = :count AND (SELECT count(*) FROM shaped p WHERE p.k = s.k AND p.cost > s.cost) < :count",
               "s.k IN (SELECT p.k FROM shaped p GROUP BY p.k HAVING sum(p.id / :count) > 2000 * :factor + max(p.id + :count))",
               "s.day = :day AND s.k NOT IN (SELECT p.k FROM shaped p WHERE p.day = :day ORDER BY p.cost * :factor, p.id LIMIT 3)")
-          .map(condition -> "SELECT count(*), sum(s.cost * :factor), sum(s.id) FROM shaped s WHERE " + condition)
+          .map(
+              condition ->
+                  "SELECT count(*), sum(s.cost * :factor), sum(s.id) FROM shaped s WHERE "
+                      + condition)
           .toList();
 
   @Test
@@ -77,7 +80,8 @@ class PlanReuseTest {
         SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
       reference.execute(CREATE_SHAPED);
       client.execute(CREATE_SHAPED);
-      client.execute("CREATE INDEX shaped_recent ON shaped (k, day) INCLUDE (id, cost) WHERE day >= DATE '2020-01-15'");
+      client.execute(
+          "CREATE INDEX shaped_recent ON shaped (k, day) INCLUDE (id, cost) WHERE day >= DATE '2020-01-15'");
       client.execute("ANALYZE shaped");
       client.execute("SET convoy.false_node_count = 16");
       for (int index = 0; index < Integer.getInteger("random.queryCount", 240); index++) {
@@ -88,7 +92,9 @@ class PlanReuseTest {
         QueryOutcome expected = QueryOutcome.execute(reference.connection(), sql);
         QueryOutcome actual = QueryOutcome.execute(client.connection(), sql);
         assertThat(expected.getSqlState()).as(sql).isIn("00000", "22003", "22012");
-        assertThat(actual.isEquivalent(expected)).as(() -> sql + ": " + actual.describeDifference(expected)).isTrue();
+        assertThat(actual.isEquivalent(expected))
+            .as(() -> sql + ": " + actual.describeDifference(expected))
+            .isTrue();
       }
     }
   }

@@ -1,14 +1,16 @@
 package dev.convoy.correctness;
 
-import java.time.Instant;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
-import dev.convoy.testing.SqlClient;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+
 /** Runs queries on a data node whose plans come from a gateway. */
 class RemotePlanTest {
   private static final int DATA_NODE_ID = 1;
@@ -19,11 +21,18 @@ class RemotePlanTest {
   @BeforeAll
   static void startCluster() throws SQLException {
     cluster = new TestCluster(1, 4);
-    TestCluster.runConvoy("cluster", "start", "--directory=" + cluster.getDirectory(), "--nodes=2",
-            "--", "--role=gateway", "--warm-up-rounds=0")
+    TestCluster.runConvoy(
+            "cluster",
+            "start",
+            "--directory=" + cluster.getDirectory(),
+            "--nodes=2",
+            "--",
+            "--role=gateway",
+            "--warm-up-rounds=0")
         .getCheckedOutput();
     // Loading the optimizer's classes would exceed the timeout of a request.
-    try (var _ = createTable("loaded"); SqlClient gateway = new SqlClient(cluster.connect(2))) {
+    try (var _ = createTable("loaded");
+        SqlClient gateway = new SqlClient(cluster.connect(2))) {
       gateway.execute(PLAN_REMOTELY + "; " + COUNT_PAIRS.formatted("loaded"));
     }
   }
@@ -36,7 +45,7 @@ class RemotePlanTest {
   @Test
   void countsOneRequestAlsoForAView() throws SQLException {
     try (SqlClient client = createTable("counted");
- SqlClient local = new SqlClient(cluster.connect(DATA_NODE_ID))) {
+        SqlClient local = new SqlClient(cluster.connect(DATA_NODE_ID))) {
       client.execute("CREATE VIEW counted_pairs AS " + COUNT_PAIRS.formatted("counted"));
       local.execute(PLAN_REMOTELY + "; CREATE TEMPORARY TABLE forces_local_planning (id integer)");
       for (String sql : List.of(COUNT_PAIRS.formatted("counted"), "SELECT * FROM counted_pairs")) {
@@ -95,7 +104,8 @@ class RemotePlanTest {
       assertThat(client.queryValue("FETCH pairs")).isEqualTo("90");
       client.execute("COMMIT; SET convoy.replan_row_count = 1");
       assertThat(client.queryValue(sql)).isEqualTo("90");
-      client.assertFails("21000", "SELECT (SELECT b.id FROM prepared b WHERE b.k = a.k) FROM prepared a");
+      client.assertFails(
+          "21000", "SELECT (SELECT b.id FROM prepared b WHERE b.k = a.k) FROM prepared a");
     }
   }
 

@@ -1,14 +1,15 @@
 package dev.convoy.optimizer;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.convoy.optimizer.memo.SearchDecisions;
-import java.util.Collection;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.convoy.optimizer.memo.SearchDecisions;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class SearchReplayTest {
   private static final String DAY = "2026-12-28";
@@ -33,8 +34,14 @@ class SearchReplayTest {
 
   @Test
   void followsTheSelectivityAndTheUsableIndexes() {
-    planner.catalog().addIndex("recent_by_customer", "shipments", "customer_id, shipped_at, ship_date, cost",
-            "ship_date >= DATE '2026-12-20'", true);
+    planner
+        .catalog()
+        .addIndex(
+            "recent_by_customer",
+            "shipments",
+            "customer_id, shipped_at, ship_date, cost",
+            "ship_date >= DATE '2026-12-20'",
+            true);
     for (String day : List.of("2026-12-10", DAY)) {
       for (double maxCustomerId = 2; maxCustomerId < 2e6; maxCustomerId *= 1.5) {
         String sql =
@@ -57,7 +64,8 @@ class SearchReplayTest {
       for (String sql : queries) {
         double cost = planner.planQuery(sql).cost();
         decisions.replaceAll((_, _) -> new SearchDecisions(foreign.root(), 1e6 * cost, 0));
-        assertThat(planner.planWithDecisions(sql, decisions).cost()).isCloseTo(cost, withinPercentage(30));
+        assertThat(planner.planWithDecisions(sql, decisions).cost())
+            .isCloseTo(cost, withinPercentage(30));
       }
     }
   }

@@ -1,10 +1,9 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.optimizer.memo.SearchDecisions;
-import java.util.Map;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.explain.PlanExplainer;
+import dev.convoy.optimizer.memo.SearchDecisions;
 import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.Placement;
@@ -13,6 +12,7 @@ import dev.convoy.plan.node.Routing;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Plans SQL against a {@link StatisticsCatalog}, and verifies each plan. */

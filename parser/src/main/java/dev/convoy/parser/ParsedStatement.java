@@ -11,7 +11,11 @@ import java.util.List;
  * @param parameterNumbers the number of each parameter reference, in the order of the text
  */
 public record ParsedStatement(
-    Statement statement, String sql, int tokenCount, int fromAndJoinCount, List<Integer> parameterNumbers) {
+    Statement statement,
+    String sql,
+    int tokenCount,
+    int fromAndJoinCount,
+    List<Integer> parameterNumbers) {
   /** Returns the statement that PREPARE or DECLARE contains, with the text of the whole. */
   public ParsedStatement withStatement(Statement inner) {
     return new ParsedStatement(inner, sql, tokenCount, fromAndJoinCount, parameterNumbers);

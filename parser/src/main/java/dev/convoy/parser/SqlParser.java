@@ -36,7 +36,7 @@ public final class SqlParser {
               new StatementBuilder().visit(context),
               Lexemes.getSourceText(context),
               tokens.size(),
- countFromAndJoin(tokens),
+              countFromAndJoin(tokens),
               listParameterNumbers(tokens)));
     }
     return statements;

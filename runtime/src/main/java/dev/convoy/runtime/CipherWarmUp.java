@@ -7,8 +7,8 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Gets the JDK's AES-GCM compiled. Only fully optimized code uses the CPU's instructions for it, and
- * TLS alone calls it often enough for that only after some 100 MB (journal/large_results.md).
+ * Gets the JDK's AES-GCM compiled. Only fully optimized code uses the CPU's instructions for it,
+ * and TLS alone calls it often enough for that only after some 100 MB (journal/large_results.md).
  */
 public final class CipherWarmUp {
   private static final int RECORD_COUNT = 40_000;
@@ -29,7 +29,13 @@ public final class CipherWarmUp {
       for (int index = 0; index < RECORD_COUNT; index++) {
         GCMParameterSpec nonce =
             new GCMParameterSpec(TAG_BITS, ByteBuffer.allocate(NONCE_BYTES).putInt(index).array());
-        buffer.clear().limit(1 + (index % FULL_RECORD_PERIOD == 0 ? MAX_RECORD_BYTES : index % SMALL_RECORD_BYTES));
+        buffer
+            .clear()
+            .limit(
+                1
+                    + (index % FULL_RECORD_PERIOD == 0
+                        ? MAX_RECORD_BYTES
+                        : index % SMALL_RECORD_BYTES));
         encryption.init(Cipher.ENCRYPT_MODE, key, nonce);
         transformInPlace(encryption, buffer);
         decryption.init(Cipher.DECRYPT_MODE, key, nonce);
@@ -40,7 +46,8 @@ public final class CipherWarmUp {
     }
   }
 
-  private static void transformInPlace(Cipher cipher, ByteBuffer buffer) throws GeneralSecurityException {
+  private static void transformInPlace(Cipher cipher, ByteBuffer buffer)
+      throws GeneralSecurityException {
     cipher.updateAAD(new byte[5]);
     ByteBuffer input = buffer.duplicate();
     cipher.doFinal(input, buffer.clear());

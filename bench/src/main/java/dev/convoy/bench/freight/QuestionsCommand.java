@@ -1,12 +1,12 @@
 package dev.convoy.bench.freight;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -108,7 +108,8 @@ public final class QuestionsCommand implements Callable<Integer> {
     try (Connection connection = cluster.openStreamingConnection(cluster.getHostCount() - 1)) {
       for (int index = 0; index < WARM_UP_QUERY_COUNT; index++) {
         Sql.queryText(
-            connection, "SELECT n, repeat('x', 40) FROM generate_series(1, " + FETCH_ROW_COUNT + ") n");
+            connection,
+            "SELECT n, repeat('x', 40) FROM generate_series(1, " + FETCH_ROW_COUNT + ") n");
       }
     }
   }

@@ -1,14 +1,7 @@
 package dev.convoy.distributed.schedule;
 
 import dev.convoy.plan.node.NodeShapes;
-import dev.convoy.plan.expression.Call;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.node.Exchange;
-import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
 
 /**
  * Identifies the plans that differ only in their constants, and have a similar estimated cost.
@@ -38,5 +31,4 @@ public record QueryShape(int hash, int costExponent) {
     }
     return hash;
   }
-
 }

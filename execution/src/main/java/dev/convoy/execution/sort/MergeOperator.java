@@ -1,19 +1,20 @@
 package dev.convoy.execution.sort;
 
 import dev.convoy.plan.node.SortKey;
-import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.LongVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges sorted inputs in a tree of losers, which needs one comparison per row and level. Most
- * comparisons need only the <em>prefix</em> of each row: two longs in the order of its leading keys.
+ * comparisons need only the <em>prefix</em> of each row: two longs in the order of its leading
+ * keys.
  */
 public final class MergeOperator implements BatchSource {
   private final Cursor[] cursors;
@@ -52,7 +53,9 @@ public final class MergeOperator implements BatchSource {
     output.clear();
     long outputBytes = 0;
     for (int rowCount = 0;
-        !cursors[winner].isEnded && rowCount < Batch.MAX_ROW_COUNT && outputBytes < BatchSizes.TARGET_BYTES;
+        !cursors[winner].isEnded
+            && rowCount < Batch.MAX_ROW_COUNT
+            && outputBytes < BatchSizes.TARGET_BYTES;
         rowCount++) {
       outputBytes += cursors[winner].meanRowBytes;
       takeWinner();
@@ -135,7 +138,9 @@ public final class MergeOperator implements BatchSource {
     long rightLow = lowWords[right];
     long leftWord = leftHigh == rightHigh ? leftLow : leftHigh;
     long rightWord = leftHigh == rightHigh ? rightLow : rightHigh;
-    return leftWord == rightWord ? isRowBefore(cursors[left], cursors[right]) : leftWord < rightWord;
+    return leftWord == rightWord
+        ? isRowBefore(cursors[left], cursors[right])
+        : leftWord < rightWord;
   }
 
   private boolean isRowBefore(Cursor left, Cursor right) {
@@ -147,7 +152,8 @@ public final class MergeOperator implements BatchSource {
     Cursor cursor = cursors[cursorIndex];
     long high = cursor.isEnded ? Long.MAX_VALUE : computeWord(cursor, 0);
     highWords[cursorIndex] = high;
-    lowWords[cursorIndex] = high == Long.MAX_VALUE || high == Long.MIN_VALUE ? 0 : computeWord(cursor, 1);
+    lowWords[cursorIndex] =
+        high == Long.MAX_VALUE || high == Long.MIN_VALUE ? 0 : computeWord(cursor, 1);
   }
 
   /** Only the two extreme words may stand for several values of the key. */

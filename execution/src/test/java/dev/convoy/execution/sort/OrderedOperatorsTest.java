@@ -123,12 +123,18 @@ class OrderedOperatorsTest {
     for (int i = 0; i < 5; i++) {
       inputs.add(
           createRows(1500 * i + 1, i).stream()
-              .map(row -> Arrays.asList(row.get(0), row.get(1), amounts.get(random.nextInt(amounts.size()))))
+              .map(
+                  row ->
+                      Arrays.asList(
+                          row.get(0), row.get(1), amounts.get(random.nextInt(amounts.size()))))
               .sorted(comparator)
               .toList());
     }
     List<SortKey> order =
-        List.of(new SortKey(AMOUNT, isDescending, isDescending), new SortKey(KEY, false, false), new SortKey(TEXT, false, false));
+        List.of(
+            new SortKey(AMOUNT, isDescending, isDescending),
+            new SortKey(KEY, false, false),
+            new SortKey(TEXT, false, false));
     assertMerged(inputs, order, comparator);
   }
 

@@ -87,7 +87,9 @@ public final class IndexMatcher {
     List<Long> indexIds = new ArrayList<>();
     for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
       Expression predicate =
-          isEnabled && index.predicateSql() != null ? bindPredicate(scan, index, index.predicateSql()) : null;
+          isEnabled && index.predicateSql() != null
+              ? bindPredicate(scan, index, index.predicateSql())
+              : null;
       if (predicate != null && Implication.isImplied(predicate, Expressions.getConjuncts(filter))) {
         indexIds.add(index.storage().tableId());
       }

@@ -1,22 +1,24 @@
 package dev.convoy.optimizer.memo;
 
-import java.util.Collections;
-import java.util.Set;
-import dev.convoy.optimizer.physical.PlanSet;
-import java.util.ArrayList;
-import java.util.Queue;
-import java.util.List;
-import java.util.IdentityHashMap;
-import java.util.Deque;
-import java.util.Objects;
-import dev.convoy.optimizer.physical.Candidate;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.memo.SearchDecisions.Derivation;
 import dev.convoy.optimizer.memo.SearchDecisions.GroupDecision;
+import dev.convoy.optimizer.physical.Candidate;
+import dev.convoy.optimizer.physical.PlanSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
 
-/** Follows a search through the memo: replays the decisions of an earlier one, and records its own. */
+/**
+ * Follows a search through the memo: replays the decisions of an earlier one, and records its own.
+ */
 final class DecisionTracker {
   /** The costing of one expression. */
   private record Step(

@@ -1,6 +1,5 @@
 package dev.convoy.optimizer.memo;
 
-import java.util.Collections;
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.physical.PlanSet;
@@ -13,6 +12,7 @@ import dev.convoy.plan.node.SpoolScan;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.plan.property.WorkTables;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +38,7 @@ final class Group {
 
   final boolean isDeterministic;
   private final Set<Integer> workTableIds;
+
   /** That of each expression, once the group is explored. */
   final List<SearchDecisions.Derivation> derivations = new ArrayList<>();
 
@@ -64,7 +65,9 @@ final class Group {
     return !workTableIds.isEmpty();
   }
 
-  /** Returns the indexes of the winners of {@code replayed}, or of all expressions if it has none. */
+  /**
+   * Returns the indexes of the winners of {@code replayed}, or of all expressions if it has none.
+   */
   List<Integer> listExpressionIndexes(SearchDecisions.GroupDecision replayed) {
     boolean hasWinner = !Collections.disjoint(replayed.winners.keySet(), derivations);
     List<Integer> indexes = new ArrayList<>();

@@ -1,8 +1,5 @@
 package dev.convoy.optimizer.memo;
 
-import dev.convoy.plan.node.NodeShapes;
-import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.node.Limit;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.OptimizedPlan;
@@ -17,8 +14,11 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Choice;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.NodeShapes;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.RangeSelfJoin;

@@ -1,14 +1,13 @@
 package dev.convoy.optimizer.memo;
 
-import org.jspecify.annotations.Nullable;
-import dev.convoy.optimizer.memo.SearchDecisions.GroupDecision;
-import dev.convoy.optimizer.memo.SearchDecisions.Derivation;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.optimizer.index.IndexMatcher;
+import dev.convoy.optimizer.memo.SearchDecisions.Derivation;
+import dev.convoy.optimizer.memo.SearchDecisions.GroupDecision;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.ChoicePlanner;
 import dev.convoy.optimizer.physical.Distribution;
@@ -58,6 +57,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Explores and costs groups top-down, each once per subquery strategy that affects it. */
 public final class MemoSearch {
@@ -115,8 +115,8 @@ public final class MemoSearch {
   }
 
   /**
-   * Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. With {@code
-   * replayed}, only the expressions that won that search are derived and costed.
+   * Returns the cheapest plan that delivers the rows of {@code root} on the coordinator. With
+   * {@code replayed}, only the expressions that won that search are derived and costed.
    */
   public Candidate findBestPlan(@Nullable SearchDecisions replayed) {
     if (replayed != null) {
@@ -127,7 +127,8 @@ public final class MemoSearch {
 
   /** Returns the decisions of a complete search that has found {@code best}. */
   public SearchDecisions collectDecisions(Candidate best) {
-    return new SearchDecisions(tracker.collectDecisions(best), best.getCost(), getCounters().taskCount());
+    return new SearchDecisions(
+        tracker.collectDecisions(best), best.getCost(), getCounters().taskCount());
   }
 
   public OptimizedPlan.SearchCounters getCounters() {
@@ -322,7 +323,8 @@ public final class MemoSearch {
       String name = choice.strategies().get(index);
       SubqueryStrategy strategy = SubqueryStrategy.classifyForm(name);
       if ((!isForced || strategy == forcedStrategy)
-          && (forms.isEmpty() || memo.getRemainingTaskCount() > 0) && !tracker.trySkipNextInput(!forms.isEmpty())) {
+          && (forms.isEmpty() || memo.getRemainingTaskCount() > 0)
+          && !tracker.trySkipNextInput(!forms.isEmpty())) {
         forms.addFirst(
             Map.entry(
                 name,
@@ -344,7 +346,7 @@ public final class MemoSearch {
       planner =
           new SpoolPlanner(
               spool,
-producer,
+              producer,
               readerCount,
               memo.getGroup(spool.producer()).isDeterministic,
               context.ids());

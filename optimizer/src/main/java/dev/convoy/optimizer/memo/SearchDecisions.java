@@ -1,9 +1,10 @@
 package dev.convoy.optimizer.memo;
 
-import java.util.Map;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The expressions that won one search. A search for other constants may be limited to them. It
  * still applies each rule to its own plan, so decisions from any search give a right plan.

@@ -1,8 +1,5 @@
 package dev.convoy.optimizer.planner;
 
-import java.util.Objects;
-import dev.convoy.optimizer.memo.SearchDecisions;
-import java.util.Map;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
@@ -12,6 +9,7 @@ import dev.convoy.optimizer.feedback.ErrorAttribution;
 import dev.convoy.optimizer.feedback.ExchangeLimits;
 import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.optimizer.memo.MemoSearch;
+import dev.convoy.optimizer.memo.SearchDecisions;
 import dev.convoy.optimizer.physical.Candidate;
 import dev.convoy.optimizer.physical.PlanExtractor;
 import dev.convoy.optimizer.physical.PlanningContext;
@@ -29,6 +27,8 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -112,8 +112,8 @@ public final class Optimizer {
   }
 
   /**
-   * Makes searches replay the decisions in {@code decisions}, by shape, and add theirs. All users of
-   * that map must have equal settings and indexes.
+   * Makes searches replay the decisions in {@code decisions}, by shape, and add theirs. All users
+   * of that map must have equal settings and indexes.
    */
   public void shareDecisions(Map<Long, SearchDecisions> decisions) {
     // A replay would draw other random costs.
@@ -158,8 +158,7 @@ public final class Optimizer {
     OptimizedPlan found =
         PlanExtractor.extractPlan(
             best, resultColumns, this::findShards, search.getCounters(), context);
-    return ScanSplitPlanner.splitScans(
-        found, workersPerShard, settings.shardCount(), model);
+    return ScanSplitPlanner.splitScans(found, workersPerShard, settings.shardCount(), model);
   }
 
   private @Nullable List<Integer> findShards(PlanNode physicalPlan) {

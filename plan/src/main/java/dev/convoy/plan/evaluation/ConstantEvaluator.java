@@ -1,6 +1,5 @@
 package dev.convoy.plan.evaluation;
 
-import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.plan.expression.Call;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -8,6 +7,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.InList;
+import dev.convoy.plan.expression.Placeholders;
 import dev.convoy.types.BoxedValues;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;

@@ -1,8 +1,9 @@
 package dev.convoy.plan.expression;
 
-import dev.convoy.types.function.FunctionSignature;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.FunctionSignature;
 import java.util.List;
+
 /**
  * A placeholder stands for a constant that is not NULL, and whose value the optimizer cannot read.
  * It is replaced by that constant before the plan runs.

@@ -1,9 +1,11 @@
 package dev.convoy.plan.node;
 
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Placeholders;
+
 /** Hashes that are equal for plan nodes that differ only in their constants. */
 public final class NodeShapes {
   // Shared operands could make a full traversal exponential.
@@ -32,7 +34,8 @@ public final class NodeShapes {
         switch (expression) {
           case Constant _ -> 0;
           case Column column -> column.name().hashCode();
-          case Call call -> call.function().name().hashCode();
+          case Call call ->
+              Placeholders.isPlaceholder(call) ? 0 : call.function().name().hashCode();
           default -> expression.getClass().getName().hashCode();
         };
     if (depth > 0) {

@@ -1,16 +1,14 @@
 package dev.convoy.server.activity;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

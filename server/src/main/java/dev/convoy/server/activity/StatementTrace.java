@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The record of one statement. Its session writes it; any thread may read it. Once its plan is summarized, it has
- * a bounded size.
+ * The record of one statement. Its session writes it; any thread may read it. Once its plan is
+ * summarized, it has a bounded size.
  */
 public final class StatementTrace {
   private static final int MAX_SQL_LENGTH = 8192;

@@ -1,10 +1,10 @@
 package dev.convoy.server.copy;
 
-import dev.convoy.types.vector.Batch;
-import java.util.Arrays;
 import dev.convoy.types.format.ValueWriter;
 import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
+import java.util.Arrays;
 
 /**
  * The form of a row in a DataRow message and in binary COPY: the field count, then each field's

@@ -1,8 +1,8 @@
 package dev.convoy.server.protocol;
 
-import dev.convoy.server.copy.Tuples;
 import dev.convoy.runtime.SessionScheduler;
 import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.server.copy.Tuples;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;

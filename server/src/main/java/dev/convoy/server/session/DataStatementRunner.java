@@ -1,14 +1,11 @@
 package dev.convoy.server.session;
 
-import dev.convoy.server.statement.RemotePlanning;
-import dev.convoy.server.statement.SelectRunner;
-import dev.convoy.parser.ParsedStatement;
-import java.util.Optional;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -24,8 +21,10 @@ import dev.convoy.server.statement.LiteralPlans;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.OwnershipWriter;
 import dev.convoy.server.statement.QueryRunner;
+import dev.convoy.server.statement.RemotePlanning;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
+import dev.convoy.server.statement.SelectRunner;
 import dev.convoy.server.statement.StatementContext;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.server.system.SystemCatalog;
@@ -38,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -129,7 +129,10 @@ final class DataStatementRunner {
 
   /** The statement of {@code parsed} must be bindable. */
   StatementResult runBindable(
-      ParsedStatement parsed, List<Constant> parameters, StatementTrace trace, Successor successor) {
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      StatementTrace trace,
+      Successor successor) {
     Statement.Bindable statement = (Statement.Bindable) parsed.statement();
     if (statement instanceof Statement.Select) {
       SelectRunner runner =

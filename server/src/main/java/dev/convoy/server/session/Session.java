@@ -348,7 +348,8 @@ public final class Session implements AutoCloseable {
       case Statement.Prepare prepare ->
           runCommand("PREPARE", () -> preparedRunner.prepareStatement(prepare, parsed));
       case Statement.Execute execute ->
-          dataRunner.runBindable(preparedRunner.getBindableStatement(execute),
+          dataRunner.runBindable(
+              preparedRunner.getBindableStatement(execute),
               preparedRunner.evaluateArguments(execute),
               trace,
               successor);

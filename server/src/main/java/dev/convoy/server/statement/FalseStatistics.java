@@ -1,6 +1,7 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.plan.catalog.Catalog;
+
 /** The values of {@code convoy.false_node_count} and {@code convoy.false_distinct_count}. */
 record FalseStatistics(int nodeCount, long distinctCount) {
   static final FalseStatistics NONE = new FalseStatistics(0, 0);

@@ -66,8 +66,9 @@ public record NodeServices(
             transport,
             () -> PlanningService.VersionedCatalog.read(cluster),
             planCache,
-replyCacheBytes, REMOTE_PLANNING_TIMEOUT),
- new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
+            replyCacheBytes,
+            REMOTE_PLANNING_TIMEOUT),
+        new RemotePlanning(transport, cluster::listPlannerNodeIds, REMOTE_PLANNING_TIMEOUT),
         resources.openQuery(HeapShare.POOL.getBytes() / SESSION_POOL_DIVISOR),
         new SessionScheduler(resources),
         new PausedResults(Runtime.getRuntime().maxMemory()));

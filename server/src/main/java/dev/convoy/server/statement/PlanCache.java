@@ -1,31 +1,31 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.node.Project;
-import dev.convoy.plan.node.Scan;
-import dev.convoy.optimizer.memo.SearchDecisions;
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
-import java.util.Map;
-import dev.convoy.plan.node.PlanNode;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.SqlException;
-import dev.convoy.optimizer.OptimizerSettings;
-import dev.convoy.optimizer.planner.Optimizer;
-import java.nio.ByteBuffer;
-import java.util.function.Function;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import java.util.List;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.types.SqlState;
-import java.util.Objects;
-import dev.convoy.plan.expression.Constant;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.math.DoubleMath;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.memo.SearchDecisions;
+import dev.convoy.optimizer.planner.Optimizer;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.PhysicalPlan;
-import com.google.common.cache.Cache;
-import com.google.common.math.DoubleMath;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recent plans of a node, by {@link PlanTemplate}. When a template comes with other operands,
@@ -54,7 +54,8 @@ public final class PlanCache {
       FalseStatistics falseStatistics,
       String timeZone) {
     Environment withCatalogVersion(long version) {
-      return new Environment(version, settings, coreCount, replanRowCount, falseStatistics, timeZone);
+      return new Environment(
+          version, settings, coreCount, replanRowCount, falseStatistics, timeZone);
     }
   }
 
@@ -99,15 +100,16 @@ public final class PlanCache {
   }
 
   /**
-   * Returns a cached plan for {@code boundPlan}, or else one from {@code planner}, which gets {@code
-   * boundPlan} or its template.
+   * Returns a cached plan for {@code boundPlan}, or else one from {@code planner}, which gets
+   * {@code boundPlan} or its template.
    */
   Entry getPlan(
       PlanNode boundPlan,
       Catalog catalog,
       Environment environment,
       Function<PlanNode, Entry> planner) {
-    PlanTemplate template = isPlainScan(boundPlan) ? null : PlanTemplate.tryCreate(boundPlan, catalog);
+    PlanTemplate template =
+        isPlainScan(boundPlan) ? null : PlanTemplate.tryCreate(boundPlan, catalog);
     if (template == null) {
       return planner.apply(boundPlan);
     }
@@ -146,13 +148,14 @@ public final class PlanCache {
   /** Runs {@code optimizer} with the decisions of earlier searches in {@code environment}. */
   Entry searchPlan(Optimizer optimizer, Environment environment) {
     optimizer.shareDecisions(decisions.getUnchecked(environment));
-return Entry.search(optimizer, environment);
+    return Entry.search(optimizer, environment);
   }
 
   /** Optimizing such a plan takes little longer than computing its key. */
   private static boolean isPlainScan(PlanNode plan) {
     return plan instanceof Scan
-        || ((plan instanceof Project || plan instanceof Filter) && isPlainScan(plan.getInputs().getFirst()));
+        || ((plan instanceof Project || plan instanceof Filter)
+            && isPlainScan(plan.getInputs().getFirst()));
   }
 
   private static Map<Long, SearchDecisions> createDecisionMap() {

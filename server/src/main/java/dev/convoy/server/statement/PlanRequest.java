@@ -1,11 +1,12 @@
 package dev.convoy.server.statement;
 
 import dev.convoy.plan.expression.Constant;
-import java.nio.ByteBuffer;
-import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.time.EvaluationContext;
+import java.nio.ByteBuffer;
 import java.util.List;
+
 /**
  * A query for another node to parse, bind and optimize.
  *
@@ -24,7 +25,8 @@ record PlanRequest(
   /** Returns bytes that are equal for requests that differ at most in their time. */
   ByteBuffer createKey() {
     return ByteBuffer.wrap(
-        RecordCodec.encode(new PlanRequest(sql, parameters, environment, EvaluationContext.DEFAULT)));
+        RecordCodec.encode(
+            new PlanRequest(sql, parameters, environment, EvaluationContext.DEFAULT)));
   }
 
   PlanRequest withoutClock() {

@@ -1,23 +1,24 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.types.TypeKind;
-import java.util.Set;
-import java.util.Map;
-import dev.convoy.plan.node.PlanNode;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.io.RecordCodec;
-import java.util.TreeSet;
+import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Call;
-import dev.convoy.plan.node.Scan;
-import dev.convoy.plan.expression.Repeatability;
-import java.nio.ByteBuffer;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Placeholders;
+import dev.convoy.plan.expression.Repeatability;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.RecordCodec;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.plan.expression.Placeholders;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.types.io.ByteWriter;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A bound plan in which {@link Placeholders} replace the constant operands of numeric arithmetic.
  * Other constants stay, because the optimizer derives filters and matches indexes by their values.
@@ -26,7 +27,13 @@ final class PlanTemplate {
   private static final int MAX_RECORD_COUNT = 20_000;
   private static final Set<String> ARITHMETIC_OPERATORS = Set.of("+", "-", "*", "/");
   private static final Set<TypeKind> NUMBER_KINDS =
-      Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.REAL, TypeKind.DOUBLE);
+      Set.of(
+          TypeKind.SMALLINT,
+          TypeKind.INTEGER,
+          TypeKind.BIGINT,
+          TypeKind.NUMERIC,
+          TypeKind.REAL,
+          TypeKind.DOUBLE);
 
   private final PlanNode boundPlan;
   private final ByteWriter key = new ByteWriter();
@@ -39,7 +46,9 @@ final class PlanTemplate {
     this.boundPlan = boundPlan;
   }
 
-  /** Returns null if {@code boundPlan} is very large, or the optimizer may fold the time into it. */
+  /**
+   * Returns null if {@code boundPlan} is very large, or the optimizer may fold the time into it.
+   */
   static @Nullable PlanTemplate tryCreate(PlanNode boundPlan, Catalog catalog) {
     PlanTemplate template = new PlanTemplate(boundPlan);
     RecordCodec.writeSubstituting(boundPlan, template::visitRecord, template.key);
@@ -91,7 +100,8 @@ final class PlanTemplate {
   private Object hideOperands(Object record) {
     if (!(record instanceof Call call)
         || !ARITHMETIC_OPERATORS.contains(call.function().name())
-        || !call.arguments().stream().allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind()))) {
+        || !call.arguments().stream()
+            .allMatch(argument -> NUMBER_KINDS.contains(argument.type().kind()))) {
       return record;
     }
     return call.withOperands(call.arguments().stream().map(this::hideConstant).toList());

@@ -1,14 +1,14 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.server.activity.SessionRegistry;
-import java.util.Locale;
-import java.util.Set;
-import dev.convoy.server.settings.Settings;
-import java.util.HashSet;
-import dev.convoy.server.settings.Setting;
+import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
-import dev.convoy.cluster.Snapshot;
+import dev.convoy.server.activity.SessionRegistry;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
 
 /** What the choice of a plan depends on in a snapshot, beside its catalog. */
 record PlanningBasis(

@@ -1,38 +1,38 @@
 package dev.convoy.server.statement;
 
-import java.util.Set;
-import dev.convoy.server.system.SystemFunctions;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.transport.Endpoint;
-import java.util.concurrent.CompletableFuture;
-import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.SqlException;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.Cluster;
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.planner.Optimizer;
-import dev.convoy.plan.expression.IdAllocator;
-import java.nio.ByteBuffer;
-import java.util.function.Supplier;
 import dev.convoy.parser.SqlParser;
-import dev.convoy.types.Cancellation;
-import java.util.concurrent.TimeUnit;
-import com.google.common.cache.CacheBuilder;
-import java.time.Duration;
-import java.util.concurrent.ThreadPoolExecutor;
-import dev.convoy.types.time.EvaluationContext;
-import java.util.List;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.types.SqlState;
-import java.util.LinkedHashSet;
-import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.parser.syntax.QualifiedName;
-import dev.convoy.transport.TrafficClass;
-import dev.convoy.optimizer.binder.Binder;
-import java.util.concurrent.ArrayBlockingQueue;
-import dev.convoy.transport.Transport;
-import com.google.common.cache.Cache;
-import dev.convoy.cluster.Snapshot;
 import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.server.system.SystemCatalog;
+import dev.convoy.server.system.SystemFunctions;
+import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.TrafficClass;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.time.EvaluationContext;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link PlanRequest}s of other nodes. A repeated one does not wait for the others. */
 public final class PlanningService implements AutoCloseable {
@@ -83,8 +83,7 @@ public final class PlanningService implements AutoCloseable {
     replies =
         CacheBuilder.newBuilder()
             .maximumWeight(replyCacheBytes)
-            .<ByteBuffer, Reply>weigher(
-                (key, reply) -> key.capacity() + reply.bytes().length)
+            .<ByteBuffer, Reply>weigher((key, reply) -> key.capacity() + reply.bytes().length)
             .build();
     transport.registerHandler(ENDPOINT, (_, request) -> handleRequest(request));
   }

@@ -1,44 +1,33 @@
 package dev.convoy.server.statement;
 
-import java.util.function.BiFunction;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.server.activity.Phase;
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
 import dev.convoy.distributed.coordinator.QueryStatistics;
 import dev.convoy.distributed.schedule.QueryRequest;
 import dev.convoy.distributed.schedule.StragglerPolicy;
-import dev.convoy.optimizer.OptimizerSettings;
-import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.optimizer.explain.PlanExplainer;
 import dev.convoy.optimizer.physical.AggregatedScans;
 import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.syntax.Option;
-import dev.convoy.plan.catalog.Catalog;
-import dev.convoy.server.activity.SessionRegistry;
-import dev.convoy.server.activity.StatementTrace;
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
 import dev.convoy.server.settings.Setting;
-import dev.convoy.server.settings.Settings;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +90,8 @@ public final class QueryRunner {
       }
     }
     BoundQuery query = getExplainedQuery(statement, isAnalyze);
-    AdaptivePlan plan = listsAlternatives ? optimizeQuery(query, this::searchAllPlans) : optimizeQuery(query);
+    AdaptivePlan plan =
+        listsAlternatives ? optimizeQuery(query, this::searchAllPlans) : optimizeQuery(query);
     List<String> lines =
         isAnalyze
             ? analyzePlan(plan, listsAlternatives)
@@ -188,7 +178,11 @@ public final class QueryRunner {
       BoundQuery query, BiFunction<BoundQuery, PlanCache.Environment, PlanCache.Entry> planner) {
     PlanCache.Environment environment = getBasis().createEnvironment(context.settings());
     PlanCache.Entry first =
-        context.trace().measurePhase(Phase.PLANNING, () -> context.callInSlices(() -> planner.apply(query, environment)));
+        context
+            .trace()
+            .measurePhase(
+                Phase.PLANNING,
+                () -> context.callInSlices(() -> planner.apply(query, environment)));
     return createAdaptivePlan(first, () -> query, environment);
   }
 
@@ -268,8 +262,7 @@ public final class QueryRunner {
             getBasis().mayPlanRemotely(context.settings())
                 ? execution
                     .getStatistics()
-                    .thenApply(
-                        statistics -> statistics.addRoundTrips(planningRequestCount, 1))
+                    .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
     return new BatchSource() {
       @Override

@@ -1,9 +1,10 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.catalog.ViewDescriptor;
-import org.jspecify.annotations.Nullable;
 import dev.convoy.optimizer.binder.ReadListener;
+import dev.convoy.plan.catalog.ViewDescriptor;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The reply to a {@link PlanRequest}.
  *

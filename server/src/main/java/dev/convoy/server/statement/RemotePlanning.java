@@ -1,24 +1,25 @@
 package dev.convoy.server.statement;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import dev.convoy.server.settings.Settings;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import dev.convoy.types.io.RecordCodec;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.vector.VectorHasher;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import dev.convoy.types.time.EvaluationContext;
-import java.util.List;
 import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.transport.Transport;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.VectorHasher;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.transport.Transport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets the nodes without shards plan for the data nodes of a large cluster. A data node there plans
  * so rarely that its optimizer is uncompiled and outside the CPU's caches
@@ -86,17 +87,18 @@ public final class RemotePlanning {
                 VectorHasher.hashLong(
                     Objects.hash(sql, parameters.stream().map(Constant::value).toList())),
                 availableIds.size()));
-    return Optional.of(new PendingPlan(
-        transport
-            .call(plannerId, PlanningService.ENDPOINT, request, timeout)
-            .handle(
-                (reply, failure) -> {
-                  if (failure != null
-                      && SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE) {
-                    failureNanosByNode.put(plannerId, System.nanoTime());
-                  }
-                  return Optional.ofNullable(reply);
-                })));
+    return Optional.of(
+        new PendingPlan(
+            transport
+                .call(plannerId, PlanningService.ENDPOINT, request, timeout)
+                .handle(
+                    (reply, failure) -> {
+                      if (failure != null
+                          && SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE) {
+                        failureNanosByNode.put(plannerId, System.nanoTime());
+                      }
+                      return Optional.ofNullable(reply);
+                    })));
   }
 
   private boolean isAvailable(int nodeId) {

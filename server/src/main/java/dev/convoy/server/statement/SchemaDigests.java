@@ -1,16 +1,16 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.server.activity.TemporarySchema;
-import dev.convoy.plan.catalog.ViewDescriptor;
 import com.google.common.cache.CacheBuilder;
-import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.io.RecordCodec;
-import dev.convoy.plan.catalog.TableDescriptor;
-import java.util.Comparator;
-import dev.convoy.plan.catalog.Catalog;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.TemporarySchema;
+import dev.convoy.types.io.ByteWriter;
+import dev.convoy.types.io.RecordCodec;
+import java.util.Comparator;
 
 /**
  * Digests of the permanent tables, indexes and views of a catalog. Unlike a catalog version, a

@@ -1,19 +1,19 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.node.PlanNode;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import dev.convoy.optimizer.binder.BoundQuery;
-import dev.convoy.plan.node.Scan;
-import java.util.function.Supplier;
 import dev.convoy.parser.ParsedStatement;
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.server.activity.Phase;
 import java.util.List;
-import dev.convoy.plan.catalog.Catalog;
-import com.google.common.base.Suppliers;
 import java.util.Optional;
-import dev.convoy.plan.expression.Constant;
-import com.google.common.graph.Traverser;
-import com.google.common.collect.Streams;
-import dev.convoy.parser.syntax.Statement;
+import java.util.function.Supplier;
 
 /** Runs one SELECT statement, with a plan from another node if there is one. */
 public final class SelectRunner {
@@ -44,7 +44,9 @@ public final class SelectRunner {
     Supplier<BoundQuery> query =
         Suppliers.memoize(() -> (BoundQuery) context.bindStatement(statement, parameters));
     QueryRunner runner = new QueryRunner(context);
-    if (pendingPlan.isEmpty() && runner.getBasis().mayPlanRemotely(context.settings()) && hasSeveralScans(query.get().plan())) {
+    if (pendingPlan.isEmpty()
+        && runner.getBasis().mayPlanRemotely(context.settings())
+        && hasSeveralScans(query.get().plan())) {
       pendingPlan = planRequester.get();
     }
     Catalog catalog = context.snapshot().getCatalog();

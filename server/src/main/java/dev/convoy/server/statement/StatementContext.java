@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.server.activity.Phase;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -8,6 +7,7 @@ import dev.convoy.optimizer.binder.BoundStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.Phase;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.Authorizer;

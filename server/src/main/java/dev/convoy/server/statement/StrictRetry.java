@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import java.util.function.Supplier;
 import dev.convoy.optimizer.binder.BoundQuery;
 import dev.convoy.optimizer.rewrite.StrictPlans;
 import dev.convoy.plan.node.PlanNode;
@@ -9,6 +8,7 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

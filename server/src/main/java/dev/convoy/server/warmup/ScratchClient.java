@@ -1,10 +1,10 @@
 package dev.convoy.server.warmup;
 
-import dev.convoy.server.copy.Tuples;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.server.activity.SessionActivity;
+import dev.convoy.server.copy.Tuples;
 import dev.convoy.server.session.Portal;
 import dev.convoy.server.session.PreparedQuery;
 import dev.convoy.server.session.Session;
@@ -24,7 +24,6 @@ import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.io.InputStream;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A session without a connection, which formats its results and discards them. */
 final class ScratchClient implements ClientChannel, AutoCloseable {

@@ -1,8 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.plan.expression.Coalesce;
-import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.plan.evaluation.ExpressionFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.schema.Schema;
@@ -10,7 +7,9 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.optimizer.OptimizedPlan;
 import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.SubqueryStrategy;
+import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
@@ -18,6 +17,7 @@ import dev.convoy.plan.node.PhysicalPlan;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Values;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -62,7 +62,8 @@ class PlanCacheTest {
   @Test
   void distinguishesEqualFromUnequalOperands() {
     for (long[] factors : new long[][] {{2, 2}, {3, 3}, {4, 5}, {5, 4}, {6, 7}, {8, 8}}) {
-      Expression value = new Coalesce(List.of(multiplyColumn(factors[0]), multiplyColumn(factors[1])));
+      Expression value =
+          new Coalesce(List.of(multiplyColumn(factors[0]), multiplyColumn(factors[1])));
       assertThat(planValue(value, 1).executable().root()).isEqualTo(createValues(value));
     }
     assertThat(planningCount).isEqualTo(4);
@@ -98,7 +99,8 @@ class PlanCacheTest {
           planningCount++;
           PhysicalPlan plan = new PhysicalPlan(logical, null);
           double cost = logical.equals(values) ? SPECIFIC_COST : genericCost;
-          return new PlanCache.Entry(new OptimizedPlan(plan, List.of(), cost, List.of(), null), plan);
+          return new PlanCache.Entry(
+              new OptimizedPlan(plan, List.of(), cost, List.of(), null), plan);
         });
   }
 }

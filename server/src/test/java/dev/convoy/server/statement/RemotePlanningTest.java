@@ -1,15 +1,7 @@
 package dev.convoy.server.statement;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.convoy.server.settings.Settings;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.optimizer.OptimizerSettings;
-import dev.convoy.optimizer.SubqueryStrategy;
-import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -17,13 +9,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.plan.expression.Comparison;
-import dev.convoy.plan.expression.ComparisonOperator;
-import dev.convoy.plan.expression.IdAllocator;
-import dev.convoy.plan.node.Join;
-import dev.convoy.plan.node.JoinKind;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.node.Scan;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.TransportConfiguration;
 import dev.convoy.types.SqlType;
@@ -33,9 +19,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RemotePlanningTest {
   private static final ColumnDescriptor KEY =
@@ -68,7 +57,8 @@ class RemotePlanningTest {
           List.of(),
           true);
   private static final Catalog WITH_INDEX = new OneTable(TABLE, List.of(INDEX));
-  private static final String SELF_JOIN = "SELECT a.key FROM events a JOIN events b ON a.key = b.key";
+  private static final String SELF_JOIN =
+      "SELECT a.key FROM events a JOIN events b ON a.key = b.key";
 
   private final Transport clientTransport = startTransport(1);
   private final Transport plannerTransport = startTransport(2);
@@ -124,8 +114,10 @@ class RemotePlanningTest {
     try (var _ = startService()) {
       RemotePlan remote = requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX).orElseThrow();
       assertThat(remote.entry().executable().root().toString()).contains("events_by_key");
-      assertThat(remote.columns()).isEqualTo(new ResultColumns(List.of("key"), List.of(KEY.type())));
-      assertThat(remote.reads()).containsExactly(new RemotePlan.RelationRead("public", "events", null));
+      assertThat(remote.columns())
+          .isEqualTo(new ResultColumns(List.of("key"), List.of(KEY.type())));
+      assertThat(remote.reads())
+          .containsExactly(new RemotePlan.RelationRead("public", "events", null));
     }
   }
 
@@ -141,8 +133,15 @@ class RemotePlanningTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"now()", "statement_timestamp()", "current_date", "DATE 'today'",
-        "'{now}'::timestamp[]", "age(TIMESTAMP '1970-01-01')", "now() > '1970-01-02'"})
+      strings = {
+        "now()",
+        "statement_timestamp()",
+        "current_date",
+        "DATE 'today'",
+        "'{now}'::timestamp[]",
+        "age(TIMESTAMP '1970-01-01')",
+        "now() > '1970-01-02'"
+      })
   void doesNotCacheAReplyThatDependsOnTheClock(String value) {
     try (var _ = startService()) {
       String sql = SELF_JOIN.replace("SELECT", "SELECT " + value + ",");
@@ -154,14 +153,17 @@ class RemotePlanningTest {
   @Test
   void refusesAFunctionOfTheSession() {
     try (var _ = startService()) {
-      assertThat(requestPlan(SELF_JOIN + " AND current_user = 'a'", 0).awaitPlan(WITH_INDEX)).isEmpty();
+      assertThat(requestPlan(SELF_JOIN + " AND current_user = 'a'", 0).awaitPlan(WITH_INDEX))
+          .isEmpty();
     }
   }
 
   @Test
   void avoidsAPlannerThatHasFailed() {
     assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
-    assertThat(client.requestPlan(SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT)).isEmpty();
+    assertThat(
+            client.requestPlan(SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT))
+        .isEmpty();
   }
 
   private RemotePlanning.PendingPlan requestPlan(String sql, int epochDay) {

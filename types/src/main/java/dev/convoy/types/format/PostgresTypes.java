@@ -1,12 +1,13 @@
 package dev.convoy.types.format;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
+
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The identifiers of types in PostgreSQL's protocol and catalogs. */
 public final class PostgresTypes {

@@ -76,7 +76,10 @@ public final class RecordCodec {
     writeRoot(record, new Encoder(output, null, substitution));
   }
 
-  /** Returns a deep copy of {@code record} that has what {@code substitution} returns for each record. */
+  /**
+   * Returns a deep copy of {@code record} that has what {@code substitution} returns for each
+   * record.
+   */
   public static <T> T copySubstituting(
       T record, Class<T> type, Function<Object, @Nullable Object> substitution) {
     ByteWriter output = new ByteWriter();

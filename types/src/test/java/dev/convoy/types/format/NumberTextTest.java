@@ -1,15 +1,15 @@
 package dev.convoy.types.format;
 
-import dev.convoy.types.io.ByteWriter;
-import java.math.BigDecimal;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.nio.charset.StandardCharsets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.types.io.ByteWriter;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class NumberTextTest {
@@ -36,7 +36,9 @@ class NumberTextTest {
   void writesScaledLongsAsBigDecimalDoes() {
     Random random = new Random(1);
     LongStream boundaries =
-        LongStream.iterate(1, power -> 10 * power).limit(19).flatMap(power -> LongStream.of(power - 1, power, -power));
+        LongStream.iterate(1, power -> 10 * power)
+            .limit(19)
+            .flatMap(power -> LongStream.of(power - 1, power, -power));
     Stream.of(
             LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE),
             boundaries,
