@@ -114,7 +114,7 @@ public final class MergeOperator implements BatchSource {
     }
     int left = buildTree(2 * node);
     int right = buildTree(2 * node + 1);
-    boolean isRightFirst = isBefore(right, left);
+    boolean isRightFirst = isBefore(/* left= */ right, /* right= */ left);
     losers[node] = isRightFirst ? left : right;
     return isRightFirst ? right : left;
   }

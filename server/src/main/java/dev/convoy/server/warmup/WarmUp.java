@@ -2,6 +2,7 @@ package dev.convoy.server.warmup;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.convoy.runtime.CipherWarmUp;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.activity.SessionRegistry;
@@ -108,6 +109,9 @@ public final class WarmUp implements AutoCloseable {
         ScratchCluster.waitUntilUp(node.cluster());
         long startNanos = System.nanoTime();
         workloadStartNanos = startNanos;
+        if (tls != null) {
+          CipherWarmUp.encryptAndDecryptRecords();
+        }
         int replayedCount = runScratchCluster(plannedNodeCount);
         deleteDirectory();
         LOGGER.info(
