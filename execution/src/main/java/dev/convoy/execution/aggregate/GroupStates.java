@@ -4,7 +4,7 @@ import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.types.aggregate.Accumulator;
-import dev.convoy.types.aggregate.ExactSumAccumulator;
+import dev.convoy.types.aggregate.CountingAccumulator;
 import dev.convoy.types.aggregate.GroupRuns;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
@@ -26,18 +26,18 @@ final class GroupStates {
 
   GroupStates(List<AggregateCall> calls, List<Column> input) {
     writers = new ResultWriter[calls.size()];
-    Map<List<Object>, ExactSumAccumulator> sums = new HashMap<>();
+    Map<List<Object>, CountingAccumulator> sums = new HashMap<>();
     for (int i = 0; i < writers.length; i++) {
       AggregateCall call = calls.get(i);
       if (!call.name().equals("count")
-          && addAccumulator(i, call, input) instanceof ExactSumAccumulator sum) {
+          && addAccumulator(i, call, input) instanceof CountingAccumulator sum) {
         sums.put(getInputKey(call), sum);
       }
     }
     for (int i = 0; i < writers.length; i++) {
       AggregateCall call = calls.get(i);
       if (call.name().equals("count")) {
-        ExactSumAccumulator sum = call.isDistinct() ? null : sums.get(getInputKey(call));
+        CountingAccumulator sum = call.isDistinct() ? null : sums.get(getInputKey(call));
         if (sum == null) {
           addAccumulator(i, call, input);
         } else {

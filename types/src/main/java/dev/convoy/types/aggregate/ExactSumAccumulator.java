@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Sums and averages of integers and numerics, without a limit on the digits. A group's sum is a
  * scaled long plus a remainder, which exists only after an overflow or a change of scale.
  */
-public final class ExactSumAccumulator implements Accumulator {
+public final class ExactSumAccumulator implements CountingAccumulator {
 
   private static final int LONG_RUN_LENGTH = 128;
   // A batch of values with this many digits cannot overflow a long.
@@ -45,8 +45,7 @@ public final class ExactSumAccumulator implements Accumulator {
   // The scaled sum of group g at 2 * g and its count of values at 2 * g + 1, in one cache line.
   private long[] states = new long[0];
   private byte[] scales = new byte[0];
-  // A group beyond its rows has the remainder 0.
-  private final NumericVector remainders = new NumericVector(SqlType.NUMERIC);
+  private final WideSums remainders = new WideSums();
   private final Decimal128 addend = new Decimal128();
   private final Decimal128 total = new Decimal128();
   private long[] prefixSums = new long[0];
@@ -66,6 +65,7 @@ public final class ExactSumAccumulator implements Accumulator {
     if (groupCount > states.length / 2) {
       int capacity = GroupCapacity.grow(states.length / 2, groupCount);
       states = Arrays.copyOf(states, Math.multiplyExact(2, capacity));
+      remainders.setGroupCapacity(capacity);
       if (hasScalePerRow) {
         scales = Arrays.copyOf(scales, capacity);
       }
@@ -93,9 +93,9 @@ public final class ExactSumAccumulator implements Accumulator {
             ? numerics.getUnscaled()
             : ((LongVector) vector).getValues();
     boolean[] nulls = vector.getNulls();
-    int scale = vector instanceof NumericVector numerics ? findUniformScale(numerics) : typeScale;
+    int scale = vector instanceof NumericVector numerics ? NumericVector.findUniformScale(numerics.getScales(), rowCount) : typeScale;
     boolean hasLongRuns =
-        runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
+        scale != NumericVector.WIDE && runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
             && (hasSmallType || isSummable(values, rowCount));
     if (scale == NumericVector.WIDE
         || !(hasLongRuns || computePrefixSums(values, nulls, rowCount))) {
@@ -151,19 +151,9 @@ public final class ExactSumAccumulator implements Accumulator {
       states[2 * groupId] = state + value;
       scales[groupId] = (byte) commonScale;
     } else {
-      addend.setValue(sum, scale);
-      addRemainder(groupId, addend);
+      remainders.addValue(groupId, sum, scale);
     }
     states[2 * groupId + 1] += count;
-  }
-
-  /** Returns the scale of all rows, or WIDE if they differ. */
-  private static int findUniformScale(NumericVector vector) {
-    byte[] rowScales = vector.getScales();
-    int rowCount = vector.getRowCount();
-    return Arrays.equals(rowScales, 0, rowCount - 1, rowScales, 1, rowCount)
-        ? rowScales[0]
-        : NumericVector.WIDE;
   }
 
   /** Returns whether no sum of some of the values overflows. */
@@ -211,49 +201,12 @@ public final class ExactSumAccumulator implements Accumulator {
     }
   }
 
-  /** Sums each run of one group in 128 bits, at the largest scale of the run. */
   private void addWideNumerics(NumericVector vector, int[] groupIds, int rowCount) {
-    for (int start = 0, end = 0; start < rowCount; start = end) {
-      int groupId = groupIds[start];
-      int scale = 0;
-      int minScale = Byte.MAX_VALUE;
-      long highBits = 0;
-      for (; end < rowCount && groupIds[end] == groupId; end++) {
-        if (!vector.isNull(end)) {
-          vector.tryLoad(end, addend);
-          scale = Math.max(scale, addend.getScale());
-          minScale = Math.min(minScale, addend.getScale());
-          highBits |= addend.getHigh() ^ (addend.getHigh() >> 63);
-          states[2 * groupId + 1]++;
-        }
-      }
-      // 84 bits of a value, 27 of a factor and 11 of the row count.
-      boolean fits =
-          minScale != NumericVector.WIDE
-              && highBits >>> 20 == 0
-              && scale - minScale <= 8
-              && end - start <= Batch.MAX_ROW_COUNT;
-      long high = 0;
-      long low = 0;
-      for (int row = start; row < end; row++) {
-        if (vector.isNull(row)) {
-          continue;
-        }
-        if (!fits) {
-          addRemainder(groupId, vector, row);
-          continue;
-        }
-        vector.tryLoad(row, addend);
-        long factor = ScaledLongs.getPowerOfTen(scale - addend.getScale());
-        long product = addend.getLow() * factor;
-        high +=
-            addend.getHigh() * factor
-                + Math.unsignedMultiplyHigh(addend.getLow(), factor)
-                + Decimal128.getCarry(low, product);
-        low += product;
-      }
-      addend.setValue(high, low, scale);
-      addRemainder(groupId, addend);
+    remainders.addRows(vector, groupIds, rowCount);
+    long[] states = this.states;
+    boolean[] nulls = vector.getNulls();
+    for (int row = 0; row < rowCount; row++) {
+      states[2 * groupIds[row] + 1] += nulls != null && nulls[row] ? 0 : 1;
     }
   }
 
@@ -293,55 +246,11 @@ public final class ExactSumAccumulator implements Accumulator {
     long previous = states[2 * groupId];
     long sum = previous + value;
     if (((previous ^ sum) & (value ^ sum)) < 0) {
-      moveToRemainder(groupId);
+      remainders.addValue(groupId, previous, getScale(groupId));
       sum = value;
     }
     states[2 * groupId] = sum;
     states[2 * groupId + 1] += count;
-  }
-
-  private void moveToRemainder(int groupId) {
-    addend.setValue(states[2 * groupId], getScale(groupId));
-    addRemainder(groupId, addend);
-    states[2 * groupId] = 0;
-  }
-
-  private void addRemainder(int groupId, NumericVector source, int row) {
-    if (source.tryLoad(row, addend)) {
-      addRemainder(groupId, addend);
-    } else {
-      addRemainder(groupId, source.getDecimal(row));
-    }
-  }
-
-  private void addRemainder(int groupId, Decimal128 value) {
-    ensureRemainder(groupId);
-    long high = value.getHigh();
-    long low = value.getLow();
-    int scale = value.getScale();
-    if (remainders.tryLoad(groupId, total) && total.tryAdd(value)) {
-      remainders.setDecimal(groupId, total);
-    } else {
-      value.setValue(high, low, scale);
-      addRemainder(groupId, value.toBigDecimal());
-    }
-  }
-
-  private void addRemainder(int groupId, BigDecimal value) {
-    ensureRemainder(groupId);
-    remainders.setDecimal(groupId, remainders.getDecimal(groupId).add(value));
-  }
-
-  private void ensureRemainder(int groupId) {
-    if (groupId >= remainders.getRowCount()) {
-      // The vector is never cleared, so its new rows are zeros.
-      remainders.extend(states.length / 2 - remainders.getRowCount());
-    }
-  }
-
-  private boolean hasRemainder(int groupId) {
-    return groupId < remainders.getRowCount()
-        && (remainders.getUnscaled()[groupId] != 0 || remainders.getScales()[groupId] != 0);
   }
 
   private int getScale(int groupId) {
@@ -354,7 +263,7 @@ public final class ExactSumAccumulator implements Accumulator {
 
   BigDecimal getSum(int groupId) {
     BigDecimal sum = BigDecimal.valueOf(states[2 * groupId], getScale(groupId));
-    return hasRemainder(groupId) ? sum.add(remainders.getDecimal(groupId)) : sum;
+    return remainders.isEmpty() ? sum : sum.add(remainders.getSum(groupId));
   }
 
   @Override
@@ -364,9 +273,7 @@ public final class ExactSumAccumulator implements Accumulator {
     if (count == 0) {
       return;
     }
-    if (other.hasRemainder(sourceGroupId)) {
-      addRemainder(groupId, other.remainders, sourceGroupId);
-    }
+    remainders.mergeSum(groupId, other.remainders, sourceGroupId);
     addRunSum(groupId, other.states[2 * sourceGroupId], count, other.getScale(sourceGroupId));
   }
 
@@ -377,16 +284,13 @@ public final class ExactSumAccumulator implements Accumulator {
     if (hasScalePerRow) {
       scales[groupId] = 0;
     }
-    if (hasRemainder(groupId)) {
-      total.setValue(0, 0);
-      remainders.setDecimal(groupId, total);
-    }
+    remainders.resetSum(groupId);
   }
 
   @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
-    boolean copiesStates = result != Result.AVERAGE && remainders.getRowCount() == 0;
+    boolean copiesStates = result != Result.AVERAGE && remainders.isEmpty();
     for (int i = 0; i < count; i++) {
       int groupId = firstGroupId + i;
       if (output instanceof LongVector longs) {
@@ -403,7 +307,7 @@ public final class ExactSumAccumulator implements Accumulator {
     }
   }
 
-  /** Appends the number of non-NULL values of each group, which is {@code count(x)}. */
+  @Override
   public void appendCounts(int firstGroupId, int count, LongVector output) {
     int start = output.extend(count);
     long[] values = output.getValues();
@@ -413,7 +317,7 @@ public final class ExactSumAccumulator implements Accumulator {
   }
 
   private long getBigintSum(int groupId) {
-    if (!hasRemainder(groupId)) {
+    if (remainders.isEmpty()) {
       return states[2 * groupId];
     }
     BigInteger sum = getSum(groupId).toBigInteger();
@@ -428,7 +332,7 @@ public final class ExactSumAccumulator implements Accumulator {
     boolean divides = result == Result.AVERAGE && count > 0;
     total.setValue(states[2 * groupId], getScale(groupId));
     boolean fits =
-        !hasRemainder(groupId) || (remainders.tryLoad(groupId, addend) && total.tryAdd(addend));
+        remainders.isEmpty() || (remainders.tryLoadSum(groupId, addend) && total.tryAdd(addend));
     addend.setValue(count, 0);
     if (fits && (!divides || total.tryDivide(addend))) {
       output.setDecimal(row, total);

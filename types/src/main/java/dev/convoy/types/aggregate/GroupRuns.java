@@ -86,10 +86,30 @@ public final class GroupRuns {
 
   /** Returns the group id of each row. */
   public int[] getRowGroupIds() {
-    for (int run = 0; !hasRowGroupIds && run < runCount; run++) {
-      Arrays.fill(rowGroupIds, starts[run], starts[run + 1], groupIds[run]);
+    if (hasRowGroupIds) {
+      return rowGroupIds;
+    }
+    if (runCount * LONG_RUN_LENGTH < starts[runCount]) {
+      for (int run = 0; run < runCount; run++) {
+        Arrays.fill(rowGroupIds, starts[run], starts[run + 1], groupIds[run]);
+      }
+    } else {
+      expandShortRuns();
     }
     hasRowGroupIds = true;
     return rowGroupIds;
+  }
+
+  /** Sums the changes of the group id, so that no branch depends on the length of a run. */
+  private void expandShortRuns() {
+    int rowCount = starts[runCount];
+    Arrays.fill(rowGroupIds, 0, rowCount, 0);
+    for (int run = 0, previousId = 0; run < runCount; previousId = groupIds[run++]) {
+      rowGroupIds[starts[run]] = groupIds[run] - previousId;
+    }
+    for (int row = 0, groupId = 0; row < rowCount; row++) {
+      groupId += rowGroupIds[row];
+      rowGroupIds[row] = groupId;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.convoy.types.aggregate;
 
+import org.jspecify.annotations.Nullable;
+import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
@@ -8,12 +10,18 @@ import dev.convoy.types.vector.IntervalVector;
 import java.util.Arrays;
 
 /** Sums and averages of intervals. */
-final class IntervalSumAccumulator implements Accumulator {
+final class IntervalSumAccumulator implements CountingAccumulator {
   /** A state is the sums of the months, days and microseconds, and the count. */
   private static final int STATE_LENGTH = 4;
 
+  // A prefix sum over a batch holds the count in its low bits, and the days above them.
+  private static final int COUNT_BITS =
+      Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT);
+
   private final boolean isAverage;
   private long[] states = new long[0];
+  // For each row, the days with the count, and the microseconds, of the rows before it.
+  private long[] prefixSums = new long[0];
 
   IntervalSumAccumulator(boolean isAverage) {
     this.isAverage = isAverage;
@@ -42,6 +50,44 @@ final class IntervalSumAccumulator implements Accumulator {
             values.getMicroseconds()[row],
             1);
       }
+    }
+  }
+
+  /** Runs are differences of prefix sums, so that no branch depends on their length. */
+  @Override
+  public void addRuns(Batch arguments, GroupRuns runs) {
+    IntervalVector values = (IntervalVector) arguments.getVector(0).flatten();
+    int rowCount = arguments.getRowCount();
+    if (!values.hasOnlySmallFields(rowCount, Integer.SIZE - COUNT_BITS, Long.SIZE - COUNT_BITS)) {
+      addRows(new Batch(rowCount, values), runs.getRowGroupIds());
+      return;
+    }
+    computePrefixSums(values.getDays(), values.getMicroseconds(), values.getNulls(), rowCount);
+    int[] starts = runs.getStarts();
+    int[] groupIds = runs.getGroupIds();
+    long[] sums = prefixSums;
+    for (int run = 0; run < runs.getRunCount(); run++) {
+      int start = 2 * starts[run];
+      int end = 2 * starts[run + 1];
+      long days = sums[end] - sums[start];
+      addSum(groupIds[run], 0, days >> COUNT_BITS, sums[end + 1] - sums[start + 1], days & ((1 << COUNT_BITS) - 1));
+    }
+  }
+
+  private void computePrefixSums(long[] days, long[] microseconds, boolean @Nullable [] nulls, int rowCount) {
+    if (prefixSums.length == 0) {
+      prefixSums = new long[2 * (Batch.MAX_ROW_COUNT + 1)];
+    }
+    long[] sums = prefixSums;
+    long daySum = 0;
+    long microsecondSum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        daySum += (days[row] << COUNT_BITS) + 1;
+        microsecondSum += microseconds[row];
+      }
+      sums[2 * row + 2] = daySum;
+      sums[2 * row + 3] = microsecondSum;
     }
   }
 
@@ -84,6 +130,14 @@ final class IntervalSumAccumulator implements Accumulator {
         ((IntervalVector) output)
             .setInterval(output.extend(1), states[index], states[index + 1], states[index + 2]);
       }
+    }
+  }
+
+  @Override
+  public void appendCounts(int firstGroupId, int count, LongVector output) {
+    int start = output.extend(count);
+    for (int i = 0; i < count; i++) {
+      output.getValues()[start + i] = states[STATE_LENGTH * (firstGroupId + i) + 3];
     }
   }
 

@@ -171,7 +171,7 @@ final class ArithmeticOperators {
     table
         .define("/", NUMERIC, pair, call -> Decimals.divide(call.getDecimal(0), call.getDecimal(1)))
         .markFailingUnless(hasSafeDivisor)
-        .withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryDivide));
+        .withFastPath(_ -> NumericPaths.createQuotient());
     table
         .define(
             "% mod",

@@ -1,5 +1,7 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DoubleVector;
@@ -29,7 +31,8 @@ public final class ComparisonPaths {
               ? createTextEquality(testOrder(orderMask, 1))
               : createGeneral(orderMask);
       case DOUBLE -> createForDoubles(orderMask);
-      case NUMERIC, INTERVAL, OBJECT -> createGeneral(orderMask);
+      case INTERVAL -> createForIntervals(orderMask);
+      case NUMERIC, OBJECT -> createGeneral(orderMask);
     };
   }
 
@@ -55,6 +58,23 @@ public final class ComparisonPaths {
                 ^ (LongPaths.isLess(right[row], left[row]) & flipIfGreater);
       }
       return true;
+    };
+  }
+
+  private static FastPath createForIntervals(int orderMask) {
+    FlatOperand[] operands = {new FlatOperand(), new FlatOperand()};
+    LongVector[] spans = {new LongVector(SqlType.BIGINT), new LongVector(SqlType.BIGINT)};
+    FastPath spanComparison = createForLongs(orderMask);
+    FastPath general = createGeneral(orderMask);
+    return (arguments, result) -> {
+      for (int i = 0; i < spans.length; i++) {
+        spans[i].reset(result.getRowCount());
+        IntervalVector intervals = (IntervalVector) operands[i].flatten(arguments[i]);
+        if (!intervals.tryComputeSpans(result.getRowCount(), spans[i].getValues())) {
+          return general.tryApply(arguments, result);
+        }
+      }
+      return spanComparison.tryApply(spans, result);
     };
   }
 

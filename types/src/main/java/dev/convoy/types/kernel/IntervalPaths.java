@@ -23,15 +23,22 @@ public final class IntervalPaths {
         restrictTimestamp(
             1,
             (arguments, result) -> {
-              long[] ends = endOperand.getLongs(arguments[0]);
-              long[] starts = startOperand.getLongs(arguments[1]);
-              IntervalVector intervals = (IntervalVector) result;
-              for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
-                long span = ends[row] - starts[row];
-                intervals.setInterval(row, 0, span / DAY, span % DAY);
-              }
+              subtractTimestamps(endOperand.getLongs(arguments[0]), startOperand.getLongs(arguments[1]), (IntervalVector) result);
               return true;
             }));
+  }
+
+  private static void subtractTimestamps(long[] ends, long[] starts, IntervalVector result) {
+    int rowCount = result.getRowCount();
+    long[] days = result.getDays();
+    long[] microseconds = result.getMicroseconds();
+    Arrays.fill(result.getMonths(), 0, rowCount, 0);
+    for (int row = 0; row < rowCount; row++) {
+      long span = ends[row] - starts[row];
+      long dayCount = span / DAY;
+      days[row] = dayCount;
+      microseconds[row] = span - dayCount * DAY;
+    }
   }
 
   /**

@@ -41,6 +41,11 @@ public final class NumericOperand {
     return scales;
   }
 
+  /** Returns the scale of the first {@code rowCount} rows, or WIDE if they differ. */
+  public int findUniformScale(int rowCount) {
+    return NumericVector.findUniformScale(scales, rowCount);
+  }
+
   /** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
   public boolean tryLoadRow(int row, Decimal128 target) {
     if (wideSource != null) {

@@ -1,5 +1,6 @@
 package dev.convoy.types.kernel;
 
+import dev.convoy.types.numeric.BatchDivider;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
@@ -58,6 +59,39 @@ public final class NumericPaths {
       }
       return true;
     };
+  }
+
+  public static FastPath createQuotient() {
+    FastPath general = createOperation(Decimal128::tryDivide);
+    NumericOperand left = new NumericOperand();
+    NumericOperand right = new NumericOperand();
+    BatchDivider divider = new BatchDivider();
+    return (arguments, output) -> {
+      left.load(arguments[0]);
+      right.load(arguments[1]);
+      NumericVector result = (NumericVector) output;
+      int rowCount = result.getRowCount();
+      int leftScale = left.findUniformScale(rowCount);
+      int rightScale = right.findUniformScale(rowCount);
+      if (leftScale == NumericVector.WIDE
+          || rightScale == NumericVector.WIDE
+          || containsZero(right.getUnscaled(), result)
+          || !divider.tryDivide(left.getUnscaled(), leftScale, right.getUnscaled(), rightScale, rowCount, result.getUnscaled(), result.getScales())) {
+        return general.tryApply(arguments, output);
+      }
+      result.setHighHalves(divider.getHighHalves());
+      return true;
+    };
+  }
+
+  /** Returns whether a row that is not NULL in {@code result} has the value 0. */
+  private static boolean containsZero(long[] values, NumericVector result) {
+    for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+      if (values[row] == 0 && !result.isNull(row)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static FastPath createNullIf() {

@@ -21,7 +21,7 @@ public final class Decimal128 {
   private static final long LOW_HALF = 0xFFFF_FFFFL;
 
   /** The powers of ten modulo 2^64. */
-  private static final long[] WRAPPED_POWERS =
+  static final long[] WRAPPED_POWERS =
       LongStream.iterate(1, power -> power * 10).limit(Byte.MAX_VALUE + 1).toArray();
 
   private static final double[] INVERSE_POWERS =
@@ -72,6 +72,10 @@ public final class Decimal128 {
 
   /** Returns 0 if the value is compact, else -1, without a branch. */
   public int getWideMask() {
+    return getWideMask(high, low);
+  }
+
+  public static int getWideMask(long high, long low) {
     long excess = high ^ (low >> 63);
     long maximum = ScaledLongs.MAGNITUDE_LIMIT - 1;
     return (int) ((excess | -excess | (maximum - low) | (maximum + low)) >> 63);

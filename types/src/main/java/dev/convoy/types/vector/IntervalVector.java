@@ -51,6 +51,35 @@ public final class IntervalVector extends FlatVector {
         == 0;
   }
 
+  /**
+   * Returns whether the first {@code count} rows, NULL or not, have no months, and days and
+   * microseconds that fit signed integers of the given widths.
+   */
+  public boolean hasOnlySmallFields(int count, int dayBitCount, int microsecondBitCount) {
+    return mergeBits(months, count, 0) == 0
+        && mergeBits(days, count, 1L << (dayBitCount - 1)) >>> dayBitCount == 0
+        && mergeBits(microseconds, count, 1L << (microsecondBitCount - 1)) >>> microsecondBitCount == 0;
+  }
+
+  private static long mergeBits(long[] values, int count, long offset) {
+    long bits = 0;
+    for (int row = 0; row < count; row++) {
+      bits |= values[row] + offset;
+    }
+    return bits;
+  }
+
+  /** Writes the spans of the first {@code count} rows. Returns false if one may overflow. */
+  public boolean tryComputeSpans(int count, long[] spans) {
+    for (int row = 0; row < count; row++) {
+      spans[row] = getSpan(row);
+      if (!hasExactSpan(row)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   @Override
   public int compareRows(int row, FlatVector other, int otherRow) {
     IntervalVector intervals = (IntervalVector) other;

@@ -23,7 +23,7 @@ public final class NumericVector extends FlatVector {
 
   private long[] unscaled = new long[0];
   private byte[] scales = new byte[0];
-  // The next three arrays grow only when a row needs them. A boxed row has the wide scale WIDE.
+  // The next three arrays grow only once a row needs them. A boxed row has the wide scale WIDE.
   private long[] highHalves = new long[0];
   private byte[] wideScales = new byte[0];
   private BigDecimal[] boxedValues = new BigDecimal[0];
@@ -56,22 +56,58 @@ public final class NumericVector extends FlatVector {
 
   /** Copies a non-NULL row to {@code target}. Returns false if it does not fit. */
   public boolean tryLoad(int row, Decimal128 target) {
-    int scale = scales[row];
     if (row >= highHalves.length) {
-      target.setValue(unscaled[row], scale);
+      target.setValue(unscaled[row], scales[row]);
       return true;
     }
-    // Quotients are compact or wide at random, so a branch would be mispredicted.
-    int wideMask = scale >> 31;
-    scale = (scale & ~wideMask) | (wideScales[row] & wideMask);
-    target.setValue(
-        ((unscaled[row] >> 63) & ~wideMask) | (highHalves[row] & wideMask), unscaled[row], scale);
+    int scale = getWideScale(row);
+    target.setValue(getHighHalf(row), unscaled[row], scale);
     return scale != WIDE;
+  }
+
+  /**
+   * Returns the scale of any row, or {@link #WIDE} if it is boxed. The vector must not be compact.
+   * Quotients are compact or wide at random, so a branch would be mispredicted.
+   */
+  public int getWideScale(int row) {
+    int scale = scales[row];
+    return scale & (wideScales[row] | ~(scale >> 31));
+  }
+
+  /** Returns the upper 64 bits of a row that is not boxed. The vector must not be compact. */
+  public long getHighHalf(int row) {
+    long sign = unscaled[row] >> 63;
+    return sign ^ ((sign ^ highHalves[row]) & (scales[row] >> 31));
+  }
+
+  /** Returns the value of {@code scales[0, count)}, or {@link #WIDE} if they differ. */
+  public static int findUniformScale(byte[] scales, int count) {
+    return count > 0 && Arrays.equals(scales, 0, count - 1, scales, 1, count) ? scales[0] : WIDE;
+  }
+
+  /** Completes all rows, whose lower 64 bits and scales the owner has written. */
+  public void setHighHalves(long[] values) {
+    long wideMask = 0;
+    for (int row = 0; row < rowCount && wideMask == 0; row++) {
+      wideMask = Decimal128.getWideMask(values[row], unscaled[row]);
+    }
+    if (wideMask != 0) {
+      enableWideRows();
+      System.arraycopy(values, 0, highHalves, 0, rowCount);
+      System.arraycopy(scales, 0, wideScales, 0, rowCount);
+      markWideRows(values, unscaled, scales, rowCount);
+    }
+  }
+
+  private static void markWideRows(long[] highHalves, long[] lowHalves, byte[] scales, int count) {
+    for (int row = 0; row < count; row++) {
+      scales[row] |= (byte) Decimal128.getWideMask(highHalves[row], lowHalves[row]);
+    }
   }
 
   public void setDecimal(int row, Decimal128 value) {
     unscaled[row] = value.getLow();
-    if (hasWideRows && row < highHalves.length) {
+    if (hasWideRows) {
       highHalves[row] = value.getHigh();
       wideScales[row] = (byte) value.getScale();
       scales[row] = (byte) (value.getScale() | value.getWideMask());
@@ -98,15 +134,19 @@ public final class NumericVector extends FlatVector {
     }
   }
 
-  private void setWide(int row, long highHalf, byte scale) {
+  private void enableWideRows() {
     if (highHalves.length < scales.length) {
       highHalves = Arrays.copyOf(highHalves, scales.length);
       wideScales = Arrays.copyOf(wideScales, scales.length);
     }
+    hasWideRows = true;
+  }
+
+  private void setWide(int row, long highHalf, byte scale) {
+    enableWideRows();
     highHalves[row] = highHalf;
     wideScales[row] = scale;
     scales[row] = WIDE;
-    hasWideRows = true;
   }
 
   private void setBoxed(int row, BigDecimal value) {
@@ -153,6 +193,9 @@ public final class NumericVector extends FlatVector {
   void growValues(int newCapacity) {
     unscaled = Arrays.copyOf(unscaled, newCapacity);
     scales = Arrays.copyOf(scales, newCapacity);
+    if (hasWideRows) {
+      enableWideRows();
+    }
   }
 
   @Override
@@ -160,8 +203,13 @@ public final class NumericVector extends FlatVector {
     NumericVector input = (NumericVector) source;
     System.arraycopy(input.unscaled, offset, unscaled, start, count);
     System.arraycopy(input.scales, offset, scales, start, count);
-    for (int i = 0; !input.isCompact() && i < count; i++) {
-      copyWide(input, offset + i, start + i);
+    if (!input.isCompact() && containsWideRow(start, count)) {
+      enableWideRows();
+      System.arraycopy(input.highHalves, offset, highHalves, start, count);
+      System.arraycopy(input.wideScales, offset, wideScales, start, count);
+    }
+    for (int i = 0; input.boxedValues.length > 0 && i < count; i++) {
+      copyBoxed(input, offset + i, start + i);
     }
   }
 
@@ -172,19 +220,30 @@ public final class NumericVector extends FlatVector {
       unscaled[start + i] = input.unscaled[rows[offset + i]];
       scales[start + i] = input.scales[rows[offset + i]];
     }
-    for (int i = 0; !input.isCompact() && i < count; i++) {
-      copyWide(input, rows[offset + i], start + i);
+    if (!input.isCompact() && containsWideRow(start, count)) {
+      enableWideRows();
+      for (int i = 0; i < count; i++) {
+        highHalves[start + i] = input.highHalves[rows[offset + i]];
+        wideScales[start + i] = input.wideScales[rows[offset + i]];
+      }
+    }
+    for (int i = 0; input.boxedValues.length > 0 && i < count; i++) {
+      copyBoxed(input, rows[offset + i], start + i);
     }
   }
 
-  private void copyWide(NumericVector source, int sourceRow, int row) {
-    if (source.scales[sourceRow] != WIDE) {
-      return;
+  private boolean containsWideRow(int start, int count) {
+    for (int row = start; row < start + count; row++) {
+      if (scales[row] == WIDE) {
+        return true;
+      }
     }
-    if (source.wideScales[sourceRow] == WIDE) {
+    return false;
+  }
+
+  private void copyBoxed(NumericVector source, int sourceRow, int row) {
+    if (source.getWideScale(sourceRow) == WIDE) {
       setBoxed(row, source.boxedValues[sourceRow]);
-    } else {
-      setWide(row, source.highHalves[sourceRow], source.wideScales[sourceRow]);
     }
   }
 

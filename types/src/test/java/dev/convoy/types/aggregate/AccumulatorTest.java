@@ -1,5 +1,13 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.time.Intervals;
+import dev.convoy.types.Interval;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import java.math.BigInteger;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +125,70 @@ class AccumulatorTest {
     assertThat(results.getValue(0)).isEqualTo(expected);
     assertThat(results.getValue(1)).isEqualTo(expected);
     assertThat(results.getValue(2)).isEqualTo(name.equals("count") ? 0L : null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, 5", "70, 30", "126, 3", "140, 40"})
+  void sumsWideNumericsOfMixedScales(int maxBitCount, int maxScale) {
+    Random random = new Random(1);
+    checkSumsOfRuns(
+        SqlType.NUMERIC,
+        () ->
+            new BigDecimal(
+                new BigInteger(maxBitCount - random.nextInt(20), random)
+                    .multiply(BigInteger.valueOf(random.nextInt(4) == 0 ? -1 : 1)),
+                random.nextInt(maxScale)),
+        BigDecimal::add);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10, 37", "1, 19, 51", "1, 20, 52", "3, 10, 37"})
+  void sumsRunsOfIntervals(int monthBound, int dayBitCount, int microsecondBitCount) {
+    Random random = new Random(1);
+    checkSumsOfRuns(
+        SqlType.INTERVAL,
+        () ->
+            new Interval(
+                random.nextInt(monthBound),
+                random.nextInt(-1 << dayBitCount, 1 << dayBitCount),
+                random.nextLong(-1L << microsecondBitCount, 1L << microsecondBitCount)),
+        Intervals::add);
+  }
+
+  private static <T> void checkSumsOfRuns(SqlType type, Supplier<T> generator, BinaryOperator<T> addition) {
+    int groupCount = 3;
+    Random random = new Random(2);
+    CountingAccumulator accumulator =
+        (CountingAccumulator) AggregateRegistry.createAccumulator(AggregateRegistry.resolve("sum", List.of(type), List.of()));
+    accumulator.ensureGroupCount(groupCount);
+    Map<Integer, T> expectedSums = new HashMap<>();
+    long[] expectedCounts = new long[groupCount];
+    for (int maxRunLength : new int[] {1, 8, 300}) {
+      FlatVector values = FlatVector.create(type);
+      GroupRuns runs = new GroupRuns();
+      while (values.getRowCount() + maxRunLength <= Batch.MAX_ROW_COUNT) {
+        int groupId = random.nextInt(groupCount);
+        int length = 1 + random.nextInt(maxRunLength);
+        runs.appendRun(groupId, length);
+        for (int i = 0; i < length; i++) {
+          T value = generator.get();
+          values.appendValue(value);
+          if (random.nextInt(10) == 0) {
+            values.setNull(values.getRowCount() - 1);
+          } else {
+            expectedSums.merge(groupId, value, addition);
+            expectedCounts[groupId]++;
+          }
+        }
+      }
+      accumulator.addRuns(new Batch(values.getRowCount(), values).toImmutable(), runs);
+    }
+    FlatVector sums = FlatVector.create(type);
+    LongVector counts = new LongVector(SqlType.BIGINT);
+    accumulator.appendResults(0, groupCount, sums);
+    accumulator.appendCounts(0, groupCount, counts);
+    assertThat(counts.getValues()).startsWith(expectedCounts);
+    expectedSums.forEach((groupId, expected) -> assertThat(sums.getValue(groupId)).isEqualTo(expected));
   }
 
   @Test
