@@ -17,6 +17,7 @@ class IndexQueryTest {
           "SELECT k, count(*), sum(amount) FROM growing GROUP BY k HAVING count(*) > 40",
           "SELECT count(*), sum(amount) FROM growing WHERE k = 7",
           "SELECT sum(median * coalesce(k, -1)) FROM (SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY amount) median FROM growing GROUP BY k) t",
+          "SELECT k, amount % 2, percentile_cont(0.3) WITHIN GROUP (ORDER BY amount), mode() WITHIN GROUP (ORDER BY amount) FROM growing GROUP BY 1, 2 HAVING count(*) > 15",
           "SELECT sum(mean) FROM (SELECT amount, avg(amount) OVER (PARTITION BY k) mean FROM growing) t WHERE amount > mean",
           "SELECT count(*) FROM growing s WHERE amount + 90 NOT IN (SELECT amount FROM growing WHERE k = s.k)",
           "SELECT count(*) FROM growing s WHERE amount + 5 > ALL (SELECT amount FROM growing WHERE k = s.k)",

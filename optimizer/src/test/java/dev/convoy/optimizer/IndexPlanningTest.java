@@ -1,5 +1,6 @@
 package dev.convoy.optimizer;
 
+import dev.convoy.plan.node.Scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.types.SqlType;
@@ -24,6 +25,27 @@ class IndexPlanningTest {
     planner.catalog().addIndex("building", "shipments", LANE_COLUMNS, null, false);
     planner.catalog().addIndex("narrow", "shipments", "lane_id, shipped_at, cost", null, true);
     assertThat(planner.explainQuery(AVERAGES.formatted(ONE_DAY))).contains("Scan shipments [");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s.cost / s.weight_kg > (SELECT avg(p.cost / p.weight_kg)",
+        "s.delivered_at - s.shipped_at > (SELECT avg(p.delivered_at - p.shipped_at)",
+        "s.cost > (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY p.cost)"
+      })
+  void aggregatesTheOrdinaryKeysOfAnIndexInPlace(String comparison) {
+    planner.catalog().addIndex("by_lane", "shipments", LANE_COLUMNS + ", weight_kg, delivered_at", null, true);
+    String sql =
+        """
+        SELECT count(*) FROM shipments s WHERE %s AND %s FROM shipments p
+        WHERE p.lane_id = s.lane_id AND p.ship_date BETWEEN s.ship_date - 7 AND s.ship_date - 1)"""
+            .formatted(ONE_DAY, comparison);
+    OptimizedPlan plan = planner.planQuery(sql);
+    assertThat(TestPlanner.listNodes(plan))
+        .filteredOn(Scan.class::isInstance)
+        .allMatch(scan -> ((Scan) scan).table().name().equals("by_lane"));
+    assertThat(planner.countStreams(plan)).isLessThan(2000);
   }
 
   @Test

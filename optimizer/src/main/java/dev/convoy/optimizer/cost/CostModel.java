@@ -36,8 +36,8 @@ public final class CostModel {
 
   private static final double DECODE_WORK_PER_BYTE = 0.25;
   private static final double EXPRESSION_WORK = 1;
-  private static final double NUMERIC_DIVISION_WORK = 1_200;
-  private static final double NARROW_DIVISION_WORK = 40;
+  private static final double NUMERIC_DIVISION_WORK = 60;
+  private static final double NARROW_DIVISION_WORK = 10;
   private static final double COPY_WORK_PER_BYTE = 0.5;
 
   /**

@@ -74,6 +74,7 @@ public final class MemoSearch {
           new ExcludeKeysWithNulls(true),
           new FindRepeatedKeysFirst(),
           new SplitDistinctAggregate(),
+          new SplitAggregateAtSpreadKeys(),
           new SplitOrderedSetAggregate(),
           new PushAggregateBelowJoin(),
           new BypassJoin(),

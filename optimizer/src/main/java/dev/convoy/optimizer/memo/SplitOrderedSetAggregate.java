@@ -107,6 +107,18 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     return null;
   }
 
+    /** Filters as early as possible, so that a scan can skip blocks. */
+    static PlanNode addFilter(PlanNode node, Expression predicate) {
+      if (node instanceof Project project
+          && project.input().getOutputColumns().containsAll(Expressions.getColumns(predicate))) {
+        return new Project(addFilter(project.input(), predicate), project.assignments());
+      }
+      return node instanceof Filter filter
+          ? new Filter(
+              filter.input(), Expressions.createConjunction(List.of(filter.predicate(), predicate)))
+          : new Filter(node, predicate);
+    }
+
   private record Builder(
       Aggregate aggregate, List<AggregateCall> calls, Map<Column, Constant> fractions, Memo memo) {
     List<PlanNode> createAlternatives() {
@@ -124,12 +136,22 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
           estimate.getDistinctCount(aggregate.keys())
               <= MAX_LARGE_GROUPS_PER_WORKER * (workerCount + 4.0);
       List<Constant> frequentKeys =
-          areAllLarge
+          aggregate.keys().isEmpty()
               ? List.of()
               : estimate.getFrequentKeys(aggregate.keys().getFirst(), 0.75 / workerCount);
-      if (!areAllLarge && frequentKeys.isEmpty()) {
-        return List.of(counted);
+      List<PlanNode> alternatives = new ArrayList<>();
+      if (areAllLarge) {
+        alternatives.add(createTwoPasses(List.of()));
       }
+      if (!frequentKeys.isEmpty()) {
+        alternatives.add(createTwoPasses(frequentKeys));
+      }
+      return alternatives.isEmpty() ? List.of(counted) : alternatives;
+    }
+
+    /** Reads the groups of {@code frequentKeys} twice, or all groups if there are none. */
+    private PlanNode createTwoPasses(List<Constant> frequentKeys) {
+      PlanNode input = aggregate.input();
       boolean canRescan =
           Determinism.isDeterministic(input)
               && FilteredScan.find(Memo.skipColumnSelections(input).getInputs().getFirst()) != null;
@@ -140,36 +162,21 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
       }
       PlanNode source = canRescan ? input : spool.readOriginal();
       List<PlanNode> parts = new ArrayList<>();
-      if (areAllLarge) {
+      if (frequentKeys.isEmpty()) {
         parts.add(summarizeGroups(source));
       } else {
         Expression isFrequent =
             Expressions.createMembership(aggregate.keys().getFirst(), frequentKeys);
-        Expression isOther =
-            frequentKeys.getLast().value() == null
-                ? new Not(isFrequent)
-                : new Or(List.of(new IsNull(aggregate.keys().getFirst()), new Not(isFrequent)));
+        Expression isOther = Expressions.createNonMembership(aggregate.keys().getFirst(), frequentKeys);
         parts.add(summarizeGroups(addFilter(source, isFrequent)));
         PlanCopier.Copy others = PlanCopier.copy(addFilter(source, isOther), memo.context.ids());
         parts.add(keepValues(others));
       }
-      return List.of(canRescan ? mergeCounts(parts) : spool.defineFor(mergeCounts(parts)));
+      return canRescan ? mergeCounts(parts) : spool.defineFor(mergeCounts(parts));
     }
 
     private Column getValue() {
       return calls.getFirst().order().getFirst().column();
-    }
-
-    /** Filters as early as possible, so that a scan can skip blocks. */
-    private static PlanNode addFilter(PlanNode node, Expression predicate) {
-      if (node instanceof Project project
-          && project.input().getOutputColumns().containsAll(Expressions.getColumns(predicate))) {
-        return new Project(addFilter(project.input(), predicate), project.assignments());
-      }
-      return node instanceof Filter filter
-          ? new Filter(
-              filter.input(), Expressions.createConjunction(List.of(filter.predicate(), predicate)))
-          : new Filter(node, predicate);
     }
 
     private List<AggregateCall> getOtherCalls() {

@@ -142,7 +142,7 @@ final class IndexScanPlanner {
         key == null
             ? Distribution.createArbitrary(Distribution.ALL_WORKERS)
             : Distribution.createHashed(Distribution.ALL_WORKERS, List.of(key))
-                .withSpread(spreadKeys.isEmpty() ? null : new Spread(spreadKeys, false));
+                .withSpread(spreadKeys.isEmpty() || excludesKeys(match, key, spreadKeys) ? null : new Spread(spreadKeys, false));
     return Candidate.createIndexScan(
         match,
         distribution,
@@ -152,6 +152,11 @@ final class IndexScanPlanner {
             ? 0
             : model.getCost(work, readFrequency + (1 - readFrequency) / workerCount, 1)
                 + model.getOperatorCost(Distribution.ALL_WORKERS));
+  }
+
+  private static boolean excludesKeys(IndexMatcher.Match match, Column key, Set<Constant> values) {
+    return Expressions.getConjuncts(match.scan().filter())
+        .contains(Expressions.createNonMembership(key, List.copyOf(values)));
   }
 
   /**

@@ -241,10 +241,15 @@ public final class StrictPlans {
   }
 
   private static boolean isSeparableDifference(Expression expression) {
+    return isTimeDifference(expression) || (expression instanceof Call call
+        && call.function().name().equals("-")
+        && call.type().kind() == TypeKind.BIGINT);
+  }
+
+  static boolean isTimeDifference(Expression expression) {
     return expression instanceof Call call
         && call.function().name().equals("-")
-        && (call.type().kind() == TypeKind.BIGINT
-            || call.arguments().stream().allMatch(RangeCorrelation::isTime));
+        && call.arguments().stream().allMatch(RangeCorrelation::isTime);
   }
 
   /**

@@ -98,6 +98,14 @@ public final class Expressions {
         : new Or(List.of(new IsNull(key), hasValue));
   }
 
+  /** Returns a predicate that is true exactly where {@link #createMembership} is not. */
+  public static Expression createNonMembership(Column key, List<Constant> values) {
+    Expression isOther = new Not(createMembership(key, values));
+    return values.stream().anyMatch(value -> value.value() == null)
+        ? isOther
+        : new Or(List.of(new IsNull(key), isOther));
+  }
+
   /**
    * Returns whether {@code expression} is small enough to inline; the bound stops exponential
    * growth.
