@@ -30,13 +30,14 @@ final class AggregationTable {
   private final GroupNumbering groups;
   private final FlatVector[] results;
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
-  private final BatchBuilder selectedRows;
+  private final RowSelector rowSelector;
   private final RunDetector runDetector = new RunDetector();
   private final GroupRuns runs = new GroupRuns();
   private final RowSelector keySelector;
   private final BatchBuilder sliceResults;
   private GroupStates states;
   private int[] rows = new int[0];
+  private int[] missingRows = new int[0];
   private int nextOutputGroupId;
 
   AggregationTable(Aggregate node) {
@@ -55,7 +56,7 @@ final class AggregationTable {
         node.aggregates().stream()
             .map(call -> FlatVector.create(call.output().type()))
             .toArray(FlatVector[]::new);
-    selectedRows = new BatchBuilder(ColumnLayout.getTypes(input));
+    rowSelector = new RowSelector(ColumnLayout.getTypes(input));
     keySelector = new RowSelector(ColumnLayout.getTypes(node.keys()));
     List<Column> arguments =
         List.copyOf(
@@ -125,30 +126,29 @@ final class AggregationTable {
   Batch addRowsOfExistingGroups(Batch batch) {
     int rowCount = batch.getRowCount();
     groups.assignIds(batch.selectColumns(keyIndexes), groupIds, false);
-    if (rows.length < 2 * Batch.MAX_ROW_COUNT) {
-      rows = new int[2 * Batch.MAX_ROW_COUNT];
+    if (missingRows.length == 0) {
+      rows = new int[Batch.MAX_ROW_COUNT];
+      missingRows = new int[Batch.MAX_ROW_COUNT];
     }
-    int foundCount = 0;
-    int missingCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if (groupIds[row] == GroupIdTable.NOT_FOUND) {
-        rows[Batch.MAX_ROW_COUNT + missingCount++] = row;
-      } else {
-        groupIds[foundCount] = groupIds[row];
-        rows[foundCount++] = row;
-      }
-    }
+    int foundCount = separateFoundRows(rowCount);
     if (foundCount == 0) {
       return batch;
     }
-    states.addRows(selectRows(batch, 0, foundCount), groupIds);
-    return selectRows(batch, Batch.MAX_ROW_COUNT, missingCount);
+    states.addRows(rowSelector.selectRows(batch, rows, foundCount), groupIds);
+    return rowSelector.selectRows(batch, missingRows, rowCount - foundCount);
   }
 
-  private Batch selectRows(Batch batch, int offset, int count) {
-    selectedRows.clear();
-    selectedRows.appendSelected(batch, rows, offset, count);
-    return selectedRows.toBatch();
+  /** Fills {@code rows} and {@code missingRows}, and keeps the group ids of the former. */
+  private int separateFoundRows(int rowCount) {
+    int foundCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int groupId = groupIds[row];
+      missingRows[row - foundCount] = row;
+      rows[foundCount] = row;
+      groupIds[foundCount] = groupId;
+      foundCount += ~groupId >>> 31;
+    }
+    return foundCount;
   }
 
   /** Returns the next groups, or null after the last. */

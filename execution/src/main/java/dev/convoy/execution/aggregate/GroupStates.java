@@ -81,9 +81,7 @@ final class GroupStates {
   /** Restores the empty state of the first {@code groupCount} groups. No call may be DISTINCT. */
   void resetGroups(int groupCount) {
     for (CallAccumulator accumulator : accumulators) {
-      for (int groupId = 0; groupId < groupCount; groupId++) {
-        accumulator.resetGroup(groupId);
-      }
+      accumulator.getDelegate().resetGroups(groupCount);
     }
   }
 

@@ -15,13 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregation before an exchange, which may return a group more than once. It never spills: it
- * returns its groups when the table is full. While nearly every row is a new group, it returns each
- * row as a group of its own without hashing, and tries again after a growing number of rows.
+ * returns its groups when the table is full. If the table outgrows the cache while most rows start a
+ * group, it <em>bypasses</em> the table for a growing number of rows: each is returned as a group of
+ * its own. A table that holds frequent keys is kept meanwhile, and still aggregates their rows.
  */
 final class PartialAggregateOperator implements BatchSource {
   private static final long MAX_TABLE_BYTES = 64L << 20;
   private static final int SAMPLE_GROUP_COUNT = 1 << 17;
   private static final double MAX_GROUPS_PER_ROW = 0.8;
+  private static final double MAX_NEW_GROUPS_PER_ROW = 0.5;
+  // The rates of new groups and of found rows are measured over this many rows.
+  private static final int WINDOW_ROW_COUNT = 1 << 16;
+  private static final double MIN_FOUND_FRACTION = 0.1;
   private static final int[] ROW_NUMBERS = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
 
   private final Aggregate node;
@@ -32,6 +37,9 @@ final class PartialAggregateOperator implements BatchSource {
   private final GroupStates rowStates;
   private final FlatVector[] rowResults;
   private @Nullable AggregationTable table;
+  private @Nullable AggregationTable frozenTable;
+  private int windowRowCount;
+  private int windowFoundCount;
   private boolean isInputFinished;
   private long remainingBypassRowCount;
   private long nextBypassRowCount = 16L * SAMPLE_GROUP_COUNT;
@@ -63,15 +71,54 @@ final class PartialAggregateOperator implements BatchSource {
         reservation.resize(0);
       }
       Batch batch = readInput();
-      if (batch == null) {
+      if (batch == null && frozenTable == null) {
         return null;
       }
-      if (remainingBypassRowCount > 0) {
+      if (batch == null) {
+        endBypass();
+      } else if (remainingBypassRowCount > 0) {
         remainingBypassRowCount -= batch.getRowCount();
-        return convertRows(batch);
+        Batch rows = frozenTable == null ? batch : removeFrequentKeys(frozenTable, batch);
+        if (rows.getRowCount() > 0) {
+          return convertRows(rows);
+        }
+      } else {
+        fillTable(batch);
       }
-      table = fillTable(batch);
     }
+  }
+
+  private Batch removeFrequentKeys(AggregationTable groups, Batch batch) {
+    Batch others = groups.addRowsOfExistingGroups(batch);
+    // The frequent keys change, for example, with each day of a key that includes the date.
+    if (endsWindowBelow(MIN_FOUND_FRACTION, batch.getRowCount(), others.getRowCount()) || remainingBypassRowCount <= 0 || !reservation.tryResize(groups.getRetainedBytes())) {
+      endBypass();
+    }
+    return others;
+  }
+
+  /** Counts a batch. Returns whether it ends a window in which too few rows found their group. */
+  private boolean endsWindowBelow(double minFoundFraction, int rowCount, int missingCount) {
+    windowRowCount += rowCount;
+    windowFoundCount += rowCount - missingCount;
+    if (windowRowCount < WINDOW_ROW_COUNT) {
+      return false;
+    }
+    boolean isBelow = windowFoundCount < minFoundFraction * windowRowCount;
+    windowRowCount = 0;
+    windowFoundCount = 0;
+    return isBelow;
+  }
+
+  private void startBypass() {
+    remainingBypassRowCount = nextBypassRowCount;
+    nextBypassRowCount *= 2;
+  }
+
+  private void endBypass() {
+    remainingBypassRowCount = 0;
+    table = frozenTable;
+    frozenTable = null;
   }
 
   private @Nullable Batch readInput() {
@@ -80,11 +127,12 @@ final class PartialAggregateOperator implements BatchSource {
     return batch;
   }
 
-  private AggregationTable fillTable(Batch firstBatch) {
+  private void fillTable(Batch firstBatch) {
     AggregationTable groups = new AggregationTable(node);
     long rowCount = 0;
     for (Batch batch = firstBatch; batch != null; batch = readInput()) {
       context.checkpoint();
+      int previousCount = groups.getStoredGroupCount();
       groups.addRows(batch);
       rowCount += batch.getRowCount();
       long byteCount = groups.getRetainedBytes();
@@ -92,15 +140,21 @@ final class PartialAggregateOperator implements BatchSource {
       if ((isFull || groups.getStoredGroupCount() >= SAMPLE_GROUP_COUNT)
           && groups.getStoredGroupCount() > MAX_GROUPS_PER_ROW * (double) rowCount) {
         context.markUniqueKeys();
-        remainingBypassRowCount = nextBypassRowCount;
-        nextBypassRowCount *= 2;
+        startBypass();
         break;
       }
       if (isFull) {
         break;
       }
+      if (previousCount >= SAMPLE_GROUP_COUNT / 2
+          && endsWindowBelow(1 - MAX_NEW_GROUPS_PER_ROW, batch.getRowCount(), groups.getStoredGroupCount() - previousCount)
+          && groups.getStoredGroupCount() <= MAX_GROUPS_PER_ROW * (double) rowCount) {
+        startBypass();
+        frozenTable = groups;
+        return;
+      }
     }
-    return groups;
+    table = groups;
   }
 
   private Batch convertRows(Batch batch) {
@@ -124,6 +178,7 @@ final class PartialAggregateOperator implements BatchSource {
   public void close() {
     isInputFinished = true;
     table = null;
+    frozenTable = null;
     reservation.close();
     input.close();
   }

@@ -35,6 +35,7 @@ public final class SingletonFilter {
   private final OperatorContext context;
   private final VectorHasher hasher = new VectorHasher();
   private final long[] hashes = new long[Batch.MAX_ROW_COUNT];
+  private final long[] words = new long[Batch.MAX_ROW_COUNT];
   // The low bit of a bucket is set by its first row, and the high bit by its second.
   private long[] buckets = new long[0];
 
@@ -112,11 +113,20 @@ public final class SingletonFilter {
         batch -> selector.selectRows(batch, selected, selectRepeatedRows(batch, selected)));
   }
 
-  private void countRows(Batch batch) {
+  /** Hashes the rows, and loads the word of each bucket in a loop whose cache misses overlap. */
+  private void loadWords(Batch batch) {
     context.checkpoint();
     hasher.hashRows(batch, keyIndexes, hashes);
     long[] buckets = this.buckets;
-    for (int row = 0; row < batch.getRowCount(); row++) {
+    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
+      words[row] = buckets[(int) (hashes[row] >>> BUCKETS_PER_WORD_BITS) & (buckets.length - 1)];
+    }
+  }
+
+  private void countRows(Batch batch) {
+    loadWords(batch);
+    long[] buckets = this.buckets;
+    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
       int index = (int) (hashes[row] >>> BUCKETS_PER_WORD_BITS) & (buckets.length - 1);
       long firstBit = 1L << (2 * hashes[row]);
       buckets[index] |= firstBit | ((buckets[index] & firstBit) << 1);
@@ -124,18 +134,11 @@ public final class SingletonFilter {
   }
 
   private int selectRepeatedRows(Batch batch, int[] selected) {
-    context.checkpoint();
-    hasher.hashRows(batch, keyIndexes, hashes);
-    long[] buckets = this.buckets;
-    // The cache misses overlap only in a loop whose stores do not depend on them.
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      int index = (int) (hashes[row] >>> BUCKETS_PER_WORD_BITS) & (buckets.length - 1);
-      hashes[row] = (buckets[index] >>> (2 * hashes[row] + 1)) & 1;
-    }
+    loadWords(batch);
     int count = 0;
-    for (int row = 0; row < batch.getRowCount(); row++) {
+    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
       selected[count] = row;
-      count += (int) hashes[row];
+      count += (int) (words[row] >>> (2 * hashes[row] + 1)) & 1;
     }
     return count;
   }

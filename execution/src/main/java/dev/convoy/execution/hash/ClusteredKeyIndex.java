@@ -67,7 +67,8 @@ final class ClusteredKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  public int insertKeys(KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+    long[] keys = scratch.getWords(rowCount);
     ensureCapacity(groupCount + rowCount);
     int newCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -83,7 +84,8 @@ final class ClusteredKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void addDistinctKeys(long[] keys, int groupCount) {
+  public void addDistinctKeys(KeyScratch scratch, int groupCount) {
+    long[] keys = scratch.getWords(groupCount);
     ensureCapacity(groupCount);
     for (int groupId = 0; groupId < groupCount; groupId++) {
       addGroup((int) keys[groupId], groupId);
@@ -91,7 +93,8 @@ final class ClusteredKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void findKeys(long[] keys, int rowCount, int[] groupIds) {
+  public void findKeys(KeyScratch scratch, int rowCount, int[] groupIds) {
+    long[] keys = scratch.getWords(rowCount);
     for (int row = 0; row < rowCount; row++) {
       groupIds[row] = findGroup((int) keys[row]);
     }

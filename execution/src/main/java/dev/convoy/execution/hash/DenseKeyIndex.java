@@ -11,7 +11,8 @@ final class DenseKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public int insertKeys(long[] keys, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  public int insertKeys(KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+    long[] keys = scratch.getWords(rowCount);
     int[] entries = this.entries;
     int newCount = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -28,14 +29,16 @@ final class DenseKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public void addDistinctKeys(long[] keys, int groupCount) {
+  public void addDistinctKeys(KeyScratch scratch, int groupCount) {
+    long[] keys = scratch.getWords(groupCount);
     for (int groupId = 0; groupId < groupCount; groupId++) {
       entries[(int) keys[groupId] + 1] = groupId + 1;
     }
   }
 
   @Override
-  public void findKeys(long[] keys, int rowCount, int[] groupIds) {
+  public void findKeys(KeyScratch scratch, int rowCount, int[] groupIds) {
+    long[] keys = scratch.getWords(rowCount);
     int[] entries = this.entries;
     for (int row = 0; row < rowCount; row++) {
       groupIds[row] = entries[(int) keys[row] + 1] - 1;

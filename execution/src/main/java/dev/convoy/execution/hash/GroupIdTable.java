@@ -63,13 +63,16 @@ public final class GroupIdTable {
       requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
       return;
     }
+    if (packedIndex instanceof SparseKeyIndex sparse && sparse.lacksIds((long) getGroupCount() + rowCount)) {
+      rebuildPackedIndex(packer, rowCount);
+    }
     long[] words = scratch.getWords(rowCount);
     int newCount =
         KeyRuns.isWorthwhile(packedIndex, words, rowCount)
             ? scratch
                 .getRuns()
                 .insertKeys(packedIndex, words, rowCount, getGroupCount(), groupIds, newRows)
-            : packedIndex.insertKeys(words, rowCount, getGroupCount(), groupIds, newRows);
+            : packedIndex.insertKeys(scratch, rowCount, getGroupCount(), groupIds, newRows);
     if (newCount > 0) {
       groupKeys.appendSelected(keys, newRows, 0, newCount);
       boolean becomesClustered =
@@ -110,12 +113,12 @@ public final class GroupIdTable {
     } else if (hasAscendingKeys && ClusteredKeyIndex.isApplicable(bitCount, groupCount)) {
       packedIndex = new ClusteredKeyIndex(bitCount);
     } else {
-      packedIndex = new SparseKeyIndex(bitCount, groupCount);
+      packedIndex = new SparseKeyIndex(bitCount, groupCount, pendingRowCount);
     }
     if (groupCount > 0) {
       KeyScratch stored = new KeyScratch();
       currentPacker.packKeys(groupKeys.toBatch(), stored, false);
-      packedIndex.addDistinctKeys(stored.getWords(groupCount), groupCount);
+      packedIndex.addDistinctKeys(stored, groupCount);
     }
   }
 
@@ -218,7 +221,7 @@ public final class GroupIdTable {
         if (KeyRuns.isWorthwhile(packedIndex, words, rowCount)) {
           scratch.getRuns().findKeys(packedIndex, words, rowCount, groupIds);
         } else {
-          packedIndex.findKeys(words, rowCount, groupIds);
+          packedIndex.findKeys(scratch, rowCount, groupIds);
         }
       }
     }

@@ -41,6 +41,17 @@ public final class HashTables {
     }
   }
 
+  /**
+   * Loads the slot at the leading bits of each tag. Any further work in this loop would wait for
+   * the load, and leave the processor room for fewer cache misses at once.
+   */
+  static void loadHomeSlots(long[] slots, long[] tags, int count, long[] homeSlots) {
+    int shift = Long.numberOfLeadingZeros(slots.length - 1);
+    for (int i = 0; i < count; i++) {
+      homeSlots[i] = slots[(int) (tags[i] >>> shift)];
+    }
+  }
+
   /** Stores {@code slot} at the first free index from its home index. */
   static void putSlot(long slot, long[] slots) {
     int index = (int) (slot >>> Long.numberOfLeadingZeros(slots.length - 1));

@@ -10,7 +10,7 @@ final class KeyRuns {
   /** With fewer sampled keys that repeat their predecessor, hashing every key is as fast. */
   private static final int MIN_REPEAT_COUNT = 16;
 
-  private long[] runKeys = new long[0];
+  private final KeyScratch runScratch = new KeyScratch();
   private int[] runGroupIds = new int[0];
   private int[] rowRuns = new int[0];
 
@@ -32,7 +32,7 @@ final class KeyRuns {
   /** As {@link PackedKeyIndex#findKeys}. */
   void findKeys(PackedKeyIndex index, long[] keys, int rowCount, int[] groupIds) {
     int runCount = findRuns(keys, rowCount);
-    index.findKeys(runKeys, runCount, runGroupIds);
+    index.findKeys(runScratch, runCount, runGroupIds);
     copyGroupIds(rowCount, groupIds);
   }
 
@@ -45,7 +45,7 @@ final class KeyRuns {
       int[] groupIds,
       int[] newRows) {
     int runCount = findRuns(keys, rowCount);
-    int newCount = index.insertKeys(runKeys, runCount, groupCount, runGroupIds, newRows);
+    int newCount = index.insertKeys(runScratch, runCount, groupCount, runGroupIds, newRows);
     if (newCount > 0) {
       int[] runStarts = groupIds;
       for (int row = rowCount - 1; row >= 0; row--) {
@@ -61,11 +61,10 @@ final class KeyRuns {
 
   private int findRuns(long[] keys, int rowCount) {
     if (rowRuns.length < rowCount) {
-      runKeys = new long[rowCount];
       runGroupIds = new int[rowCount];
       rowRuns = new int[rowCount];
     }
-    long[] runKeys = this.runKeys;
+    long[] runKeys = runScratch.getWords(rowCount);
     int[] rowRuns = this.rowRuns;
     int run = 0;
     long previous = keys[0];

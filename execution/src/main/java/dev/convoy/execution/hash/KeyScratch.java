@@ -1,5 +1,6 @@
 package dev.convoy.execution.hash;
 
+import org.jspecify.annotations.Nullable;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,9 +9,11 @@ import java.util.List;
 final class KeyScratch {
   private final VectorHasher hasher = new VectorHasher();
   private final List<ValueCodes.Cache> caches = new ArrayList<>();
-  private final KeyRuns runs = new KeyRuns();
+  private @Nullable KeyRuns runs;
   private long[] words = new long[0];
   private long[] slots = new long[0];
+  private long[] tags = new long[0];
+  private int[] offsets = new int[0];
 
   /** Returns the array for the packed keys or hashes of a batch. */
   long[] getWords(int rowCount) {
@@ -29,7 +32,25 @@ final class KeyScratch {
   }
 
   KeyRuns getRuns() {
+    if (runs == null) {
+      runs = new KeyRuns();
+    }
     return runs;
+  }
+
+  long[] getTags(int rowCount) {
+    if (tags.length < rowCount) {
+      tags = new long[rowCount];
+    }
+    return tags;
+  }
+
+  /** Returns the array for the rows that their home slot does not resolve. */
+  int[] getOffsets(int rowCount) {
+    if (offsets.length < rowCount) {
+      offsets = new int[rowCount];
+    }
+    return offsets;
   }
 
   VectorHasher getHasher() {

@@ -31,6 +31,13 @@ public interface Accumulator {
   /** Restores the state of an empty input. */
   void resetGroup(int groupId);
 
+  /** Resets the groups below {@code groupCount}. */
+  default void resetGroups(int groupCount) {
+    for (int groupId = 0; groupId < groupCount; groupId++) {
+      resetGroup(groupId);
+    }
+  }
+
   /**
    * Appends the results of {@code count} groups, starting at {@code firstGroupId}. Keeps the
    * states.

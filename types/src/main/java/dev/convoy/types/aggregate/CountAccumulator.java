@@ -66,6 +66,11 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
+  public void resetGroups(int groupCount) {
+    Arrays.fill(counts, 0, groupCount, 0);
+  }
+
+  @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
     System.arraycopy(counts, firstGroupId, ((LongVector) output).getValues(), start, count);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ExactSumAccumulator implements CountingAccumulator {
 
   private static final int LONG_RUN_LENGTH = 128;
+  private static final int MAX_CACHED_STATE_LENGTH = 1 << 18;
   // A batch of values with this many digits cannot overflow a long.
   private static final int MAX_SMALL_PRECISION = 15;
   // A prefix sum over a batch holds a count in its low bits, and above them a sum of small values.
@@ -39,11 +40,13 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   }
 
   private final Result result;
-  private final boolean hasScalePerRow;
-  private final int typeScale;
   private final boolean hasSmallType;
   // The scaled sum of group g at 2 * g and its count of values at 2 * g + 1, in one cache line.
   private long[] states = new long[0];
+  // All groups have the scale of the first value, until a value has another.
+  private int sharedScale;
+  private boolean isScaleKnown;
+  private boolean hasScalePerGroup;
   private byte[] scales = new byte[0];
   private final WideSums remainders = new WideSums();
   private final Decimal128 addend = new Decimal128();
@@ -52,10 +55,10 @@ public final class ExactSumAccumulator implements CountingAccumulator {
 
   ExactSumAccumulator(SqlType argumentType, Result result) {
     this.result = result;
-    this.hasScalePerRow = argumentType.getPhysicalType() == PhysicalType.NUMERIC;
-    this.typeScale = argumentType.scale();
+    this.isScaleKnown = argumentType.getPhysicalType() == PhysicalType.LONG;
+    this.sharedScale = isScaleKnown ? argumentType.scale() : 0;
     this.hasSmallType =
-        !hasScalePerRow
+        isScaleKnown
             && argumentType.kind() != TypeKind.BIGINT
             && argumentType.precision() <= MAX_SMALL_PRECISION;
   }
@@ -66,7 +69,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
       int capacity = GroupCapacity.grow(states.length / 2, groupCount);
       states = Arrays.copyOf(states, Math.multiplyExact(2, capacity));
       remainders.setGroupCapacity(capacity);
-      if (hasScalePerRow) {
+      if (hasScalePerGroup) {
         scales = Arrays.copyOf(scales, capacity);
       }
     }
@@ -76,11 +79,55 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   public void addRows(Batch arguments, int[] groupIds) {
     FlatVector vector = arguments.getVector(0).flatten();
     int rowCount = arguments.getRowCount();
+    if (states.length > MAX_CACHED_STATE_LENGTH) {
+      prefetchStates(groupIds, Math.min(rowCount, Batch.MAX_ROW_COUNT));
+    }
     if (vector instanceof LongVector longs) {
       addLongs(longs.getValues(), longs.getNulls(), groupIds, rowCount);
-    } else {
-      addNumerics((NumericVector) vector, groupIds, rowCount);
+      return;
     }
+    NumericVector numerics = (NumericVector) vector;
+    if (!numerics.isCompact()) {
+      addWideNumerics(numerics, groupIds, rowCount);
+    } else if (tryShareScale(NumericVector.findUniformScale(numerics.getScales(), rowCount))) {
+      addLongs(numerics.getUnscaled(), numerics.getNulls(), groupIds, rowCount);
+    } else {
+      addNumerics(numerics, groupIds, rowCount);
+    }
+  }
+
+  /** Only the loads matter: their cache misses overlap far more than those of an update. */
+  private void prefetchStates(int[] groupIds, int rowCount) {
+    long[] states = this.states;
+    long[] copies = getScratch();
+    for (int row = 0; row < rowCount; row++) {
+      copies[row] = states[2 * groupIds[row]];
+    }
+  }
+
+  private long[] getScratch() {
+    if (prefixSums.length == 0) {
+      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
+    }
+    return prefixSums;
+  }
+
+  /** Returns whether all groups have {@code scale}. If not, each has its own from now on. */
+  private boolean tryShareScale(int scale) {
+    if (hasScalePerGroup) {
+      return false;
+    }
+    if (isScaleKnown ? scale == sharedScale : scale != NumericVector.WIDE) {
+      sharedScale = scale;
+      isScaleKnown = true;
+      return true;
+    }
+    hasScalePerGroup = true;
+    scales = new byte[states.length / 2];
+    for (int groupId = 0; groupId < scales.length; groupId++) {
+      scales[groupId] = (byte) (getCount(groupId) == 0 ? 0 : sharedScale);
+    }
+    return false;
   }
 
   /** Short runs are differences of prefix sums, so that no branch depends on their length. */
@@ -93,7 +140,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
             ? numerics.getUnscaled()
             : ((LongVector) vector).getValues();
     boolean[] nulls = vector.getNulls();
-    int scale = vector instanceof NumericVector numerics ? NumericVector.findUniformScale(numerics.getScales(), rowCount) : typeScale;
+    int scale = vector instanceof NumericVector numerics ? NumericVector.findUniformScale(numerics.getScales(), rowCount) : sharedScale;
     boolean hasLongRuns =
         scale != NumericVector.WIDE && runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
             && (hasSmallType || isSummable(values, rowCount));
@@ -133,7 +180,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   }
 
   private void addRunSum(int groupId, long sum, long count, int scale) {
-    if (!hasScalePerRow || count == 0 || scales[groupId] == scale) {
+    if (count == 0 || tryShareScale(scale) || scales[groupId] == scale) {
       addScaled(groupId, sum, count);
     } else if (getCount(groupId) == 0) {
       scales[groupId] = (byte) scale;
@@ -167,10 +214,8 @@ public final class ExactSumAccumulator implements CountingAccumulator {
 
   /** Returns false if a value is not small. */
   private boolean computePrefixSums(long[] values, boolean @Nullable [] nulls, int rowCount) {
-    if (prefixSums.length <= rowCount) {
-      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
-    }
-    long[] sums = prefixSums;
+    long[] sums = getScratch();
+    sums[0] = 0;
     long sum = 0;
     long magnitudes = 0;
     for (int row = 0; row < rowCount; row++) {
@@ -202,6 +247,8 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   }
 
   private void addWideNumerics(NumericVector vector, int[] groupIds, int rowCount) {
+    // A group with only such rows must not get the scale of other groups.
+    tryShareScale(NumericVector.WIDE);
     remainders.addRows(vector, groupIds, rowCount);
     long[] states = this.states;
     boolean[] nulls = vector.getNulls();
@@ -254,7 +301,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   }
 
   private int getScale(int groupId) {
-    return hasScalePerRow ? scales[groupId] : typeScale;
+    return hasScalePerGroup ? scales[groupId] : sharedScale;
   }
 
   long getCount(int groupId) {
@@ -281,39 +328,65 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   public void resetGroup(int groupId) {
     states[2 * groupId] = 0;
     states[2 * groupId + 1] = 0;
-    if (hasScalePerRow) {
+    if (hasScalePerGroup) {
       scales[groupId] = 0;
     }
     remainders.resetSum(groupId);
   }
 
   @Override
+  public void resetGroups(int groupCount) {
+    Arrays.fill(states, 0, 2 * groupCount, 0);
+    Arrays.fill(scales, 0, hasScalePerGroup ? groupCount : 0, (byte) 0);
+    for (int groupId = 0; !remainders.isEmpty() && groupId < groupCount; groupId++) {
+      remainders.resetSum(groupId);
+    }
+  }
+
+  @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
-    boolean copiesStates = result != Result.AVERAGE && remainders.isEmpty();
-    for (int i = 0; i < count; i++) {
-      int groupId = firstGroupId + i;
-      if (output instanceof LongVector longs) {
-        longs.getValues()[start + i] = getBigintSum(groupId);
-      } else if (copiesStates) {
-        ((NumericVector) output).getUnscaled()[start + i] = states[2 * groupId];
-        ((NumericVector) output).getScales()[start + i] = (byte) getScale(groupId);
+    if (result == Result.AVERAGE || !remainders.isEmpty()) {
+      computeResults(firstGroupId, count, output, start);
+    } else if (output instanceof NumericVector numerics) {
+      copyStates(2 * firstGroupId, count, numerics.getUnscaled(), start);
+      if (hasScalePerGroup) {
+        System.arraycopy(scales, firstGroupId, numerics.getScales(), start, count);
       } else {
-        storeNumeric(groupId, (NumericVector) output, start + i);
+        Arrays.fill(numerics.getScales(), start, start + count, (byte) sharedScale);
       }
-      if (getCount(groupId) == 0 && result != Result.SUM_OR_ZERO) {
+    } else {
+      copyStates(2 * firstGroupId, count, ((LongVector) output).getValues(), start);
+    }
+    for (int i = 0; result != Result.SUM_OR_ZERO && i < count; i++) {
+      if (getCount(firstGroupId + i) == 0) {
         output.setNull(start + i);
       }
+    }
+  }
+
+  private void computeResults(int firstGroupId, int count, FlatVector output, int start) {
+    for (int i = 0; i < count; i++) {
+      if (output instanceof LongVector longs) {
+        longs.getValues()[start + i] = getBigintSum(firstGroupId + i);
+      } else {
+        storeNumeric(firstGroupId + i, (NumericVector) output, start + i);
+      }
+    }
+  }
+
+  /** Copies the sums or the counts of consecutive groups. */
+  private void copyStates(int firstIndex, int count, long[] output, int start) {
+    long[] states = this.states;
+    for (int i = 0; i < count; i++) {
+      output[start + i] = states[firstIndex + 2 * i];
     }
   }
 
   @Override
   public void appendCounts(int firstGroupId, int count, LongVector output) {
     int start = output.extend(count);
-    long[] values = output.getValues();
-    for (int i = 0; i < count; i++) {
-      values[start + i] = getCount(firstGroupId + i);
-    }
+    copyStates(2 * firstGroupId + 1, count, output.getValues(), start);
   }
 
   private long getBigintSum(int groupId) {

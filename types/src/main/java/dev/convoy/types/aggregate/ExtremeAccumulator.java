@@ -1,5 +1,7 @@
 package dev.convoy.types.aggregate;
 
+import dev.convoy.types.vector.NumericVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DictionaryVector;
@@ -41,9 +43,49 @@ final class ExtremeAccumulator implements Accumulator {
       return;
     }
     FlatVector vector = arguments.getVector(0).flatten();
-    for (int row = 0; row < arguments.getRowCount(); row++) {
+    int rowCount = arguments.getRowCount();
+    for (int row = 0; (row = skipRows(vector, groupIds, row, rowCount)) < rowCount; row++) {
       addValue(groupIds[row], vector, row);
     }
+  }
+
+  /** Returns the first row from {@code start} that may be a new extreme, or {@code end}. */
+  private int skipRows(FlatVector vector, int[] groupIds, int start, int end) {
+    if (vector instanceof NumericVector numerics) {
+      return skipNumerics(numerics, (NumericVector) values, groupIds, start, end);
+    }
+    return vector instanceof IntervalVector intervals
+        ? skipIntervals(intervals, (IntervalVector) values, groupIds, start, end)
+        : start;
+  }
+
+  private int skipNumerics(NumericVector rows, NumericVector extremes, int[] groupIds, int start, int end) {
+    long inversion = direction >> 1;
+    for (int row = start; row < end; row++) {
+      int valueRow = valueRows[groupIds[row]];
+      byte scale = rows.getScales()[row];
+      if (valueRow == 0
+          || scale == NumericVector.WIDE
+          || scale != extremes.getScales()[valueRow]
+          || (rows.getUnscaled()[row] ^ inversion) > (extremes.getUnscaled()[valueRow] ^ inversion)) {
+        return row;
+      }
+    }
+    return end;
+  }
+
+  private int skipIntervals(IntervalVector rows, IntervalVector extremes, int[] groupIds, int start, int end) {
+    long inversion = direction >> 1;
+    for (int row = start; row < end; row++) {
+      int valueRow = valueRows[groupIds[row]];
+      if (valueRow == 0
+          || !rows.hasExactSpan(row)
+          || !extremes.hasExactSpan(valueRow)
+          || (rows.getSpan(row) ^ inversion) > (extremes.getSpan(valueRow) ^ inversion)) {
+        return row;
+      }
+    }
+    return end;
   }
 
   private void addValue(int groupId, FlatVector vector, int row) {

@@ -143,6 +143,12 @@ final class LongReductionAccumulator implements Accumulator {
   }
 
   @Override
+  public void resetGroups(int groupCount) {
+    Arrays.fill(states, 0, groupCount, identity);
+    Arrays.fill(hasValue, 0, groupCount, false);
+  }
+
+  @Override
   public void appendResults(int firstGroupId, int count, FlatVector output) {
     int start = output.extend(count);
     long[] values = ((LongVector) output).getValues();
