@@ -45,7 +45,7 @@ class IndexPlanningTest {
     assertThat(TestPlanner.listNodes(plan))
         .filteredOn(Scan.class::isInstance)
         .allMatch(scan -> ((Scan) scan).table().name().equals("by_lane"));
-    assertThat(planner.countStreams(plan)).isLessThan(2000);
+    assertThat(TestPlanner.getMaxExchangedRowCount(plan)).isLessThan(5e6);
   }
 
   @Test

@@ -181,13 +181,17 @@ public final class FilterEstimator {
       return 1 - estimate.nullFraction();
     }
     double fraction = 0;
+    double maxFraction = 0;
     for (Constant value : values) {
-      fraction += estimateValue(estimate, value.value());
+      double valueFraction = estimateValue(estimate, value.value());
+      fraction += valueFraction;
+      maxFraction = Math.max(maxFraction, valueFraction);
     }
     restricted.put(
         column,
         estimate
             .withNullFraction(0)
+            .withMaxFrequency(fraction > 0 ? maxFraction / fraction : 1)
             .withDistinctCount(Math.min(values.size(), estimate.distinctCount())));
     blockFraction *= estimate.isClustered() ? Math.min(1, fraction) : 1;
     return fraction;

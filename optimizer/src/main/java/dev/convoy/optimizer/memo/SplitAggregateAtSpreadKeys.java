@@ -57,10 +57,9 @@ final class SplitAggregateAtSpreadKeys implements ExplorationRule {
   private static PlanNode createUnion(
       Aggregate aggregate, Column key, List<Constant> values, Memo memo) {
     List<PlanNode> branches =
-        Stream.of(
-                Expressions.createNonMembership(key, values),
-                Expressions.createMembership(key, values))
-            .map(predicate -> createBranch(aggregate, predicate, memo))
+        Stream.of(false, true)
+            .map(isSpread -> SplitOrderedSetAggregate.selectKeys(aggregate.input(), key, values, isSpread))
+            .map(rows -> createBranch(aggregate, rows, memo))
             .toList();
     return new UnionAll(
         branches,
@@ -68,8 +67,7 @@ final class SplitAggregateAtSpreadKeys implements ExplorationRule {
         branches.stream().map(PlanNode::getOutputColumns).toList());
   }
 
-  private static PlanNode createBranch(Aggregate aggregate, Expression predicate, Memo memo) {
-    PlanNode rows = SplitOrderedSetAggregate.addFilter(aggregate.input(), predicate);
+  private static PlanNode createBranch(Aggregate aggregate, PlanNode rows, Memo memo) {
     PlanNode branch =
         PlanCopier.copy(aggregate.withInputs(List.of(rows)), memo.context.ids()).plan();
     memo.markFinal(branch);

@@ -1,5 +1,7 @@
 package dev.convoy.optimizer.memo;
 
+import dev.convoy.plan.expression.InList;
+import dev.convoy.types.TypeKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.RelationEstimate;
@@ -107,17 +109,35 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     return null;
   }
 
-    /** Filters as early as possible, so that a scan can skip blocks. */
-    static PlanNode addFilter(PlanNode node, Expression predicate) {
+    /** Keeps the rows whose {@code key} is in {@code values}, or the others, as early as possible, so that a scan can skip blocks. */
+    static PlanNode selectKeys(PlanNode node, Column key, List<Constant> values, boolean isMember) {
+    Expression predicate = isMember ? Expressions.createMembership(key, values) : Expressions.createNonMembership(key, values);
       if (node instanceof Project project
-          && project.input().getOutputColumns().containsAll(Expressions.getColumns(predicate))) {
-        return new Project(addFilter(project.input(), predicate), project.assignments());
+          && project.input().getOutputColumns().contains(key)) {
+        return new Project(selectKeys(project.input(), key, values, isMember), project.assignments());
       }
-      return node instanceof Filter filter
-          ? new Filter(
-              filter.input(), Expressions.createConjunction(List.of(filter.predicate(), predicate)))
-          : new Filter(node, predicate);
+    if (!(node instanceof Filter filter)) {
+      return new Filter(node, predicate);
     }
+    List<Expression> conjuncts = Expressions.getConjuncts(filter.predicate());
+    List<Expression> narrowed =
+        conjuncts.stream().map(conjunct -> narrowList(conjunct, key, values, isMember)).toList();
+    return new Filter(
+        filter.input(),
+        Expressions.createConjunction(
+            narrowed.equals(conjuncts) ? ImmutableLists.concatenate(conjuncts, List.of(predicate)) : narrowed));
+  }
+
+  /** One shorter list is estimated better than two tests of the same key. */
+  private static Expression narrowList(Expression conjunct, Column key, List<Constant> values, boolean isMember) {
+    if (!(conjunct instanceof InList list) || !list.operand().equals(key) || !(key.type().isInteger() || key.type().kind() == TypeKind.TEXT)) {
+      return conjunct;
+    }
+    List<@Nullable Object> members = values.stream().map(Constant::value).toList();
+    List<Constant> remaining =
+        list.values().stream().filter(item -> item.value() != null && members.contains(item.value()) == isMember).toList();
+    return remaining.isEmpty() ? conjunct : new InList(key, remaining);
+  }
 
   private record Builder(
       Aggregate aggregate, List<AggregateCall> calls, Map<Column, Constant> fractions, Memo memo) {
@@ -165,12 +185,11 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
       if (frequentKeys.isEmpty()) {
         parts.add(summarizeGroups(source));
       } else {
-        Expression isFrequent =
-            Expressions.createMembership(aggregate.keys().getFirst(), frequentKeys);
-        Expression isOther = Expressions.createNonMembership(aggregate.keys().getFirst(), frequentKeys);
-        parts.add(summarizeGroups(addFilter(source, isFrequent)));
-        PlanCopier.Copy others = PlanCopier.copy(addFilter(source, isOther), memo.context.ids());
+        Column key = aggregate.keys().getFirst();
+        PlanCopier.Copy others = PlanCopier.copy(selectKeys(source, key, frequentKeys, false), memo.context.ids());
+        // The estimate of a union has the skew of its first branch.
         parts.add(keepValues(others));
+        parts.add(summarizeGroups(selectKeys(source, key, frequentKeys, true)));
       }
       return canRescan ? mergeCounts(parts) : spool.defineFor(mergeCounts(parts));
     }
