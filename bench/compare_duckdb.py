@@ -30,7 +30,7 @@ FREIGHT_DIRECTORY = ROOT_DIRECTORY / "bench/src/main/resources/dev/convoy/bench/
 TABLE_NAMES = ["carriers", "lanes", "customers", "shipments", "invoices"]
 LAST_DAY = datetime.date(2026, 12, 31)
 DAY_COUNT = 45
-WARM_UP_TIMEOUT_SECONDS = 180
+WARM_UP_TIMEOUT_SECONDS = 400
 
 
 @dataclass

@@ -1,5 +1,6 @@
 package dev.convoy.server.warmup;
 
+import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.convoy.runtime.CipherWarmUp;
@@ -37,6 +38,8 @@ public final class WarmUp implements AutoCloseable {
   private static final int RANDOM_PLAN_PERIOD = 7;
   private static final int CACHE_PERIOD = 3;
   private static final int DIRECT_EXCHANGE_PERIOD = 5;
+  private static final int OCCASIONAL_PERIOD = 5;
+  private static final int MIN_ANALYTIC_CORE_COUNT = 4;
   private static final int WARM_ATTEMPT_COUNT = 200;
   // While the node is in use, each statement is followed by a pause of this many times its
   // duration.
@@ -145,6 +148,10 @@ public final class WarmUp implements AutoCloseable {
     }
     client.runStatement("SET convoy.false_node_count = " + plannedNodeCount);
     List<String> workload = readStatements("workload.sql");
+    List<String> occasional = new ArrayList<>(readStatements("occasional.sql"));
+    if (nodeResources.getCoreCount() >= MIN_ANALYTIC_CORE_COUNT) {
+      occasional.addAll(readStatements("analytic.sql"));
+    }
     List<RecentQueries.Query> replays = recentQueries.takeQueries();
     int replayedCount = 0;
     for (int round = 1;
@@ -159,7 +166,12 @@ public final class WarmUp implements AutoCloseable {
                   round % 2 == 0));
       client.runStatement(
           "SET convoy.forwarding_node_count = " + (round % DIRECT_EXCHANGE_PERIOD == 0 ? 0 : 2));
-      for (String template : workload) {
+      List<String> templates = new ArrayList<>(workload);
+      // The rotation lets each statement meet all of the periodic settings above.
+      for (int index = (round + round / OCCASIONAL_PERIOD) % OCCASIONAL_PERIOD; index < occasional.size(); index += OCCASIONAL_PERIOD) {
+        templates.add(occasional.get(index));
+      }
+      for (String template : templates) {
         runPaced(
             client,
             template

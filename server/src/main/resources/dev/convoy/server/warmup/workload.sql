@@ -1,11 +1,6 @@
 -- One round: each kind of scan, join, aggregate, subquery and write. :day and :key change with every statement.
 SELECT * FROM events WHERE id = :key * 61;
-SELECT state, count(*), sum(amount), avg(amount), min(started_at), max(score) FROM events
-WHERE day BETWEEN :day - 20 AND :day GROUP BY state ORDER BY state;
 SELECT id * 100000 AS key, source_id, amount, count(*) OVER () FROM events WHERE day BETWEEN :day - 3 AND :day ORDER BY amount DESC, key;
-SELECT s.zone, k.family, count(DISTINCT e.source_id), sum(e.amount) FILTER (WHERE e.state = 'done')
-FROM events e JOIN sources s ON s.id = e.source_id LEFT JOIN kinds k ON k.id = e.kind_id
-WHERE e.day > :day - 3 AND e.day <= :day AND s.zone IN ('z1', 'z2', 'z3') GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10;
 SELECT e.id, e.amount, count(*) OVER () FROM events e
 WHERE e.day = :day AND e.amount > 1.1 * (SELECT avg(o.amount) FROM events o WHERE o.source_id = e.source_id AND o.day BETWEEN e.day - 14 AND e.day - 1)
 ORDER BY e.amount DESC, e.id LIMIT 50;
@@ -41,9 +36,6 @@ SELECT e.state, count(*) FROM events e WHERE e.started_at::date = :day AND EXIST
 GROUP BY 1;
 SELECT count(*) FROM events e WHERE e.day BETWEEN :day - 4 AND :day
   AND EXISTS (SELECT 1 FROM events o WHERE o.code = e.code AND o.id <> e.id AND o.day BETWEEN :day - 8 AND :day);
-WITH daily AS (SELECT date_trunc('hour', started_at) AS hour, sum(CASE WHEN code LIKE 'C10%' THEN amount * 2 ELSE 0 END) AS total
-  FROM events WHERE day = :day GROUP BY 1)
-SELECT hour, total, rank() OVER (ORDER BY total), total - lag(total) OVER (ORDER BY hour) FROM daily UNION ALL SELECT NULL, sum(total), NULL, NULL FROM daily;
 INSERT INTO notes VALUES (:key, -:round, :key, :day, NULL, 1.5, 'open'), (:key + 2000, -:round, 1, :day, :day, 20, 'done');
 UPDATE events SET ended_at = started_at + INTERVAL '1 hour', state = 'done' WHERE id = :key * 53;
 DELETE FROM notes WHERE event_id = :key * 47 AND id > 0;
