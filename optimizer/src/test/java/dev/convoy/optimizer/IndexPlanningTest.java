@@ -1,8 +1,8 @@
 package dev.convoy.optimizer;
 
-import dev.convoy.plan.node.Scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.ShardFunction;
 import java.io.IOException;
@@ -35,7 +35,9 @@ class IndexPlanningTest {
         "s.cost > (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY p.cost)"
       })
   void aggregatesTheOrdinaryKeysOfAnIndexInPlace(String comparison) {
-    planner.catalog().addIndex("by_lane", "shipments", LANE_COLUMNS + ", weight_kg, delivered_at", null, true);
+    planner
+        .catalog()
+        .addIndex("by_lane", "shipments", LANE_COLUMNS + ", weight_kg, delivered_at", null, true);
     String sql =
         """
         SELECT count(*) FROM shipments s WHERE %s AND %s FROM shipments p

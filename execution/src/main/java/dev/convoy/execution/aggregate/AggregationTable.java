@@ -1,7 +1,6 @@
 package dev.convoy.execution.aggregate;
 
 import dev.convoy.execution.ColumnLayout;
-import dev.convoy.execution.hash.GroupIdTable;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.NodeExpressions;

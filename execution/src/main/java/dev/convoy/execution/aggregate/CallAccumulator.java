@@ -141,6 +141,11 @@ public final class CallAccumulator implements Accumulator {
   }
 
   @Override
+  public void mergeGroups(int groupId, Accumulator source, int start, int end) {
+    accumulator.mergeGroups(groupId, ((CallAccumulator) source).accumulator, start, end);
+  }
+
+  @Override
   public void resetGroup(int groupId) {
     accumulator.resetGroup(groupId);
   }

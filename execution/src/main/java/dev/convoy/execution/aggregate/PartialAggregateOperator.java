@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregation before an exchange, which may return a group more than once. It never spills: it
- * returns its groups when the table is full. If the table outgrows the cache while most rows start a
- * group, it <em>bypasses</em> the table for a growing number of rows: each is returned as a group of
- * its own. A table that holds frequent keys is kept meanwhile, and still aggregates their rows.
+ * returns its groups when the table is full. If the table outgrows the cache while most rows start
+ * a group, it <em>bypasses</em> the table for a growing number of rows: each is returned as a group
+ * of its own. A table that holds frequent keys is kept meanwhile, and still aggregates their rows.
  */
 final class PartialAggregateOperator implements BatchSource {
   private static final long MAX_TABLE_BYTES = 64L << 20;
@@ -91,7 +91,9 @@ final class PartialAggregateOperator implements BatchSource {
   private Batch removeFrequentKeys(AggregationTable groups, Batch batch) {
     Batch others = groups.addRowsOfExistingGroups(batch);
     // The frequent keys change, for example, with each day of a key that includes the date.
-    if (endsWindowBelow(MIN_FOUND_FRACTION, batch.getRowCount(), others.getRowCount()) || remainingBypassRowCount <= 0 || !reservation.tryResize(groups.getRetainedBytes())) {
+    if (endsWindowBelow(MIN_FOUND_FRACTION, batch.getRowCount(), others.getRowCount())
+        || remainingBypassRowCount <= 0
+        || !reservation.tryResize(groups.getRetainedBytes())) {
       endBypass();
     }
     return others;
@@ -147,7 +149,10 @@ final class PartialAggregateOperator implements BatchSource {
         break;
       }
       if (previousCount >= SAMPLE_GROUP_COUNT / 2
-          && endsWindowBelow(1 - MAX_NEW_GROUPS_PER_ROW, batch.getRowCount(), groups.getStoredGroupCount() - previousCount)
+          && endsWindowBelow(
+              1 - MAX_NEW_GROUPS_PER_ROW,
+              batch.getRowCount(),
+              groups.getStoredGroupCount() - previousCount)
           && groups.getStoredGroupCount() <= MAX_GROUPS_PER_ROW * (double) rowCount) {
         startBypass();
         frozenTable = groups;

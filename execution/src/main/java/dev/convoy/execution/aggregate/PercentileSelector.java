@@ -1,22 +1,17 @@
 package dev.convoy.execution.aggregate;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.execution.ColumnLayout;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
-import dev.convoy.types.Cancellation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.aggregate.OrderedSets;
-import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.List;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Computes percentiles of longs or doubles by quickselect, without sorting the groups. */
@@ -41,9 +36,7 @@ final class PercentileSelector {
   /** Parallel to the keys; null if every row counts once. */
   private final long @Nullable [] weights;
 
-  private final SplittableRandom random = new SplittableRandom(0);
-  private long[] candidateKeys = new long[0];
-  private long[] candidateWeights = new long[0];
+  private final Quickselect selector = new Quickselect();
 
   PercentileSelector(
       AggregateCall call, List<Column> layout, Batch rows, int[] groupIds, int groupCount) {
@@ -54,33 +47,63 @@ final class PercentileSelector {
     inversion = call.order().getFirst().isDescending() ? -1 : 0;
     starts = new int[groupCount + 1];
     lastRows = new int[groupCount];
-    for (int row = 0; row < groupIds.length; row++) {
+    computeStarts(groupIds);
+    keys = new long[starts[groupCount]];
+    groupValues(getOrderedValues(), groupIds, keys, inversion);
+    weights = call.name().startsWith(OrderedSets.WEIGHTED_PREFIX) ? new long[keys.length] : null;
+    if (weights != null) {
+      groupValues(
+          ((LongVector) getVector(call.arguments().getLast())).getValues(), groupIds, weights, 0);
+    }
+  }
+
+  private void computeStarts(int[] groupIds) {
+    for (int start = 0; start < groupIds.length; start += Batch.MAX_ROW_COUNT) {
+      countRows(groupIds, start, Math.min(groupIds.length, start + Batch.MAX_ROW_COUNT));
+    }
+    for (int group = 1; group < starts.length; group++) {
+      starts[group] += starts[group - 1];
+    }
+  }
+
+  // This loop and the next run once per batch of rows: a method that is rarely called compiles
+  // late.
+  private void countRows(int[] groupIds, int start, int end) {
+    for (int row = start; row < end; row++) {
       starts[groupIds[row] + 1] += values.isNull(row) ? 0 : 1;
       lastRows[groupIds[row]] = row;
     }
-    for (int group = 0; group < groupCount; group++) {
-      starts[group + 1] += starts[group];
-    }
-    keys = new long[starts[groupCount]];
-    long[] rowWeights =
-        call.name().startsWith(OrderedSets.WEIGHTED_PREFIX)
-            ? ((LongVector) getVector(call.arguments().getLast())).getValues()
-            : null;
-    weights = rowWeights == null ? null : new long[keys.length];
-    int[] positions = starts.clone();
-    for (int row = 0; row < groupIds.length; row++) {
+  }
+
+  private void scatterRows(
+      long[] source, int[] groupIds, int start, int[] positions, long[] target, long mask) {
+    for (int row = start, end = Math.min(groupIds.length, start + Batch.MAX_ROW_COUNT);
+        row < end;
+        row++) {
       if (!values.isNull(row)) {
-        int position = positions[groupIds[row]]++;
-        keys[position] =
-            inversion
-                ^ (values instanceof LongVector longs
-                    ? longs.getValues()[row]
-                    : DoubleVector.toOrderedLong(((DoubleVector) values).getValues()[row]));
-        if (weights != null) {
-          weights[position] = requireNonNull(rowWeights)[row];
-        }
+        target[positions[groupIds[row]]++] = source[row] ^ mask;
       }
     }
+  }
+
+  /** Writes {@code source[row] ^ mask} of the rows with a value to {@code target}, by group. */
+  private void groupValues(long[] source, int[] groupIds, long[] target, long mask) {
+    int[] positions = starts.clone();
+    for (int start = 0; start < groupIds.length; start += Batch.MAX_ROW_COUNT) {
+      scatterRows(source, groupIds, start, positions, target, mask);
+    }
+  }
+
+  private long[] getOrderedValues() {
+    if (values instanceof LongVector longs) {
+      return longs.getValues();
+    }
+    double[] doubles = ((DoubleVector) values).getValues();
+    long[] ordered = new long[rows.getRowCount()];
+    for (int row = 0; row < ordered.length; row++) {
+      ordered[row] = DoubleVector.toOrderedLong(doubles[row]);
+    }
+    return ordered;
   }
 
   static boolean isApplicable(AggregateCall call) {
@@ -99,60 +122,19 @@ final class PercentileSelector {
       }
       int start = starts[group];
       int end = starts[group + 1];
+      boolean hasUnitWeights = true;
       long count = weights == null ? end - start : 0;
       for (int i = start; weights != null && i < end; i++) {
         count += weights[i];
+        hasUnitWeights &= weights[i] == 1;
       }
+      long[] groupWeights = hasUnitWeights ? null : weights;
       output.appendValue(
           OrderedSets.computePercentiles(
               name,
               rows.getRowCount() == 0 ? null : fractions.getValue(lastRows[group]),
-              rank -> decodeKey(selectKey(start, end, rank)),
+              rank -> decodeKey(selector.selectKey(keys, groupWeights, start, end, rank)),
               count));
-    }
-  }
-
-  /**
-   * Each step counts the keys around a random pivot and copies one side, in loops without a branch
-   * on a key.
-   */
-  private long selectKey(int groupStart, int groupEnd, long groupRank) {
-    if (candidateKeys.length < groupEnd - groupStart) {
-      candidateKeys = new long[groupEnd - groupStart];
-      candidateWeights = weights == null ? candidateWeights : new long[candidateKeys.length];
-    }
-    long[] source = keys;
-    long[] sourceWeights = weights;
-    long rank = groupRank;
-    for (int start = groupStart, end = groupEnd; ; start = 0) {
-      long pivot = source[random.nextInt(start, end)];
-      long lessCount = 0;
-      long notGreaterCount = 0;
-      for (int i = start; i < end; i++) {
-        long weight = sourceWeights == null ? 1 : sourceWeights[i];
-        lessCount += weight & -LongPaths.isLess(source[i], pivot);
-        notGreaterCount += weight & (LongPaths.isLess(pivot, source[i]) - 1);
-      }
-      if (rank >= lessCount && rank < notGreaterCount) {
-        return pivot;
-      }
-      long flip = rank < lessCount ? 0 : -1;
-      rank -= notGreaterCount & flip;
-      int count = 0;
-      for (int i = start; i < end; i++) {
-        long key = source[i];
-        candidateKeys[count] = key;
-        if (sourceWeights != null) {
-          candidateWeights[count] = sourceWeights[i];
-        }
-        count += (int) LongPaths.isLess(key ^ flip, pivot ^ flip);
-      }
-      if (count > Batch.MAX_ROW_COUNT) {
-        Cancellation.checkCancellation();
-      }
-      source = candidateKeys;
-      sourceWeights = weights == null ? null : candidateWeights;
-      end = count;
     }
   }
 

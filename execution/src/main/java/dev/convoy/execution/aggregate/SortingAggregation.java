@@ -94,7 +94,7 @@ final class SortingAggregation {
 
   private BatchSource aggregateInMemory(Batch rows) {
     int[] groupIds = new int[rows.getRowCount()];
-    BatchSource batches = new BatchSlicer(rows);
+    BatchSource batches = BatchSlicer.createEncoded(rows);
     int start = 0;
     for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
       addRows(batch);

@@ -67,7 +67,8 @@ final class ClusteredKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public int insertKeys(KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  public int insertKeys(
+      KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
     long[] keys = scratch.getWords(rowCount);
     ensureCapacity(groupCount + rowCount);
     int newCount = 0;

@@ -2,6 +2,8 @@ package dev.convoy.execution.hash;
 
 /** An array with one element per possible packed key. */
 final class DenseKeyIndex implements PackedKeyIndex {
+  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 18;
+
   // Element key + 1 holds the group id + 1, so element 0 stands for the absent key and 0 for no
   // group.
   private final int[] entries;
@@ -11,9 +13,14 @@ final class DenseKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public int insertKeys(KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  public int insertKeys(
+      KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
     long[] keys = scratch.getWords(rowCount);
     int[] entries = this.entries;
+    if (entries.length > MAX_CACHED_ENTRY_COUNT) {
+      // Only the loads matter: their cache misses overlap, because no branch depends on them.
+      findKeys(scratch, rowCount, groupIds);
+    }
     int newCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int index = (int) keys[row] + 1;

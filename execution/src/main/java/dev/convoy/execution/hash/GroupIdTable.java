@@ -63,7 +63,8 @@ public final class GroupIdTable {
       requireNonNull(wideIndex).insertKeys(keys, scratch, groupIds, newRows);
       return;
     }
-    if (packedIndex instanceof SparseKeyIndex sparse && sparse.lacksIds((long) getGroupCount() + rowCount)) {
+    if (packedIndex instanceof SparseKeyIndex sparse
+        && sparse.lacksIds((long) getGroupCount() + rowCount)) {
       rebuildPackedIndex(packer, rowCount);
     }
     long[] words = scratch.getWords(rowCount);

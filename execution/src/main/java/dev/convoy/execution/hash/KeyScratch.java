@@ -1,9 +1,9 @@
 package dev.convoy.execution.hash;
 
-import org.jspecify.annotations.Nullable;
 import dev.convoy.types.vector.VectorHasher;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's temporary arrays for one table. */
 final class KeyScratch {

@@ -3,10 +3,11 @@ package dev.convoy.execution.hash;
 import java.util.Arrays;
 
 /**
- * A linear-probing hash table of packed keys, at most half full. A slot is one long: a tag above the
- * group id + 1, or 0 if empty. The tag is a bijection of a <em>short</em> key, which leaves enough
- * bits for the ids; a longer key is also compared with a copy. The home slots of a chunk are loaded by
- * a loop that does nothing else, so that their cache misses overlap (journal/hash_operators.md).
+ * A linear-probing hash table of packed keys, at most half full. A slot is one long: a tag above
+ * the group id + 1, or 0 if empty. The tag is a bijection of a <em>short</em> key, which leaves
+ * enough bits for the ids; a longer key is also compared with a copy. The home slots of a chunk are
+ * loaded by a loop that does nothing else, so that their cache misses overlap
+ * (journal/hash_operators.md).
  */
 final class SparseKeyIndex implements PackedKeyIndex {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -15,6 +16,7 @@ final class SparseKeyIndex implements PackedKeyIndex {
   private static final int MIXING_SHIFT = 17;
   // The low bits of the absent key are all set, so a short key has one bit less than a tag.
   private static final int KEY_AND_ID_BITS = Long.SIZE - 1;
+
   /** A key of this many bits is short for any number of groups. */
   static final int MAX_SHORT_KEY_BITS = KEY_AND_ID_BITS - MAX_ID_BITS;
 
@@ -111,7 +113,8 @@ final class SparseKeyIndex implements PackedKeyIndex {
    * Resolves the rows whose home slot is empty or holds their key, and sets the others to
    * UNRESOLVED. Returns their tags.
    */
-  private long[] readHomeSlots(long[] keys, int start, int count, KeyScratch scratch, int[] groupIds) {
+  private long[] readHomeSlots(
+      long[] keys, int start, int count, KeyScratch scratch, int[] groupIds) {
     long[] tags = computeTags(keys, start, count, scratch);
     long[] homeSlots = scratch.getSlots(count);
     HashTables.loadHomeSlots(slots, tags, count, homeSlots);
@@ -132,7 +135,8 @@ final class SparseKeyIndex implements PackedKeyIndex {
     }
   }
 
-  private void compareLongKeys(long[] keys, int start, int count, long[] storedKeys, int[] groupIds) {
+  private void compareLongKeys(
+      long[] keys, int start, int count, long[] storedKeys, int[] groupIds) {
     long[] longKeys = this.longKeys;
     // A negative id loads one of the last elements, which is then ignored.
     for (int i = 0; i < count; i++) {
@@ -146,8 +150,11 @@ final class SparseKeyIndex implements PackedKeyIndex {
     }
   }
 
-  /** Writes the offsets from {@code start} of the ids below {@code limit}, and returns their count. */
-  private static int selectPendingRows(int[] groupIds, int start, int count, int limit, int[] offsets) {
+  /**
+   * Writes the offsets from {@code start} of the ids below {@code limit}, and returns their count.
+   */
+  private static int selectPendingRows(
+      int[] groupIds, int start, int count, int limit, int[] offsets) {
     int pendingCount = 0;
     for (int i = 0; i < count; i++) {
       offsets[pendingCount] = i;
@@ -157,7 +164,8 @@ final class SparseKeyIndex implements PackedKeyIndex {
   }
 
   @Override
-  public int insertKeys(KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
+  public int insertKeys(
+      KeyScratch scratch, int rowCount, int groupCount, int[] groupIds, int[] newRows) {
     long[] keys = scratch.getWords(rowCount);
     int newCount = 0;
     for (int start = 0; start < rowCount; start += CHUNK_SIZE) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 final class WideKeyIndex {
   private static final int MIN_ENTRY_COUNT = 8;
+  private static final int CHUNK_SIZE = 256;
 
   private final BatchBuilder groupKeys;
   private final int[] keyIndexes;
@@ -51,30 +52,33 @@ final class WideKeyIndex {
     HashTables.moveSlots(previous, slots);
   }
 
-  /** Hashes the rows and reads their home slots, in a loop whose cache misses overlap. */
-  private long[] readHomeSlots(Batch keys, KeyScratch scratch) {
-    int rowCount = keys.getRowCount();
-    long[] hashes = scratch.getWords(rowCount);
-    long[] homeSlots = scratch.getSlots(rowCount);
+  private long[] hashRows(Batch keys, KeyScratch scratch) {
+    long[] hashes = scratch.getWords(keys.getRowCount());
     scratch.getHasher().hashRows(keys, keyIndexes, hashes);
+    return hashes;
+  }
+
+  /** The cache misses of this loop overlap. */
+  private void loadHomeSlots(long[] hashes, int start, int end, long[] homeSlots) {
     long[] slots = this.slots;
     int shift = this.shift;
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = start; row < end; row++) {
       homeSlots[row] = slots[(int) hashes[row] >>> shift];
     }
-    return homeSlots;
   }
 
   /** Writes the group ids, and to {@code newRows} the rows that added a group. */
   void insertKeys(Batch keys, KeyScratch scratch, int[] groupIds, int[] newRows) {
     int rowCount = keys.getRowCount();
     int groupCount = groupKeys.getRowCount();
-    ensureCapacity(groupCount + Math.min(rowCount, Batch.MAX_ROW_COUNT));
-    readHomeSlots(keys, scratch);
-    long[] hashes = scratch.getWords(rowCount);
+    long[] hashes = hashRows(keys, scratch);
     int newCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      ensureCapacity(groupCount + newCount + 1);
+      if (row % CHUNK_SIZE == 0) {
+        int end = Math.min(rowCount, row + CHUNK_SIZE);
+        ensureCapacity(groupCount + newCount + end - row);
+        loadHomeSlots(hashes, row, end, scratch.getSlots(rowCount));
+      }
       long[] slots = this.slots;
       int hash = (int) hashes[row];
       for (int index = hash >>> shift; ; index = (index + 1) & (slots.length - 1)) {
@@ -105,8 +109,9 @@ final class WideKeyIndex {
 
   void findKeys(Batch keys, KeyScratch scratch, int[] groupIds) {
     int rowCount = keys.getRowCount();
-    long[] homeSlots = readHomeSlots(keys, scratch);
-    long[] hashes = scratch.getWords(rowCount);
+    long[] hashes = hashRows(keys, scratch);
+    long[] homeSlots = scratch.getSlots(rowCount);
+    loadHomeSlots(hashes, 0, rowCount, homeSlots);
     long[] slots = this.slots;
     for (int row = 0; row < rowCount; row++) {
       int hash = (int) hashes[row];

@@ -27,9 +27,13 @@ final class BloomFilter {
         | (1L << (hash >>> 42));
   }
 
+  private long getWord(long hash) {
+    return words[(int) hash & (words.length - 1)];
+  }
+
   /** Returns 1 if a key with {@code hash} may be present, else 0. */
-  private int testHash(long hash) {
-    long missingBits = getMask(hash) & ~words[(int) hash & (words.length - 1)];
+  private static int testHash(long hash, long word) {
+    long missingBits = getMask(hash) & ~word;
     return (int) (~(missingBits | -missingBits) >>> 63);
   }
 
@@ -41,16 +45,22 @@ final class BloomFilter {
       for (int i = 0; i < count; i++) {
         int row = rows[i];
         rows[newCount] = row;
-        newCount += testHash(VectorHasher.hashLong(values[row]));
+        long hash = VectorHasher.hashLong(values[row]);
+        newCount += testHash(hash, getWord(hash));
       }
       return newCount;
     }
     long[] hashes = new long[keys.getRowCount()];
     VectorHasher.hashVector(keys, hashes);
+    // The cache misses overlap in a loop that does nothing else.
+    long[] loadedWords = new long[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      loadedWords[row] = getWord(hashes[row]);
+    }
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       rows[newCount] = row;
-      newCount += testHash(hashes[row]);
+      newCount += testHash(hashes[row], loadedWords[row]);
     }
     return newCount;
   }

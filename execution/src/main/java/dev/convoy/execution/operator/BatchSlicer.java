@@ -4,7 +4,9 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.RowSelector;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Returns the rows of one batch of any size in batches of the usual size. */
@@ -20,6 +22,23 @@ public final class BatchSlicer implements BatchSource {
 
   public BatchSlicer(Batch batch) {
     this(batch, null, batch.getRowCount());
+  }
+
+  /** Returns a slicer that keeps the dictionaries of {@code batch}. */
+  public static BatchSlicer createEncoded(Batch batch) {
+    int rowCount = batch.getRowCount();
+    boolean hasDictionary =
+        IntStream.range(0, batch.getColumnCount())
+            .anyMatch(column -> batch.getVector(column) instanceof DictionaryVector);
+    return new BatchSlicer(batch, hasDictionary ? listRows(rowCount) : null, rowCount);
+  }
+
+  private static int[] listRows(int rowCount) {
+    int[] rows = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      rows[row] = row;
+    }
+    return rows;
   }
 
   /** Returns only the rows at the first {@code rowCount} indexes of {@code rows}, in that order. */

@@ -37,9 +37,7 @@ final class StateTree {
         deferredNodes[deferredCount++] = --right;
       }
     }
-    while (left < right) {
-      result.mergeGroup(0, nodes, left++);
-    }
+    result.mergeGroups(0, nodes, left, right);
     while (deferredCount > 0) {
       result.mergeGroup(0, nodes, deferredNodes[--deferredCount]);
     }

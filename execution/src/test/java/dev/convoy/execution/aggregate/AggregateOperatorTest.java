@@ -94,6 +94,36 @@ class AggregateOperatorTest {
     assertThat(context.getTask().getQuery().getSpilledBytes()).isZero();
   }
 
+  @Test
+  void keepsAggregatingFrequentKeysWhileOthersBypassTheTable() {
+    Random random = new Random(1);
+    List<List<Object>> rows = new ArrayList<>();
+    for (long row = 0; row < 700_000; row++) {
+      // The frequent key changes after the table is frozen.
+      long frequentKey = row < 400_000 ? -1 : -2;
+      rows.add(List.of(row % 3 == 0 ? frequentKey : row * 1009, random.nextLong(40), true));
+    }
+    Aggregate node =
+        new Aggregate(
+            TestRows.createInput(INPUT),
+            List.of(KEY),
+            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
+            true);
+    List<List<Object>> actual =
+        TestRows.readRows(
+            AggregateOperator.create(
+                node,
+                TestRows.createSource(INPUT, rows, random),
+                TestContexts.createStandalone(100_000_000, spillDirectory)));
+    assertThat(sumValues(actual).equals(sumValues(rows))).isTrue();
+    assertThat((Long) actual.getFirst().getFirst())
+        .as("a bypassed row precedes the table")
+        .isGreaterThan(100_000L * 1009);
+    assertThat(actual.stream().filter(row -> row.getFirst().equals(-1L)).count()).isOne();
+    assertThat(actual.stream().filter(row -> row.getFirst().equals(-2L)).count())
+        .isLessThan(50_000);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {100_000_000, 900_000})
   void addressesDenseKeysDirectlyAndStoresLaterOutliers(long memoryLimit) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -100,6 +101,20 @@ class GroupIdTableTest {
                     .toArray());
       }
     }
+  }
+
+  @Test
+  void outgrowsTheIdBitsThatAWideKeyLeaves() {
+    // A key of 47 bits leaves 16 for the id.
+    List<Long> keys = new Random(1).longs(0, 1L << 47).distinct().limit(70_000).boxed().toList();
+    GroupIdTable table = new GroupIdTable(List.of(SqlType.BIGINT));
+    int[] ids = new int[keys.size()];
+    for (int start = 0; start < keys.size(); start += 1000) {
+      table.insertGroups(
+          new Batch(1000, FlatVector.of(SqlType.BIGINT, keys.subList(start, start + 1000))), ids);
+    }
+    table.findGroups(new Batch(keys.size(), FlatVector.of(SqlType.BIGINT, keys)), ids);
+    assertThat(ids).isEqualTo(IntStream.range(0, keys.size()).toArray());
   }
 
   @Test

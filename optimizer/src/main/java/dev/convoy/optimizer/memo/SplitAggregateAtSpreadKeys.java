@@ -3,8 +3,6 @@ package dev.convoy.optimizer.memo;
 import dev.convoy.optimizer.index.IndexMatcher;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.Expression;
-import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
@@ -58,7 +56,9 @@ final class SplitAggregateAtSpreadKeys implements ExplorationRule {
       Aggregate aggregate, Column key, List<Constant> values, Memo memo) {
     List<PlanNode> branches =
         Stream.of(false, true)
-            .map(isSpread -> SplitOrderedSetAggregate.selectKeys(aggregate.input(), key, values, isSpread))
+            .map(
+                isSpread ->
+                    SplitOrderedSetAggregate.selectKeys(aggregate.input(), key, values, isSpread))
             .map(rows -> createBranch(aggregate, rows, memo))
             .toList();
     return new UnionAll(

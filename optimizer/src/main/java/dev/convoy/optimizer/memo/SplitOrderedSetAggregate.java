@@ -1,7 +1,5 @@
 package dev.convoy.optimizer.memo;
 
-import dev.convoy.plan.expression.InList;
-import dev.convoy.types.TypeKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.optimizer.cost.RelationEstimate;
@@ -13,9 +11,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
-import dev.convoy.plan.expression.IsNull;
-import dev.convoy.plan.expression.Not;
-import dev.convoy.plan.expression.Or;
+import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Assignment;
@@ -30,6 +26,7 @@ import dev.convoy.plan.node.UnionAll;
 import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.aggregate.OrderedSets;
 import dev.convoy.types.function.Coarsening;
@@ -109,13 +106,18 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     return null;
   }
 
-    /** Keeps the rows whose {@code key} is in {@code values}, or the others, as early as possible, so that a scan can skip blocks. */
-    static PlanNode selectKeys(PlanNode node, Column key, List<Constant> values, boolean isMember) {
-    Expression predicate = isMember ? Expressions.createMembership(key, values) : Expressions.createNonMembership(key, values);
-      if (node instanceof Project project
-          && project.input().getOutputColumns().contains(key)) {
-        return new Project(selectKeys(project.input(), key, values, isMember), project.assignments());
-      }
+  /**
+   * Keeps the rows whose {@code key} is in {@code values}, or the others, as early as possible, so
+   * that a scan can skip blocks.
+   */
+  static PlanNode selectKeys(PlanNode node, Column key, List<Constant> values, boolean isMember) {
+    Expression predicate =
+        isMember
+            ? Expressions.createMembership(key, values)
+            : Expressions.createNonMembership(key, values);
+    if (node instanceof Project project && project.input().getOutputColumns().contains(key)) {
+      return new Project(selectKeys(project.input(), key, values, isMember), project.assignments());
+    }
     if (!(node instanceof Filter filter)) {
       return new Filter(node, predicate);
     }
@@ -125,17 +127,24 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
     return new Filter(
         filter.input(),
         Expressions.createConjunction(
-            narrowed.equals(conjuncts) ? ImmutableLists.concatenate(conjuncts, List.of(predicate)) : narrowed));
+            narrowed.equals(conjuncts)
+                ? ImmutableLists.concatenate(conjuncts, List.of(predicate))
+                : narrowed));
   }
 
   /** One shorter list is estimated better than two tests of the same key. */
-  private static Expression narrowList(Expression conjunct, Column key, List<Constant> values, boolean isMember) {
-    if (!(conjunct instanceof InList list) || !list.operand().equals(key) || !(key.type().isInteger() || key.type().kind() == TypeKind.TEXT)) {
+  private static Expression narrowList(
+      Expression conjunct, Column key, List<Constant> values, boolean isMember) {
+    if (!(conjunct instanceof InList list)
+        || !list.operand().equals(key)
+        || !(key.type().isInteger() || key.type().kind() == TypeKind.TEXT)) {
       return conjunct;
     }
     List<@Nullable Object> members = values.stream().map(Constant::value).toList();
     List<Constant> remaining =
-        list.values().stream().filter(item -> item.value() != null && members.contains(item.value()) == isMember).toList();
+        list.values().stream()
+            .filter(item -> item.value() != null && members.contains(item.value()) == isMember)
+            .toList();
     return remaining.isEmpty() ? conjunct : new InList(key, remaining);
   }
 
@@ -186,7 +195,8 @@ final class SplitOrderedSetAggregate implements ExplorationRule {
         parts.add(summarizeGroups(source));
       } else {
         Column key = aggregate.keys().getFirst();
-        PlanCopier.Copy others = PlanCopier.copy(selectKeys(source, key, frequentKeys, false), memo.context.ids());
+        PlanCopier.Copy others =
+            PlanCopier.copy(selectKeys(source, key, frequentKeys, false), memo.context.ids());
         // The estimate of a union has the skew of its first branch.
         parts.add(keepValues(others));
         parts.add(summarizeGroups(selectKeys(source, key, frequentKeys, true)));

@@ -142,7 +142,10 @@ final class IndexScanPlanner {
         key == null
             ? Distribution.createArbitrary(Distribution.ALL_WORKERS)
             : Distribution.createHashed(Distribution.ALL_WORKERS, List.of(key))
-                .withSpread(spreadKeys.isEmpty() || excludesKeys(match, key, spreadKeys) ? null : new Spread(spreadKeys, false));
+                .withSpread(
+                    spreadKeys.isEmpty() || excludesKeys(match, key, spreadKeys)
+                        ? null
+                        : new Spread(spreadKeys, false));
     return Candidate.createIndexScan(
         match,
         distribution,

@@ -1,15 +1,15 @@
 package dev.convoy.optimizer.physical;
 
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.node.Exchange;
 import dev.convoy.optimizer.cost.CardinalityEstimator;
 import dev.convoy.optimizer.cost.CostModel;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Exchange;
 import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
@@ -93,7 +93,9 @@ public final class KeyedPlanner {
       planAfterExchange(
           aggregate.keys(),
           input,
-          candidate -> addAggregate(aggregate, liftConstants(candidate, aggregate.keys(), model), estimate, model),
+          candidate ->
+              addAggregate(
+                  aggregate, liftConstants(candidate, aggregate.keys(), model), estimate, model),
           output);
     }
     if (split != null) {
@@ -112,19 +114,29 @@ public final class KeyedPlanner {
   }
 
   /**
-   * Appends constants, such as the fraction of a percentile, after an exchange on {@code keys} instead of before it.
+   * Appends constants, such as the fraction of a percentile, after an exchange on {@code keys}
+   * instead of before it.
    */
   private static Candidate liftConstants(Candidate moved, List<Column> keys, CostModel model) {
     if (!(moved.node instanceof Exchange exchange)
         || !(moved.inputs.getFirst().node instanceof Project project)
         || project.isColumnSelection()
         || !project.assignments().stream()
-            .allMatch(item -> item.expression().equals(item.column()) || (item.expression() instanceof Constant && !keys.contains(item.column())))) {
+            .allMatch(
+                item ->
+                    item.expression().equals(item.column())
+                        || (item.expression() instanceof Constant
+                            && !keys.contains(item.column())))) {
       return moved;
     }
-    Candidate lifted = moved.inputs.getFirst().inputs.getFirst()
-        .addExchange(moved.distribution, exchange.routing(), model)
-        .addOperator(project, moved.distribution, moved.estimate, 0, model);
+    Candidate lifted =
+        moved
+            .inputs
+            .getFirst()
+            .inputs
+            .getFirst()
+            .addExchange(moved.distribution, exchange.routing(), model)
+            .addOperator(project, moved.distribution, moved.estimate, 0, model);
     return lifted.getCost() < moved.getCost() ? lifted : moved;
   }
 

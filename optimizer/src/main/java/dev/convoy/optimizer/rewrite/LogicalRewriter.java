@@ -22,7 +22,8 @@ public final class LogicalRewriter {
       PlanNode boundPlan, IdAllocator ids, EvaluationContext evaluation) {
     RewriteContext context = new RewriteContext(ids, evaluation);
     Canonicalizer canonicalizer = new Canonicalizer(context);
-    PlanNode plan = canonicalizer.rewrite(TimeDifferenceSpeculation.rewrite(boundPlan, context), true);
+    PlanNode plan =
+        canonicalizer.rewrite(TimeDifferenceSpeculation.rewrite(boundPlan, context), true);
     List<Assignment> results =
         boundPlan.getOutputColumns().stream()
             .map(column -> new Assignment(column, canonicalizer.getSource(column)))

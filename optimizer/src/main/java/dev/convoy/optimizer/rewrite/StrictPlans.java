@@ -241,9 +241,10 @@ public final class StrictPlans {
   }
 
   private static boolean isSeparableDifference(Expression expression) {
-    return isTimeDifference(expression) || (expression instanceof Call call
-        && call.function().name().equals("-")
-        && call.type().kind() == TypeKind.BIGINT);
+    return isTimeDifference(expression)
+        || (expression instanceof Call call
+            && call.function().name().equals("-")
+            && call.type().kind() == TypeKind.BIGINT);
   }
 
   static boolean isTimeDifference(Expression expression) {

@@ -33,8 +33,7 @@ final class TimeDifferenceSpeculation {
         node ->
             node instanceof Aggregate aggregate && aggregate.input() instanceof Project project
                 ? Plans.replaceFirstInput(
-                    node,
-                    NodeExpressions.mapExpressions(project, item -> markTotal(item, context)))
+                    node, NodeExpressions.mapExpressions(project, item -> markTotal(item, context)))
                 : node);
   }
 

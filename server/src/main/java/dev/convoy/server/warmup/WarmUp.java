@@ -1,6 +1,5 @@
 package dev.convoy.server.warmup;
 
-import java.util.ArrayList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.convoy.runtime.CipherWarmUp;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -168,7 +168,9 @@ public final class WarmUp implements AutoCloseable {
           "SET convoy.forwarding_node_count = " + (round % DIRECT_EXCHANGE_PERIOD == 0 ? 0 : 2));
       List<String> templates = new ArrayList<>(workload);
       // The rotation lets each statement meet all of the periodic settings above.
-      for (int index = (round + round / OCCASIONAL_PERIOD) % OCCASIONAL_PERIOD; index < occasional.size(); index += OCCASIONAL_PERIOD) {
+      for (int index = (round + round / OCCASIONAL_PERIOD) % OCCASIONAL_PERIOD;
+          index < occasional.size();
+          index += OCCASIONAL_PERIOD) {
         templates.add(occasional.get(index));
       }
       for (String template : templates) {

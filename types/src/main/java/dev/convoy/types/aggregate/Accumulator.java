@@ -28,6 +28,13 @@ public interface Accumulator {
    */
   void mergeGroup(int groupId, Accumulator source, int sourceGroupId);
 
+  /** As {@link #mergeGroup}, for each of the groups {@code [start, end)} of {@code source}. */
+  default void mergeGroups(int groupId, Accumulator source, int start, int end) {
+    for (int sourceGroupId = start; sourceGroupId < end; sourceGroupId++) {
+      mergeGroup(groupId, source, sourceGroupId);
+    }
+  }
+
   /** Restores the state of an empty input. */
   void resetGroup(int groupId);
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code count(*)} if the batches have no column, else {@code count(x)}. */
 final class CountAccumulator implements Accumulator {
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   private long[] counts = new long[0];
 
   @Override
@@ -22,6 +23,7 @@ final class CountAccumulator implements Accumulator {
     long[] counts = this.counts;
     int rowCount = arguments.getRowCount();
     boolean[] nulls = findNulls(arguments);
+    prefetcher.prefetchStates(counts, 1, groupIds, rowCount);
     if (nulls == null) {
       for (int row = 0; row < rowCount; row++) {
         counts[groupIds[row]]++;

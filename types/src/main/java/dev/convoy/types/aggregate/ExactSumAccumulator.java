@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class ExactSumAccumulator implements CountingAccumulator {
 
   private static final int LONG_RUN_LENGTH = 128;
-  private static final int MAX_CACHED_STATE_LENGTH = 1 << 18;
   // A batch of values with this many digits cannot overflow a long.
   private static final int MAX_SMALL_PRECISION = 15;
   // A prefix sum over a batch holds a count in its low bits, and above them a sum of small values.
@@ -51,6 +50,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   private final WideSums remainders = new WideSums();
   private final Decimal128 addend = new Decimal128();
   private final Decimal128 total = new Decimal128();
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   private long[] prefixSums = new long[0];
 
   ExactSumAccumulator(SqlType argumentType, Result result) {
@@ -79,9 +79,7 @@ public final class ExactSumAccumulator implements CountingAccumulator {
   public void addRows(Batch arguments, int[] groupIds) {
     FlatVector vector = arguments.getVector(0).flatten();
     int rowCount = arguments.getRowCount();
-    if (states.length > MAX_CACHED_STATE_LENGTH) {
-      prefetchStates(groupIds, Math.min(rowCount, Batch.MAX_ROW_COUNT));
-    }
+    prefetcher.prefetchStates(states, 2, groupIds, rowCount);
     if (vector instanceof LongVector longs) {
       addLongs(longs.getValues(), longs.getNulls(), groupIds, rowCount);
       return;
@@ -94,22 +92,6 @@ public final class ExactSumAccumulator implements CountingAccumulator {
     } else {
       addNumerics(numerics, groupIds, rowCount);
     }
-  }
-
-  /** Only the loads matter: their cache misses overlap far more than those of an update. */
-  private void prefetchStates(int[] groupIds, int rowCount) {
-    long[] states = this.states;
-    long[] copies = getScratch();
-    for (int row = 0; row < rowCount; row++) {
-      copies[row] = states[2 * groupIds[row]];
-    }
-  }
-
-  private long[] getScratch() {
-    if (prefixSums.length == 0) {
-      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
-    }
-    return prefixSums;
   }
 
   /** Returns whether all groups have {@code scale}. If not, each has its own from now on. */
@@ -140,9 +122,13 @@ public final class ExactSumAccumulator implements CountingAccumulator {
             ? numerics.getUnscaled()
             : ((LongVector) vector).getValues();
     boolean[] nulls = vector.getNulls();
-    int scale = vector instanceof NumericVector numerics ? NumericVector.findUniformScale(numerics.getScales(), rowCount) : sharedScale;
+    int scale =
+        vector instanceof NumericVector numerics
+            ? NumericVector.findUniformScale(numerics.getScales(), rowCount)
+            : sharedScale;
     boolean hasLongRuns =
-        scale != NumericVector.WIDE && runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
+        scale != NumericVector.WIDE
+            && runs.getRunCount() * LONG_RUN_LENGTH <= rowCount
             && (hasSmallType || isSummable(values, rowCount));
     if (scale == NumericVector.WIDE
         || !(hasLongRuns || computePrefixSums(values, nulls, rowCount))) {
@@ -214,8 +200,10 @@ public final class ExactSumAccumulator implements CountingAccumulator {
 
   /** Returns false if a value is not small. */
   private boolean computePrefixSums(long[] values, boolean @Nullable [] nulls, int rowCount) {
-    long[] sums = getScratch();
-    sums[0] = 0;
+    if (prefixSums.length <= rowCount) {
+      prefixSums = new long[Batch.MAX_ROW_COUNT + 1];
+    }
+    long[] sums = prefixSums;
     long sum = 0;
     long magnitudes = 0;
     for (int row = 0; row < rowCount; row++) {

@@ -1,12 +1,13 @@
 package dev.convoy.types.aggregate;
 
-import dev.convoy.types.vector.NumericVector;
-import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.vector.NumericVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Minimum, maximum or first non-NULL value of any type. Each new extreme is appended to a vector,
@@ -16,9 +17,14 @@ final class ExtremeAccumulator implements Accumulator {
   private static final int COMPACTION_SLACK = 1024;
 
   private final int direction;
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   // Row 0 is NULL, the result of an empty group.
   private FlatVector values;
   private int[] valueRows = new int[0];
+  // A row whose ordered key, inverted for a minimum, is below that of its group is no new extreme.
+  private long[] thresholds = new long[0];
+  private long[] spans = new long[0];
+  private int keyScale = NumericVector.WIDE;
 
   /** Keeps the maximum if {@code direction} is 1, the minimum if -1, and the first value if 0. */
   ExtremeAccumulator(SqlType type, int direction) {
@@ -44,48 +50,51 @@ final class ExtremeAccumulator implements Accumulator {
     }
     FlatVector vector = arguments.getVector(0).flatten();
     int rowCount = arguments.getRowCount();
-    for (int row = 0; (row = skipRows(vector, groupIds, row, rowCount)) < rowCount; row++) {
-      addValue(groupIds[row], vector, row);
+    long[] keys = direction == 0 ? null : findOrderedKeys(vector, rowCount);
+    if (keys == null) {
+      for (int row = 0; row < rowCount; row++) {
+        addValue(groupIds[row], vector, row);
+      }
+      return;
     }
+    int previousLength = thresholds.length;
+    if (previousLength < valueRows.length) {
+      thresholds = Arrays.copyOf(thresholds, valueRows.length);
+      Arrays.fill(thresholds, previousLength, thresholds.length, Long.MIN_VALUE);
+    }
+    prefetcher.prefetchStates(thresholds, 1, groupIds, rowCount);
+    for (int row = 0; (row = skipRows(keys, groupIds, row, rowCount)) < rowCount; row++) {
+      if (!vector.isNull(row)) {
+        addValue(groupIds[row], vector, row);
+        // An overflow only gives a threshold that skips nothing.
+        thresholds[groupIds[row]] = (keys[row] ^ (direction >> 1)) + 1;
+      }
+    }
+  }
+
+  /** Returns longs that are ordered as the values of this and earlier batches, or null. */
+  private long @Nullable [] findOrderedKeys(FlatVector vector, int rowCount) {
+    if (vector instanceof IntervalVector intervals) {
+      spans = spans.length < rowCount ? new long[rowCount] : spans;
+      return intervals.tryComputeSpans(rowCount, spans) ? spans : null;
+    }
+    if (!(vector instanceof NumericVector numerics)) {
+      return null;
+    }
+    int scale = NumericVector.findUniformScale(numerics.getScales(), rowCount);
+    keyScale = keyScale == NumericVector.WIDE ? scale : keyScale;
+    return scale == keyScale && scale != NumericVector.WIDE ? numerics.getUnscaled() : null;
   }
 
   /** Returns the first row from {@code start} that may be a new extreme, or {@code end}. */
-  private int skipRows(FlatVector vector, int[] groupIds, int start, int end) {
-    if (vector instanceof NumericVector numerics) {
-      return skipNumerics(numerics, (NumericVector) values, groupIds, start, end);
-    }
-    return vector instanceof IntervalVector intervals
-        ? skipIntervals(intervals, (IntervalVector) values, groupIds, start, end)
-        : start;
-  }
-
-  private int skipNumerics(NumericVector rows, NumericVector extremes, int[] groupIds, int start, int end) {
+  private int skipRows(long[] keys, int[] groupIds, int start, int end) {
+    long[] thresholds = this.thresholds;
     long inversion = direction >> 1;
-    for (int row = start; row < end; row++) {
-      int valueRow = valueRows[groupIds[row]];
-      byte scale = rows.getScales()[row];
-      if (valueRow == 0
-          || scale == NumericVector.WIDE
-          || scale != extremes.getScales()[valueRow]
-          || (rows.getUnscaled()[row] ^ inversion) > (extremes.getUnscaled()[valueRow] ^ inversion)) {
-        return row;
-      }
+    int row = start;
+    while (row < end && (keys[row] ^ inversion) < thresholds[groupIds[row]]) {
+      row++;
     }
-    return end;
-  }
-
-  private int skipIntervals(IntervalVector rows, IntervalVector extremes, int[] groupIds, int start, int end) {
-    long inversion = direction >> 1;
-    for (int row = start; row < end; row++) {
-      int valueRow = valueRows[groupIds[row]];
-      if (valueRow == 0
-          || !rows.hasExactSpan(row)
-          || !extremes.hasExactSpan(valueRow)
-          || (rows.getSpan(row) ^ inversion) > (extremes.getSpan(valueRow) ^ inversion)) {
-        return row;
-      }
-    }
-    return end;
+    return row;
   }
 
   private void addValue(int groupId, FlatVector vector, int row) {
@@ -124,6 +133,9 @@ final class ExtremeAccumulator implements Accumulator {
   @Override
   public void resetGroup(int groupId) {
     valueRows[groupId] = 0;
+    if (groupId < thresholds.length) {
+      thresholds[groupId] = Long.MIN_VALUE;
+    }
   }
 
   @Override
@@ -133,6 +145,6 @@ final class ExtremeAccumulator implements Accumulator {
 
   @Override
   public long getRetainedBytes() {
-    return values.getRetainedBytes() + 4L * valueRows.length;
+    return values.getRetainedBytes() + 4L * valueRows.length + 8L * thresholds.length;
   }
 }

@@ -1,13 +1,13 @@
 package dev.convoy.types.aggregate;
 
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Sums and averages of intervals. */
 final class IntervalSumAccumulator implements CountingAccumulator {
@@ -19,6 +19,7 @@ final class IntervalSumAccumulator implements CountingAccumulator {
       Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT);
 
   private final boolean isAverage;
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   private long[] states = new long[0];
   // For each row, the days with the count, and the microseconds, of the rows before it.
   private long[] prefixSums = new long[0];
@@ -41,6 +42,7 @@ final class IntervalSumAccumulator implements CountingAccumulator {
   @Override
   public void addRows(Batch arguments, int[] groupIds) {
     IntervalVector values = (IntervalVector) arguments.getVector(0).flatten();
+    prefetcher.prefetchStates(states, STATE_LENGTH, groupIds, arguments.getRowCount());
     for (int row = 0; row < arguments.getRowCount(); row++) {
       if (!values.isNull(row)) {
         addSum(
@@ -70,11 +72,17 @@ final class IntervalSumAccumulator implements CountingAccumulator {
       int start = 2 * starts[run];
       int end = 2 * starts[run + 1];
       long days = sums[end] - sums[start];
-      addSum(groupIds[run], 0, days >> COUNT_BITS, sums[end + 1] - sums[start + 1], days & ((1 << COUNT_BITS) - 1));
+      addSum(
+          groupIds[run],
+          0,
+          days >> COUNT_BITS,
+          sums[end + 1] - sums[start + 1],
+          days & ((1 << COUNT_BITS) - 1));
     }
   }
 
-  private void computePrefixSums(long[] days, long[] microseconds, boolean @Nullable [] nulls, int rowCount) {
+  private void computePrefixSums(
+      long[] days, long[] microseconds, boolean @Nullable [] nulls, int rowCount) {
     if (prefixSums.length == 0) {
       prefixSums = new long[2 * (Batch.MAX_ROW_COUNT + 1)];
     }

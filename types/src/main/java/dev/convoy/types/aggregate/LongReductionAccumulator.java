@@ -23,6 +23,7 @@ final class LongReductionAccumulator implements Accumulator {
   private final long identity;
   // A minimum is held as the maximum of the inverted values, so that one loop computes both.
   private final long inversion;
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   private long[] states = new long[0];
   // Need not be set for a group whose state differs from the identity.
   private boolean[] hasValue = new boolean[0];
@@ -54,6 +55,7 @@ final class LongReductionAccumulator implements Accumulator {
     long[] values = vector.getValues();
     boolean[] nulls = vector.getNulls();
     int rowCount = arguments.getRowCount();
+    prefetcher.prefetchStates(states, 1, groupIds, rowCount);
     switch (operation) {
       case MIN, MAX -> addExtremes(values, nulls, groupIds, rowCount);
       case AND, OR, XOR -> {
@@ -133,6 +135,20 @@ final class LongReductionAccumulator implements Accumulator {
     LongReductionAccumulator other = (LongReductionAccumulator) source;
     if (!other.isEmpty(sourceGroupId)) {
       addValue(groupId, other.states[sourceGroupId]);
+    }
+  }
+
+  @Override
+  public void mergeGroups(int groupId, Accumulator source, int start, int end) {
+    LongReductionAccumulator other = (LongReductionAccumulator) source;
+    long maximum = Long.MIN_VALUE;
+    for (int sourceId = start; sourceId < end; sourceId++) {
+      maximum = Math.max(maximum, other.states[sourceId]);
+    }
+    if ((operation == Operation.MIN || operation == Operation.MAX) && maximum != identity) {
+      states[groupId] = Math.max(states[groupId], maximum);
+    } else {
+      Accumulator.super.mergeGroups(groupId, source, start, end);
     }
   }
 

@@ -22,6 +22,7 @@ import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -84,10 +85,20 @@ final class ExtractFunctions {
     LongUnaryOperator extraction =
         field.isTimeOfDay() ? field::extractInteger : new DayCache(field::extractInteger);
     long unit = call.getType(1).equals(DATE) ? Timestamps.MICROSECONDS_PER_DAY : 1;
+    long minimum = Timestamps.MIN_TIMESTAMP / unit;
+    long maximum = Timestamps.MAX_TIMESTAMP / unit;
+    if (zone.equals(ZoneOffset.UTC) && (field == TimeField.HOUR || !field.isTimeOfDay())) {
+      long stepWidth =
+          field == TimeField.HOUR
+              ? Timestamps.MICROSECONDS_PER_HOUR
+              : Timestamps.MICROSECONDS_PER_DAY / unit;
+      return LongPaths.createStepMapping(
+          1, minimum, maximum, stepWidth, value -> field.extractInteger(value * unit));
+    }
     return LongPaths.createMapping(
         1,
-        Timestamps.MIN_TIMESTAMP / unit,
-        Timestamps.MAX_TIMESTAMP / unit,
+        minimum,
+        maximum,
         value -> extraction.applyAsLong(Timestamps.toLocal(value * unit, zone)));
   }
 

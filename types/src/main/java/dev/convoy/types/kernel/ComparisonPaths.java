@@ -1,11 +1,11 @@
 package dev.convoy.types.kernel;
 
-import dev.convoy.types.vector.IntervalVector;
-import dev.convoy.types.SqlType;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.TextVector;
 import java.util.Arrays;

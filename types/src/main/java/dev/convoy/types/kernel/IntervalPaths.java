@@ -23,7 +23,10 @@ public final class IntervalPaths {
         restrictTimestamp(
             1,
             (arguments, result) -> {
-              subtractTimestamps(endOperand.getLongs(arguments[0]), startOperand.getLongs(arguments[1]), (IntervalVector) result);
+              subtractTimestamps(
+                  endOperand.getLongs(arguments[0]),
+                  startOperand.getLongs(arguments[1]),
+                  (IntervalVector) result);
               return true;
             }));
   }

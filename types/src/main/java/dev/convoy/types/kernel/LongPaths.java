@@ -10,6 +10,8 @@ import java.util.function.LongUnaryOperator;
  * NULL only declines the batch.
  */
 public final class LongPaths {
+  private static final int CACHED_STEP_COUNT = 128;
+
   /** Computes {@code result} from two arrays; returns false to decline. */
   private interface Loop {
     boolean run(long[] left, long[] right, LongVector result);
@@ -115,6 +117,39 @@ public final class LongPaths {
         } else if (!result.isNull(row)) {
           return false;
         }
+      }
+      return true;
+    };
+  }
+
+  /**
+   * As {@link #createMapping}, for a function with one result from each multiple of {@code
+   * stepWidth} up to the next. It is called about once for each step that occurs.
+   */
+  public static FastPath createStepMapping(
+      int index, long minimum, long maximum, long stepWidth, LongUnaryOperator function) {
+    FlatOperand operand = new FlatOperand();
+    long[] steps = new long[CACHED_STEP_COUNT];
+    long[] stepResults = new long[CACHED_STEP_COUNT];
+    // Step 0 belongs to slot 0, and step 1 does not, so no slot matches yet.
+    steps[0] = 1;
+    return (arguments, result) -> {
+      long[] source = operand.getLongs(arguments[index]);
+      long[] values = ((LongVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (source[row] < minimum || source[row] > maximum) {
+          if (!result.isNull(row)) {
+            return false;
+          }
+          continue;
+        }
+        long step = Math.floorDiv(source[row], stepWidth);
+        int slot = (int) step & (CACHED_STEP_COUNT - 1);
+        if (steps[slot] != step) {
+          stepResults[slot] = function.applyAsLong(source[row]);
+          steps[slot] = step;
+        }
+        values[row] = stepResults[slot];
       }
       return true;
     };

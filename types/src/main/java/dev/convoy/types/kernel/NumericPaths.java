@@ -1,9 +1,9 @@
 package dev.convoy.types.kernel;
 
-import dev.convoy.types.numeric.BatchDivider;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlType;
+import dev.convoy.types.numeric.BatchDivider;
 import dev.convoy.types.numeric.Decimal128;
 import dev.convoy.types.numeric.ScaledLongs;
 import dev.convoy.types.vector.DoubleVector;
@@ -76,7 +76,14 @@ public final class NumericPaths {
       if (leftScale == NumericVector.WIDE
           || rightScale == NumericVector.WIDE
           || containsZero(right.getUnscaled(), result)
-          || !divider.tryDivide(left.getUnscaled(), leftScale, right.getUnscaled(), rightScale, rowCount, result.getUnscaled(), result.getScales())) {
+          || !divider.tryDivide(
+              left.getUnscaled(),
+              leftScale,
+              right.getUnscaled(),
+              rightScale,
+              rowCount,
+              result.getUnscaled(),
+              result.getScales())) {
         return general.tryApply(arguments, output);
       }
       result.setHighHalves(divider.getHighHalves());

@@ -42,7 +42,9 @@ final class LeadingGroups {
   }
 
   static LeadingGroups getForScale(int scale) {
-    return TABLES.computeIfAbsent(scale, LeadingGroups::new);
+    // computeIfAbsent alone may lock.
+    LeadingGroups table = TABLES.get(scale);
+    return table != null ? table : TABLES.computeIfAbsent(scale, LeadingGroups::new);
   }
 
   void findGroups(long[] magnitudes, int count, int[] groups) {

@@ -58,14 +58,29 @@ public final class BatchSizes {
   public static long measureWidestRow(Batch batch) {
     long byteCount = 1;
     for (int column = 0; column < batch.getColumnCount(); column++) {
-      Vector vector = batch.getVector(column);
-      long widest = Long.BYTES;
-      for (int row = hasVariableWidth(vector.getType()) ? batch.getRowCount() : 0; row > 0; row--) {
-        widest = Math.max(widest, measureRows(vector, row - 1, row));
-      }
-      byteCount += widest;
+      byteCount += measureWidestValue(batch.getVector(column), batch.getRowCount());
     }
     return byteCount;
+  }
+
+  private static long measureWidestValue(Vector vector, int rowCount) {
+    if (vector instanceof DictionaryVector encoded
+        && encoded.getDictionary().getRowCount() < rowCount) {
+      return measureWidestValue(encoded.getDictionary(), encoded.getDictionary().getRowCount());
+    }
+    if (vector instanceof TextVector text) {
+      int[] offsets = text.getOffsets();
+      int maxLength = 0;
+      for (int row = 0; row < rowCount; row++) {
+        maxLength = Math.max(maxLength, offsets[row + 1] - offsets[row]);
+      }
+      return (long) Long.BYTES + maxLength;
+    }
+    long widest = Long.BYTES;
+    for (int row = hasVariableWidth(vector.getType()) ? rowCount : 0; row > 0; row--) {
+      widest = Math.max(widest, measureRows(vector, row - 1, row));
+    }
+    return widest;
   }
 
   /** Returns how many rows of {@code rowBytes} one batch may hold; at least 1. */

@@ -58,7 +58,8 @@ public final class IntervalVector extends FlatVector {
   public boolean hasOnlySmallFields(int count, int dayBitCount, int microsecondBitCount) {
     return mergeBits(months, count, 0) == 0
         && mergeBits(days, count, 1L << (dayBitCount - 1)) >>> dayBitCount == 0
-        && mergeBits(microseconds, count, 1L << (microsecondBitCount - 1)) >>> microsecondBitCount == 0;
+        && mergeBits(microseconds, count, 1L << (microsecondBitCount - 1)) >>> microsecondBitCount
+            == 0;
   }
 
   private static long mergeBits(long[] values, int count, long offset) {

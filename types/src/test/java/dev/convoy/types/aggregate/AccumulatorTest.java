@@ -1,27 +1,27 @@
 package dev.convoy.types.aggregate;
 
-import dev.convoy.types.time.Intervals;
-import dev.convoy.types.Interval;
-import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.convoy.types.Interval;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.time.Intervals;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,11 +155,14 @@ class AccumulatorTest {
         Intervals::add);
   }
 
-  private static <T> void checkSumsOfRuns(SqlType type, Supplier<T> generator, BinaryOperator<T> addition) {
+  private static <T> void checkSumsOfRuns(
+      SqlType type, Supplier<T> generator, BinaryOperator<T> addition) {
     int groupCount = 3;
     Random random = new Random(2);
     CountingAccumulator accumulator =
-        (CountingAccumulator) AggregateRegistry.createAccumulator(AggregateRegistry.resolve("sum", List.of(type), List.of()));
+        (CountingAccumulator)
+            AggregateRegistry.createAccumulator(
+                AggregateRegistry.resolve("sum", List.of(type), List.of()));
     accumulator.ensureGroupCount(groupCount);
     Map<Integer, T> expectedSums = new HashMap<>();
     long[] expectedCounts = new long[groupCount];
@@ -188,7 +191,8 @@ class AccumulatorTest {
     accumulator.appendResults(0, groupCount, sums);
     accumulator.appendCounts(0, groupCount, counts);
     assertThat(counts.getValues()).startsWith(expectedCounts);
-    expectedSums.forEach((groupId, expected) -> assertThat(sums.getValue(groupId)).isEqualTo(expected));
+    expectedSums.forEach(
+        (groupId, expected) -> assertThat(sums.getValue(groupId)).isEqualTo(expected));
   }
 
   @Test

@@ -52,7 +52,9 @@ final class BatchDividerTest {
                   case 0 -> 1L << random.nextInt(maxBitCount);
                   case 1 ->
                       ScaledLongs.getPowerOfTen(random.nextInt(maxBitCount * 3 / 10 - 3))
-                          * (random.nextBoolean() ? random.nextInt(1, 4) : random.nextInt(9998, 10_001));
+                          * (random.nextBoolean()
+                              ? random.nextInt(1, 4)
+                              : random.nextInt(9998, 10_001));
                   default -> random.nextLong(1L << random.nextInt(maxBitCount));
                 })
         .map(base -> Math.abs(base + random.nextInt(-1, 2)))
