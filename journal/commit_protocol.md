@@ -89,3 +89,16 @@ a pause. The longest write gap in 20 mixed faults on 5 nodes was 1.8 s.
 
 We ran 197 nodes in seven processes to measure the metadata leader. The machine's load average reached 307,
 and latencies were seconds, so the run shows only that the cluster forms and keeps committing at that size.
+
+## Write throughput of an earlier build
+
+Measured on loopback, on a 32-core virtual machine that other jobs kept at a load average of 80 to 125.
+A sync took 0.3 to 1 ms. The nodes ran with `--warm-up-rounds 0`.
+
+| Workload | Cluster | Result |
+|---|---|---|
+| Single-row `INSERT` with a random primary key, 128 `pgbench -M prepared` clients per node, after 25 s of load | 3 nodes, 8 shards, `--cores 4` | 16,200, 17,900 and 28,400 commits a second in three runs |
+| The same with one client | The same | 3.2 to 5.9 ms per commit |
+| `UPDATE` of one row by 16 clients | The same | 31 and 89 commits a second in two runs |
+| `bin/convoy bench freight load --jobs 9`, 2.5 GB | 9 nodes, 64 shards, `--cores 2` | 230 MB of CSV a second, one run |
+| Idle, 45 s after start | The same | 5% of a core per node, a third of it the JIT compiler |

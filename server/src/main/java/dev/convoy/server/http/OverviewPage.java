@@ -40,6 +40,7 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
   static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final int MIN_REPLICA_COUNT = 3;
+  private static final int RUNNING_STATEMENT_COUNT = 10;
   private static final int SLOW_STATEMENT_COUNT = 20;
   private static final int RECENT_STATEMENT_COUNT = 50;
   private static final int MAX_SUMMARY_LENGTH = 160;
@@ -151,18 +152,24 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
   }
 
   private Html renderRunningStatements(ClusterStatus cluster) {
-    List<SessionStatus> sessions = node.sessions().listSessions(cluster, visibleUserName);
+    List<SessionStatus> sessions =
+        node.sessions().listSessions(cluster, visibleUserName).stream()
+            .filter(session -> session.state().equals("active"))
+            .toList();
     long now = SessionActivity.toMicroseconds(Instant.now());
     ToLongFunction<SessionStatus> ageNanos =
         session ->
             TimeUnit.MICROSECONDS.toNanos(
                 now - requireNonNull(session.statementStartMicroseconds()));
     return Html.createTable(
-        "Running statements",
+        sessions.size() <= RUNNING_STATEMENT_COUNT
+            ? "Running statements"
+            : "Running statements: the oldest %d of %d"
+                .formatted(RUNNING_STATEMENT_COUNT, sessions.size()),
         List.of("pid", "Node", "User", "Duration", "SQL"),
         sessions.stream()
-            .filter(session -> session.state().equals("active"))
             .sorted(Comparator.comparingLong(ageNanos).reversed())
+            .limit(RUNNING_STATEMENT_COUNT)
             .map(
                 session ->
                     Html.createRow(
