@@ -28,10 +28,8 @@ import java.util.function.LongSupplier;
 public final class AdmissionQueue {
   static final int MAX_WAITING_COUNT = 1000;
 
-  // The slots hold the queries that end in this time.
-  private static final double SLOT_SECONDS = 0.5;
-  // During an overload, the queue holds the queries that start in this time.
-  private static final double MAX_WAIT_SECONDS = 1;
+  // During an overload, the slots and the queue together hold the queries that end in this time.
+  private static final double MAX_LATENCY_SECONDS = 1.5;
   private static final int MIN_QUEUE_LENGTH = 16;
   // A queue that has not been empty for this long is an overload, and not a burst or a failover.
   private static final long OVERLOAD_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -46,7 +44,7 @@ public final class AdmissionQueue {
   // An unmeasured shape with this many overdue queries is long.
   private static final int MAX_UNMEASURED_OVERDUE_COUNT = 2;
 
-  private final long maxCoreNanos;
+  private final Limits limits;
   private final LongSupplier clock;
   private final Function<QueryShape, ExpectedCost> classifier;
   private final Map<CostClass, SlotPool> pools;
@@ -60,23 +58,25 @@ public final class AdmissionQueue {
   private record AdmittedQuery(QueryShape shape, long coreNanos, long admissionNanos) {}
 
   /**
-   * {@code minSlotCount}, {@code maxCoreNanos} (the expected CPU time in flight) and {@code
-   * maxHoldTime} are those of standard queries. {@code clock} returns nanoseconds. {@code
-   * classifier} is asked again while a query waits.
+   * The limits on light and standard queries.
+   *
+   * @param slotSeconds the slots hold the queries that end in this time
+   * @param maxCoreNanos the expected CPU time of the standard queries in flight
    */
+  public record Limits(
+      int minSlotCount, double slotSeconds, long maxCoreNanos, Duration maxHoldTime) {}
+
+  /** {@code clock} returns nanoseconds. {@code classifier} is asked again while a query waits. */
   public AdmissionQueue(
-      int minSlotCount,
-      long maxCoreNanos,
-      Duration maxHoldTime,
-      Function<QueryShape, ExpectedCost> classifier,
-      LongSupplier clock) {
-    this.maxCoreNanos = maxCoreNanos;
+      Limits limits, Function<QueryShape, ExpectedCost> classifier, LongSupplier clock) {
+    int minSlotCount = limits.minSlotCount();
+    this.limits = limits;
     this.classifier = classifier;
     this.clock = clock;
     pools =
         Map.of(
-            CostClass.LIGHT, new SlotPool(minSlotCount, maxHoldTime),
-            CostClass.STANDARD, new SlotPool(minSlotCount, maxHoldTime),
+            CostClass.LIGHT, new SlotPool(minSlotCount, limits.maxHoldTime()),
+            CostClass.STANDARD, new SlotPool(minSlotCount, limits.maxHoldTime()),
             CostClass.UNMEASURED, new SlotPool(minSlotCount / 2, UNMEASURED_HOLD_TIME),
             CostClass.LONG, new SlotPool(minSlotCount / 5, LONG_HOLD_TIME));
   }
@@ -93,7 +93,9 @@ public final class AdmissionQueue {
             ? SLOW_OVERLOAD_NANOS
             : OVERLOAD_NANOS;
     if (pool.waitingCount >= MAX_WAITING_COUNT
-        || (pool.waitingCount >= Math.max(MIN_QUEUE_LENGTH, pool.getRate() * MAX_WAIT_SECONDS)
+        || (pool.waitingCount
+                >= Math.max(
+                    MIN_QUEUE_LENGTH, pool.getRate() * (MAX_LATENCY_SECONDS - limits.slotSeconds()))
             && clock.getAsLong() - pool.waitingSinceNanos > overloadNanos)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -164,8 +166,8 @@ public final class AdmissionQueue {
 
   private boolean hasFreeSlot(CostClass costClass) {
     SlotPool pool = getPool(costClass);
-    return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * SLOT_SECONDS)
-        && (costClass != CostClass.STANDARD || pool.coreNanos < maxCoreNanos)
+    return pool.admitted.size() < Math.max(pool.minSlotCount, pool.getRate() * limits.slotSeconds())
+        && (costClass != CostClass.STANDARD || pool.coreNanos < limits.maxCoreNanos())
         && (costClass != CostClass.LONG
             || pool.admitted.size() + overdue.size()
                 < MAX_LONG_QUERIES_PER_SLOT * pool.minSlotCount);

@@ -34,6 +34,11 @@ public final class CacheCandidates {
     return subplans.stream().map(Subplan::fingerprint).distinct().toList();
   }
 
+  /** Returns the fingerprint of the whole query, or null if its answer may not be cached. */
+  public @Nullable Digest getAnswerFingerprint() {
+    return plan.isCacheable() ? plan.fingerprint() : null;
+  }
+
   Subplan getPlan() {
     return plan;
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,19 +76,16 @@ public final class SubplanDirectory {
   /**
    * What is known about one subplan.
    *
-   * @param isRejected whether its result was recently too large, incomplete or evicted
    * @param result a result from a coordinator, or from the holders in the reply
    */
   record LookupResult(
       long requestCount,
       int volatility,
       @Nullable Digest lastInputDigest,
-      boolean isRejected,
       @Nullable CachedResult result) {
     /** Returns whether a result for {@code inputDigest} is likely to be used again. */
     boolean isWorthRecording(Digest inputDigest) {
-      return !isRejected
-          && updateVolatility(volatility, lastInputDigest, inputDigest) <= VOLATILITY_STEP;
+      return updateVolatility(volatility, lastInputDigest, inputDigest) <= VOLATILITY_STEP;
     }
   }
 
@@ -111,6 +109,7 @@ public final class SubplanDirectory {
     int overlapCount;
     @Nullable Digest lastInputDigest;
     long lastLookupNumber;
+    // Until then the subplan is ignored, because its result was too large, incomplete or evicted.
     long acceptanceNanos = System.nanoTime();
   }
 
@@ -121,7 +120,19 @@ public final class SubplanDirectory {
     states = new LruMap<>(capacityBytes);
   }
 
-  public synchronized Reply lookUp(Lookup lookup) {
+  /** Returns whether the subplan has a result, and its inputs have not changed recently. */
+  public synchronized boolean hasStableResult(Digest fingerprint) {
+    State state = states.find(fingerprint);
+    return state != null && state.volatility == 0 && !state.results.isEmpty();
+  }
+
+  /** Prefers the holders that are most similar to the nodes of {@code lookup}. */
+  public Reply lookUp(Lookup lookup) {
+    return lookUp(lookup, holderIds -> -countCommonReplicas(holderIds, lookup.nodeIds()));
+  }
+
+  /** Among the copies of a result, takes the one whose nodes have the lowest {@code holderCost}. */
+  public synchronized Reply lookUp(Lookup lookup, ToDoubleFunction<int[]> holderCost) {
     Map<Digest, State> checked = new LinkedHashMap<>();
     for (Digest fingerprint : lookup.fingerprints()) {
       State state = states.find(fingerprint);
@@ -131,6 +142,7 @@ public final class SubplanDirectory {
       }
       long requestCount = ++state.requestCount;
       if (requestCount > 1
+          && System.nanoTime() - state.acceptanceNanos >= 0
           && (state.volatility < MAX_VOLATILITY || requestCount % SAMPLING_INTERVAL == 0)) {
         state.overlapCount += state.isRunning ? 1 : 0;
         state.isRunning = true;
@@ -141,7 +153,7 @@ public final class SubplanDirectory {
         checked.values().stream()
             .filter(state -> !state.results.isEmpty() && state.results.getFirst().layout() != null)
             .findFirst()
-            .map(state -> selectHolders(state, lookup.nodeIds()))
+            .map(state -> selectHolders(state, lookup.nodeIds(), holderCost))
             .orElse(null);
     Map<Digest, LookupResult> lookupResults = new HashMap<>();
     checked.forEach(
@@ -152,7 +164,6 @@ public final class SubplanDirectory {
                     state.requestCount,
                     state.volatility,
                     state.lastInputDigest,
-                    System.nanoTime() - state.acceptanceNanos < 0,
                     state.results.stream()
                         .filter(
                             result ->
@@ -163,16 +174,17 @@ public final class SubplanDirectory {
     return new Reply(nodeId, seed, ++lookupCount, lookupResults, holders);
   }
 
-  /**
-   * Returns the holders that are most similar to {@code proposed}, or null if a new copy is due.
-   */
-  private static @Nullable WorkerLayout selectHolders(State state, int[] proposed) {
+  /** Returns the cheapest holders, or null if a new copy on {@code proposed} is due. */
+  private static @Nullable WorkerLayout selectHolders(
+      State state, int[] proposed, ToDoubleFunction<int[]> holderCost) {
     WorkerLayout holders =
         state.results.stream()
             .map(result -> requireNonNull(result.layout()))
-            .max(Comparator.comparingInt(layout -> countCommonReplicas(layout, proposed)))
+            .min(
+                Comparator.comparingDouble(
+                    layout -> holderCost.applyAsDouble(layout.getOwnerNodeIds())))
             .orElseThrow();
-    if (countCommonReplicas(holders, proposed) < proposed.length
+    if (countCommonReplicas(holders.getOwnerNodeIds(), proposed) < proposed.length
         && state.overlapCount
             >= (state.results.size() < MAX_COPY_COUNT
                 ? OVERLAPS_PER_NEW_COPY
@@ -247,9 +259,8 @@ public final class SubplanDirectory {
         + (layout == null ? 0 : (long) WORKER_BYTES * layout.workers().size());
   }
 
-  /** Returns the number of shards that {@code layout} reads on their node in {@code nodeIds}. */
-  private static int countCommonReplicas(WorkerLayout layout, int[] nodeIds) {
-    int[] ownerIds = layout.getOwnerNodeIds();
+  /** Returns the number of shards that have the same node in both arrays. */
+  private static int countCommonReplicas(int[] ownerIds, int[] nodeIds) {
     return (int)
         IntStream.range(0, nodeIds.length)
             .filter(shardId -> ownerIds[shardId] == nodeIds[shardId])

@@ -20,7 +20,6 @@ import dev.convoy.plan.node.Placement;
 import dev.convoy.runtime.TaskContext;
 import dev.convoy.transport.TrafficCounters;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -63,13 +62,7 @@ final class AttemptPlanner {
     CacheCandidates candidates = isFirst ? CacheCandidates.find(request) : null;
     long requestNanos = System.nanoTime();
     LeaseGrant grant =
-        lease.acquireGrant(
-            request,
-            topology,
-            candidates == null ? List.of() : candidates.getFingerprints(),
-            failureCountsByNode,
-            counters,
-            waiter);
+        lease.acquireGrant(request, topology, candidates, failureCountsByNode, counters, waiter);
     queueNanos = queueNanos == 0 ? System.nanoTime() - requestNanos : queueNanos;
     PhysicalPlan correctedPlan = correctPlan(grant.misestimate());
     if (correctedPlan != null) {

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.placement;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -90,6 +91,14 @@ public final class ReplicaLoads {
     }
     getNode(relayNodeId).enqueueWork(relayWork, now);
     return relayNodeId;
+  }
+
+  /** Returns the time after which the slowest of {@code nodeIds} would finish {@code work}. */
+  public double estimateLastFinishNanos(int[] nodeIds, Work work, long now) {
+    return Arrays.stream(nodeIds)
+        .mapToDouble(nodeId -> estimateFinishNanos(nodeId, work, now))
+        .max()
+        .orElse(0);
   }
 
   public void removeQuery(long queryId) {

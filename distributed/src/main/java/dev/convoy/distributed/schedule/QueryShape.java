@@ -9,6 +9,9 @@ import dev.convoy.plan.node.PlanNode;
  * @param costExponent the logarithm to base 4 of the estimated milliseconds, rounded down
  */
 public record QueryShape(int hash, int costExponent) {
+  /** The shape of all queries whose answer is expected to come from the cache. */
+  public static final QueryShape CACHED_ANSWER = new QueryShape(0, -1);
+
   public static QueryShape of(QueryRequest request) {
     return new QueryShape(
         31 * hashPlan(request.plan().root()) + Boolean.hashCode(request.isCacheEnabled()),

@@ -29,6 +29,7 @@ final class LeaseMessages {
    * @param isAdmitted whether an earlier attempt of the query was admitted
    * @param failedNodeIds the nodes that earlier attempts failed on, which other queries avoid too
    * @param fingerprints the subplans to look up in the cache's directory
+   * @param answerFingerprint the one among them that stands for the whole query
    */
   record Request(
       long queryId,
@@ -36,7 +37,8 @@ final class LeaseMessages {
       boolean isAdmitted,
       ReplicaCandidates candidates,
       Set<Integer> failedNodeIds,
-      List<Digest> fingerprints) {}
+      List<Digest> fingerprints,
+      @Nullable Digest answerFingerprint) {}
 
   /** Tells the coordinator that the reply is late because of the queue, and not of a failure. */
   record Queued(long queryId) {}

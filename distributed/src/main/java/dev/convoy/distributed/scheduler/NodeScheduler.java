@@ -1,5 +1,6 @@
 package dev.convoy.distributed.scheduler;
 
+import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaSelector;
 import dev.convoy.distributed.schedule.SchedulingConfig;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class NodeScheduler {
   private static final int MIN_OWN_SLOT_COUNT = 16;
   private static final int MIN_SHARED_SLOT_COUNT = 48;
+  private static final double OWN_SLOT_SECONDS = 0.5;
+  // A wide query waits for its slowest node, so it takes 0.5 s while most nodes still have idle
+  // time
+  // (journal/cache_at_peak_load.md).
+  private static final double SHARED_SLOT_SECONDS = 1;
   private static final long MAX_OWN_CORE_NANOS = TimeUnit.SECONDS.toNanos(1);
   // Replicas share the queries, and a wide one counts until its slowest node ends.
   private static final long MAX_SHARED_CORE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -49,26 +55,20 @@ public final class NodeScheduler {
     this.transport = transport;
     this.selector = selector;
     int nodeId = transport.getLocalNodeId();
-    int ownSlotCount = Math.max(MIN_OWN_SLOT_COUNT, coreCount);
-    int sharedSlotCount = Math.max(MIN_SHARED_SLOT_COUNT, 4 * coreCount);
-    own =
-        new SchedulerService(
-            nodeId,
-            coreCount,
-            ownSlotCount,
+    AdmissionQueue.Limits ownLimits =
+        new AdmissionQueue.Limits(
+            Math.max(MIN_OWN_SLOT_COUNT, coreCount),
+            OWN_SLOT_SECONDS,
             MAX_OWN_CORE_NANOS,
-            Duration.ofSeconds(1),
-            directory,
-            clock);
-    shared =
-        new SchedulerService(
-            nodeId,
-            coreCount,
-            sharedSlotCount,
+            Duration.ofSeconds(1));
+    AdmissionQueue.Limits sharedLimits =
+        new AdmissionQueue.Limits(
+            Math.max(MIN_SHARED_SLOT_COUNT, 4 * coreCount),
+            SHARED_SLOT_SECONDS,
             MAX_SHARED_CORE_NANOS,
-            Duration.ofSeconds(4),
-            directory,
-            clock);
+            Duration.ofSeconds(4));
+    own = new SchedulerService(nodeId, coreCount, ownLimits, directory, clock);
+    shared = new SchedulerService(nodeId, coreCount, sharedLimits, directory, clock);
     transport.registerHandler(LeaseMessages.ACQUIRE, this::handleRequest);
     transport.registerReceiver(LeaseMessages.NOTIFY, (_, notice) -> shared.acceptNotice(notice));
     transport.registerReceiver(

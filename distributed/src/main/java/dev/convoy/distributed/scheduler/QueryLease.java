@@ -1,6 +1,6 @@
 package dev.convoy.distributed.scheduler;
 
-import dev.convoy.distributed.cache.Digest;
+import dev.convoy.distributed.cache.CacheCandidates;
 import dev.convoy.distributed.placement.ReplicaCandidates;
 import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.placement.ReplicaSelector;
@@ -43,13 +43,13 @@ public final class QueryLease {
    * Waits until an attempt may start, in at most one round trip. Only the first attempt of a query
    * that is not short can wait, or be refused with 53000.
    *
-   * @param fingerprints the subplans that a shared scheduler is to look up
+   * @param subplans the subplans that a shared scheduler is to look up
    * @param waiter makes the wait cancellable
    */
   public LeaseGrant acquireGrant(
       QueryRequest request,
       QueryTopology topology,
-      List<Digest> fingerprints,
+      @Nullable CacheCandidates subplans,
       Map<Integer, Integer> failureCountsByNode,
       TrafficCounters counters,
       TaskContext waiter) {
@@ -79,7 +79,8 @@ public final class QueryLease {
                     failureCountsByNode.keySet().stream()
                         .filter(nodeId -> !selector.isHealthy(nodeId))
                         .collect(Collectors.toSet()),
-                    fingerprints),
+                    subplans == null ? List.of() : subplans.getFingerprints(),
+                    subplans == null ? null : subplans.getAnswerFingerprint()),
                 counters,
                 waiter);
       }
@@ -89,7 +90,13 @@ public final class QueryLease {
             waiter.await(
                 scheduler.requestOwnGrant(
                     new LeaseMessages.Request(
-                        queryId, shape, isAdmitted, ReplicaCandidates.NONE, Set.of(), List.of())));
+                        queryId,
+                        shape,
+                        isAdmitted,
+                        ReplicaCandidates.NONE,
+                        Set.of(),
+                        List.of(),
+                        null)));
       }
       isAdmitted = true;
       return grant;

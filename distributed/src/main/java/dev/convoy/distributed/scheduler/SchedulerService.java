@@ -3,6 +3,7 @@ package dev.convoy.distributed.scheduler;
 import dev.convoy.distributed.admission.AdmissionQueue;
 import dev.convoy.distributed.admission.CostClass;
 import dev.convoy.distributed.admission.ExpectedCost;
+import dev.convoy.distributed.cache.Digest;
 import dev.convoy.distributed.cache.SubplanDirectory;
 import dev.convoy.distributed.placement.ReplicaLoads;
 import dev.convoy.distributed.schedule.QueryShape;
@@ -10,7 +11,6 @@ import dev.convoy.distributed.schedule.WorkerLayout;
 import dev.convoy.plan.node.ExchangeObservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +28,8 @@ final class SchedulerService {
   private static final long MAX_LEASE_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final double MAX_HEDGED_FRACTION = 0.03;
   private static final double MAX_HEDGE_CREDIT = 10;
+  // If an expected answer is stale, its query runs as a light one, and without cached subplans.
+  private static final long MAX_UNEXPECTED_MISS_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final LongSupplier clock;
   private final SubplanDirectory directory;
@@ -48,38 +50,40 @@ final class SchedulerService {
       this.firstShape = firstShape;
       this.coordinatorId = coordinatorId;
     }
+
+    boolean expectsCachedAnswer() {
+      return firstShape.equals(QueryShape.CACHED_ANSWER);
+    }
   }
 
-  /** The limits are those of the {@link AdmissionQueue}. */
   SchedulerService(
       int nodeId,
       int coreCount,
-      int minSlotCount,
-      long maxCoreNanos,
-      Duration maxHoldTime,
+      AdmissionQueue.Limits limits,
       SubplanDirectory directory,
       LongSupplier clock) {
     this.clock = clock;
     this.directory = directory;
-    history = new ShapeHistory(coreCount, maxCoreNanos);
+    history = new ShapeHistory(coreCount, limits.maxCoreNanos());
     loads = new ReplicaLoads(nodeId);
-    queue =
-        new AdmissionQueue(minSlotCount, maxCoreNanos, maxHoldTime, history::estimateCost, clock);
+    queue = new AdmissionQueue(limits, history::estimateCost, clock);
   }
 
   /** The future fails if the lease is released before it is granted. Raises 53000 if overloaded. */
   synchronized CompletableFuture<LeaseGrant> acquireLease(
       int coordinatorId, LeaseMessages.Request request) {
+    QueryShape admittedShape =
+        expectsCachedAnswer(request) ? QueryShape.CACHED_ANSWER : request.shape();
     CompletableFuture<Boolean> admission =
         request.isAdmitted()
             ? CompletableFuture.completedFuture(true)
-            : queue.requestSlot(request.queryId(), request.shape());
+            : queue.requestSlot(request.queryId(), admittedShape);
     Lease lease =
         leases.computeIfAbsent(
             request.queryId(),
             _ -> {
-              history.addOutstanding(request.shape(), 1);
-              return new Lease(coordinatorId, request.shape());
+              history.addOutstanding(admittedShape, 1);
+              return new Lease(coordinatorId, admittedShape);
             });
     request.failedNodeIds().forEach(nodeId -> loads.avoidNode(nodeId, clock.getAsLong()));
     // Whoever completes the admission holds the lock.
@@ -102,7 +106,10 @@ final class SchedulerService {
       case LeaseMessages.ReleaseLease release -> {
         Lease lease = leases.get(release.queryId());
         QueryUsage usage = release.usage();
-        if (lease != null && usage != null) {
+        // Cached answers would make the partial hits of their shape seem light.
+        if (lease != null
+            && usage != null
+            && !(lease.expectsCachedAnswer() && usage.hasCacheHit())) {
           lease.shapes.forEach(
               shape -> history.recordUsage(shape.withCacheHit(usage.hasCacheHit()), usage));
           loads.recordSpeeds(usage.shardNanosByNode(), now);
@@ -168,20 +175,44 @@ final class SchedulerService {
             request.queryId(), request.candidates(), getWork(request.shape()), now);
     SubplanDirectory.Reply cached = null;
     if (!request.fingerprints().isEmpty()) {
-      cached = directory.lookUp(new SubplanDirectory.Lookup(request.fingerprints(), nodeIds));
+      cached = lookUpSubplans(lease, request, nodeIds, now);
       WorkerLayout holders = cached.holders();
       nodeIds = holders == null ? nodeIds : holders.getOwnerNodeIds();
     }
-    QueryShape shape = request.shape().withCacheHit(cached != null && cached.expectsHit());
+    QueryShape shape =
+        lease.expectsCachedAnswer() && cached != null
+            ? QueryShape.CACHED_ANSWER
+            : request.shape().withCacheHit(cached != null && cached.expectsHit());
     int relayNodeId = loads.addQuery(request.queryId(), nodeIds, getWork(shape), now);
     return new LeaseGrant(
         history.computePriority(shape, lease.arrivalNanos),
-        history.getTypicalLatencyNanos(shape),
+        history.getTypicalLatencyNanos(lease.expectsCachedAnswer() ? request.shape() : shape),
         hedgeCredit > 0,
         nodeIds,
         relayNodeId,
         cached,
         history.findMisestimate(request.shape(), now));
+  }
+
+  private boolean expectsCachedAnswer(LeaseMessages.Request request) {
+    ExpectedCost missCost = history.estimateCost(request.shape());
+    return request.answerFingerprint() != null
+        && (missCost.costClass() == CostClass.LIGHT || missCost.costClass() == CostClass.STANDARD)
+        && missCost.coreNanos() <= MAX_UNEXPECTED_MISS_NANOS
+        && directory.hasStableResult(request.answerFingerprint());
+  }
+
+  private SubplanDirectory.Reply lookUpSubplans(
+      Lease lease, LeaseMessages.Request request, int[] nodeIds, long now) {
+    Digest answer = lease.expectsCachedAnswer() ? request.answerFingerprint() : null;
+    SubplanDirectory.Lookup lookup =
+        new SubplanDirectory.Lookup(
+            answer == null ? request.fingerprints() : List.of(answer), nodeIds);
+    ReplicaLoads.Work work = getWork(request.shape().withCacheHit(true));
+    return request.candidates().prefersFirst()
+        ? directory.lookUp(lookup)
+        : directory.lookUp(
+            lookup, holderIds -> loads.estimateLastFinishNanos(holderIds, work, now));
   }
 
   private ReplicaLoads.Work getWork(QueryShape shape) {

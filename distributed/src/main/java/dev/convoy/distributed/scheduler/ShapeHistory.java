@@ -21,6 +21,8 @@ final class ShapeHistory {
   static final long MISESTIMATE_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private static final int MAX_SHAPE_COUNT = 4096;
+  // About the time of one check of the inputs.
+  private static final double CACHED_ANSWER_NANOS = 200e3;
   private static final double SHAPE_GAIN = 0.25;
   private static final double MEAN_GAIN = 0.02;
   // Queries with at most this fraction of the mean CPU time are at most that fraction of the load,
@@ -167,6 +169,12 @@ final class ShapeHistory {
     if (entries.size() > MAX_SHAPE_COUNT) {
       entries.pollFirstEntry();
     }
-    return entries.computeIfAbsent(shape, _ -> new Entry());
+    return entries.computeIfAbsent(
+        shape,
+        _ -> {
+          Entry entry = new Entry();
+          entry.coreNanos = shape.equals(QueryShape.CACHED_ANSWER) ? CACHED_ANSWER_NANOS : 0;
+          return entry;
+        });
   }
 }

@@ -22,9 +22,7 @@ class AdmissionQueueTest {
   private long nowNanos;
   private final AdmissionQueue queue =
       new AdmissionQueue(
-          16,
-          1_000_000_000,
-          Duration.ofSeconds(1),
+          new AdmissionQueue.Limits(16, 0.5, 1_000_000_000, Duration.ofSeconds(1)),
           shape ->
               new ExpectedCost(CostClass.values()[shape.costExponent()], shape.hash() * 1_000_000L),
           () -> nowNanos);

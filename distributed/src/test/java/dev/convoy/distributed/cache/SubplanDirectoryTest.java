@@ -77,6 +77,25 @@ class SubplanDirectoryTest {
   }
 
   @Test
+  void takesTheCopyWithTheLowestCost() {
+    reportResult(1);
+    reportResult(2);
+    SubplanDirectory.Lookup lookup =
+        new SubplanDirectory.Lookup(List.of(FINGERPRINT), new int[] {2});
+    assertThat(directory.lookUp(lookup, nodeIds -> nodeIds[0]).holders())
+        .isEqualTo(createLayout(1));
+  }
+
+  @Test
+  void resultIsStableUntilItsInputsChange() {
+    assertThat(directory.hasStableResult(FINGERPRINT)).isFalse();
+    reportResult(1);
+    assertThat(directory.hasStableResult(FINGERPRINT)).isTrue();
+    reportInputs(new Digest(3, 3));
+    assertThat(directory.hasStableResult(FINGERPRINT)).isFalse();
+  }
+
+  @Test
   void ignoresOlderInputsOfSlowQuery() {
     reportResult(1);
     directory.acceptReport(
@@ -86,11 +105,11 @@ class SubplanDirectoryTest {
   }
 
   @Test
-  void forgetsRejectedResult() {
+  void doesNotCheckRejectedSubplan() {
     reportResult(1);
     directory.acceptReport(
         new SubplanDirectory.Report(
             seed, 1, Map.of(FINGERPRINT, INPUTS), Map.of(), Set.of(FINGERPRINT)));
-    assertThat(lookUp(1).lookupResults().get(FINGERPRINT).result()).isNull();
+    assertThat(lookUp(1).lookupResults()).isEmpty();
   }
 }
