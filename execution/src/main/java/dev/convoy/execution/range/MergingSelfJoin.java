@@ -20,7 +20,6 @@ import dev.convoy.types.vector.Vector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -36,25 +35,12 @@ final class MergingSelfJoin implements BatchSource {
 
   private static final int EXEMPT_RUN_COUNT = 32;
 
-  /** The positions and prefix sums of this many right rows stay in the second-level cache. */
-  private static final int MIN_CHUNK_ROW_COUNT = 8192;
-
-  /** With more chunks, the parts of a left batch could become too small. */
-  private static final int MAX_CHUNK_COUNT = 16;
-
   /** Left rows of one batch with equal keys. */
   private record LeftRun(int group, int start, int end) {}
 
-  private record LeftBatch(int index, Batch batch, List<LeftRun> runs) {}
-
-  /**
-   * The groups {@code [startGroup, endGroup)}, which are joined together, and their unread left
-   * rows.
-   */
-  private record Chunk(int startGroup, int endGroup, Deque<LeftBatch> leftBatches) {}
+  private record LeftBatch(Batch batch, List<LeftRun> runs) {}
 
   private final RangeSelfJoin node;
-  private final OperatorContext context;
   private final List<Column> layout;
   private final List<Column> payload;
   private final int[] payloadIndexes;
@@ -63,8 +49,7 @@ final class MergingSelfJoin implements BatchSource {
   private final int[] outputIndexes;
   private final GroupIdTable groups;
   private final List<List<RowRange>> rightRuns = new ArrayList<>();
-  private final List<LeftBatch> leftBatches = new ArrayList<>();
-  private final Queue<Chunk> chunks = new ArrayDeque<>();
+  private final Queue<LeftBatch> leftBatches = new ArrayDeque<>();
   private final RowSelector selector;
   private final RowSelector keySelector;
   private final GroupRuns runs = new GroupRuns();
@@ -73,8 +58,7 @@ final class MergingSelfJoin implements BatchSource {
   private @Nullable SelfJoinRanges ranges;
   private int remainingRunCount;
 
-  private MergingSelfJoin(RangeSelfJoin node, int rowCount, OperatorContext context) {
-    this.context = context;
+  private MergingSelfJoin(RangeSelfJoin node, int rowCount) {
     this.node = node;
     layout = node.input().getOutputColumns();
     payload = SelfJoinRanges.getRightColumns(node);
@@ -98,14 +82,14 @@ final class MergingSelfJoin implements BatchSource {
         || order.column().type().getPhysicalType() != PhysicalType.LONG) {
       return null;
     }
-    MergingSelfJoin join = new MergingSelfJoin(node, rows.getRowCount(), context);
+    MergingSelfJoin join = new MergingSelfJoin(node, rows.getRowCount());
     for (Batch batch : rows.getBatches()) {
       context.checkpoint();
       if (!join.tryAddRuns(batch)) {
         return null;
       }
     }
-    return join.tryCreateChunks() ? join : null;
+    return join.tryMergeRightRuns(context) ? join : null;
   }
 
   private boolean tryAddRuns(Batch batch) {
@@ -139,7 +123,7 @@ final class MergingSelfJoin implements BatchSource {
       }
     }
     if (!leftRuns.isEmpty()) {
-      leftBatches.add(new LeftBatch(leftBatches.size(), batch, leftRuns));
+      leftBatches.add(new LeftBatch(batch, leftRuns));
     }
     return true;
   }
@@ -165,55 +149,32 @@ final class MergingSelfJoin implements BatchSource {
     return true;
   }
 
-  /**
-   * Divides the keys into chunks, and each left batch among those. Returns false if there is no
-   * right row.
-   */
-  private boolean tryCreateChunks() {
-    int rowCount = rightRuns.stream().mapToInt(RowRange::countRows).sum();
-    int minChunkRowCount = Math.max(MIN_CHUNK_ROW_COUNT, rowCount / MAX_CHUNK_COUNT);
-    Chunk[] groupChunks = new Chunk[rightRuns.size()];
-    for (int startGroup = 0, endGroup = 0; startGroup < groupChunks.length; startGroup = endGroup) {
-      for (int chunkRowCount = 0;
-          endGroup < groupChunks.length && chunkRowCount < minChunkRowCount;
-          endGroup++) {
-        chunkRowCount += RowRange.countRows(rightRuns.get(endGroup));
-      }
-      Chunk chunk = new Chunk(startGroup, endGroup, new ArrayDeque<>());
-      chunks.add(chunk);
-      Arrays.fill(groupChunks, startGroup, endGroup, chunk);
-    }
-    for (LeftBatch left : leftBatches) {
-      for (LeftRun run : left.runs) {
-        Deque<LeftBatch> parts = groupChunks[run.group].leftBatches;
-        if (parts.isEmpty() || parts.getLast().index != left.index) {
-          parts.add(new LeftBatch(left.index, left.batch, new ArrayList<>()));
-        }
-        parts.getLast().runs.add(run);
-      }
-    }
-    leftBatches.clear();
-    rightStarts = new int[groupChunks.length + 1];
-    return rowCount > 0;
-  }
-
-  private SelfJoinRanges mergeRightRuns(Chunk chunk) {
+  private boolean tryMergeRightRuns(OperatorContext context) {
     RunMerger merger = new RunMerger();
-    rightStarts[chunk.startGroup] = 0;
-    for (int group = chunk.startGroup; group < chunk.endGroup; group++) {
+    rightStarts = new int[rightRuns.size() + 1];
+    for (int group = 0; group < rightRuns.size(); group++) {
       rightStarts[group + 1] = rightStarts[group] + RowRange.countRows(rightRuns.get(group));
       merger.addKey(rightRuns.get(group));
     }
     List<RowRange> merged = merger.finishRanges();
-    return new SelfJoinRanges(
-        node,
-        RowRange.concatenateColumn(merged, 0, payload.getFirst().type()),
-        node.aggregates().stream().map(call -> createAggregator(call, merged)).toList(),
-        layout,
-        context);
+    if (merged.isEmpty()) {
+      return false;
+    }
+    rightRuns.clear();
+    ranges =
+        new SelfJoinRanges(
+            node,
+            RowRange.concatenateColumn(merged, 0, payload.getFirst().type()),
+            node.aggregates().stream()
+                .map(call -> createAggregator(call, merged, context))
+                .toList(),
+            layout,
+            context);
+    return true;
   }
 
-  private RangeAggregator createAggregator(AggregateCall call, List<RowRange> merged) {
+  private RangeAggregator createAggregator(
+      AggregateCall call, List<RowRange> merged, OperatorContext context) {
     context.checkpoint();
     RangeAggregator prefixSums = PrefixAggregator.tryCreate(call, payload, merged);
     if (prefixSums != null) {
@@ -232,15 +193,10 @@ final class MergingSelfJoin implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    while (!chunks.isEmpty() && chunks.element().leftBatches.isEmpty()) {
-      chunks.remove();
-      ranges = null;
-    }
-    if (chunks.isEmpty()) {
+    LeftBatch left = leftBatches.poll();
+    if (left == null) {
       return null;
     }
-    ranges = ranges == null ? mergeRightRuns(chunks.element()) : ranges;
-    LeftBatch left = chunks.element().leftBatches.remove();
     runs.clear();
     for (LeftRun run : left.runs) {
       runs.appendRun(run.group, run.end - run.start);
@@ -250,7 +206,7 @@ final class MergingSelfJoin implements BatchSource {
             ? left.batch
             : selectLeftRows(left);
     return rows.selectColumns(outputIndexes)
-        .appendColumns(ranges.aggregateRuns(rows, runs, rightStarts));
+        .appendColumns(requireNonNull(ranges).aggregateRuns(rows, runs, rightStarts));
   }
 
   private Batch selectLeftRows(LeftBatch left) {
