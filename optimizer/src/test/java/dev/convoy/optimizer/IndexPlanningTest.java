@@ -88,6 +88,8 @@ class IndexPlanningTest {
           cost IS NOT NULL                 | cost > 5                                  | true
           cost IS NOT NULL                 | cost IS DISTINCT FROM 5                   | false
           delivered_at > promised_at       | delivered_at > promised_at                | true
+          abs(lane_id) % 2 = 0             | abs(lane_id) % 2 = 0                      | true
+          abs(lane_id) % 2 = 0             | abs(lane_id) % 3 = 0                      | false
           cost > 5 AND status = 'a'        | cost > 5                                  | false
           """)
   void usesAPartialIndexOnlyForItsRows(String predicate, String condition, boolean isUsed) {

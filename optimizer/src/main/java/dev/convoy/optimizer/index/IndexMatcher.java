@@ -13,6 +13,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -66,14 +67,19 @@ public final class IndexMatcher {
         && !catalog.getIndexes(table.tableId()).isEmpty();
   }
 
-  /** Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns}. */
-  public List<Match> findMatches(Scan scan, Set<Column> usedColumns) {
+  /**
+   * Returns the replacements for {@code scan}, whose consumers read only {@code usedColumns} of the
+   * rows that satisfy {@code laterConjuncts}.
+   */
+  public List<Match> findMatches(
+      Scan scan, List<Expression> laterConjuncts, Set<Column> usedColumns) {
     if (!hasIndexes(scan.table())) {
       return List.of();
     }
     List<Match> matches = new ArrayList<>();
     for (IndexDescriptor index : catalog.getIndexes(scan.table().tableId())) {
-      Scan replacement = index.isReady() ? replaceScan(scan, usedColumns, index) : null;
+      Scan replacement =
+          index.isReady() ? replaceScan(scan, laterConjuncts, usedColumns, index) : null;
       if (replacement != null) {
         matches.add(new Match(scan.table(), index, replacement));
         matched.put(index.storage().tableId(), matches.getLast());
@@ -122,7 +128,8 @@ public final class IndexMatcher {
             match.table().tableId(), match.index().tableOrdinals().get(ordinal));
   }
 
-  private @Nullable Scan replaceScan(Scan scan, Set<Column> usedColumns, IndexDescriptor index) {
+  private @Nullable Scan replaceScan(
+      Scan scan, List<Expression> laterConjuncts, Set<Column> usedColumns, IndexDescriptor index) {
     Function<Column, Integer> findOrdinal =
         column ->
             index.tableOrdinals().indexOf(scan.ordinals().get(scan.columns().indexOf(column)));
@@ -136,7 +143,9 @@ public final class IndexMatcher {
     List<Expression> conjuncts = Expressions.getConjuncts(scan.filter());
     if (index.predicateSql() != null) {
       Expression predicate = bindPredicate(scan, index, index.predicateSql());
-      if (predicate == null || !Implication.isImplied(predicate, conjuncts)) {
+      if (predicate == null
+          || !Implication.isImplied(
+              predicate, ImmutableLists.concatenate(conjuncts, laterConjuncts))) {
         return null;
       }
       conjuncts =

@@ -42,7 +42,8 @@ final class SplitAggregateAtSpreadKeys implements ExplorationRule {
       return List.of();
     }
     for (IndexMatcher.Match match :
-        memo.indexes.findMatches(source.scan(), NodeExpressions.getReadColumns(consumer))) {
+        memo.indexes.findMatches(
+            source.scan(), List.of(), NodeExpressions.getReadColumns(consumer))) {
       Column key = match.findKeyColumn();
       Set<Constant> values = memo.indexes.getSpreadKeys(match.scan().table());
       if (key != null && aggregate.keys().contains(key) && !values.isEmpty()) {

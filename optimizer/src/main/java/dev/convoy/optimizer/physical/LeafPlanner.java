@@ -85,7 +85,7 @@ public final class LeafPlanner {
       case VIRTUAL -> addLeaf(filtered, Distribution.COORDINATOR, scanned, 1, work, scans);
     }
     for (IndexMatcher.Match match :
-        storage.indexes().findMatches(filtered, scanned.columns().keySet())) {
+        storage.indexes().findMatches(filtered, kept, scanned.columns().keySet())) {
       scans.addCandidate(
           IndexScanPlanner.createCandidate(
               match,
