@@ -26,6 +26,12 @@ SELECT count(*), sum(i.amount * r.rate) FROM invoices i JOIN fx_rates r ON r.cur
 WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}'
   AND r.rate_date >= ALL (SELECT q.rate_date FROM fx_rates q WHERE q.currency = r.currency AND q.rate_date <= i.issued_on);
 
+-- name: rate_by_row_number
+SELECT count(*), sum(amount * rate) FROM (SELECT i.amount, r.rate,
+    row_number() OVER (PARTITION BY i.shipment_id, i.invoice_id ORDER BY r.rate_date DESC) AS position
+  FROM invoices i JOIN fx_rates r ON r.currency = i.currency AND r.rate_date <= i.issued_on
+  WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}') rates WHERE position = 1;
+
 -- name: rate_without_later_rate
 SELECT count(*), sum(i.amount * r.rate) FROM invoices i JOIN fx_rates r ON r.currency = i.currency AND r.rate_date <= i.issued_on
 WHERE i.issued_on BETWEEN DATE '{day}' - 6 AND DATE '{day}'

@@ -27,7 +27,23 @@ final class LookupGenerator {
     String lateral =
         "SELECT o.id, g.* FROM " + outerTable + " o " + pick("", "LEFT ") + "JOIN LATERAL (SELECT ";
     String template =
-        switch (random.nextInt(9)) {
+        switch (random.nextInt(13)) {
+          case 9 -> "SELECT o.id, i.x" + join + " WHERE i." + pick("id", "k", "x") + " IS NULL";
+          case 10 ->
+              "SELECT * FROM (SELECT o.id, i.id AS match, row_number() OVER (PARTITION BY "
+                  + pick("o.id", "o.id", "o.k", "i.id", "o.id, i.s")
+                  + createOrder()
+                  + ", o.id) AS position"
+                  + join
+                  + ") r WHERE position <= "
+                  + pick("1", "1", "2");
+          case 11, 12 ->
+              lateral
+                  + "i.id"
+                  + source
+                  + createOrder()
+                  + pick(" LIMIT 1", " LIMIT 1", " LIMIT 2 OFFSET 1")
+                  + ") g ON true";
           case 8 ->
               "SELECT o.id, (SELECT min(abs("
                   + pickDifference()
@@ -108,7 +124,13 @@ final class LookupGenerator {
     String length = "INTERVAL '" + pick("1 day", "6 hours", "1 month", "0") + "'";
     return Fragment.of(
         Kind.PREDICATE,
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(9)) {
+          case 7, 8 ->
+              pick(
+                  "i.t" + less + "o.t",
+                  "(i.d, i.id)" + less + "(o.d, o.id)",
+                  "(o.x, o.s, o.n)" + less + "(i.x, i.s, i.n)",
+                  "(i.x = o.x AND i.id > o.id OR i.x" + less + "o.x)");
           case 0 ->
               pick(
                   "(i.x = o.x OR i.x IS NULL AND o.x IS NULL)",
@@ -119,7 +141,7 @@ final class LookupGenerator {
           case 1 ->
               pick("abs(%s)", "abs(%s)", "abs(%s) / 21600", "%s").formatted(pickDifference())
                   + pick(less, less, " > ")
-                  + pick("1", "2", "1.25", "0", "-1", "21600");
+                  + pick("1", "2", "1.25", "0", "-1", "21600", "o.x", "0.3 * o.n", "o.n::float8");
           case 2 ->
               pick(
                   "i.t BETWEEN o.t - " + length + " AND o.t + " + length,
@@ -130,11 +152,14 @@ final class LookupGenerator {
               pick(
                   "o.x >= i.x AND o.x" + less + "i.y",
                   "i.n BETWEEN o.x AND o.y",
+                  "o.n::real BETWEEN i.x::real AND i.y::real",
+                  "o.n >= i.n::float8 - 0.5 AND o.n" + less + "i.n::float8 + 1",
                   "o.t >= i.d AND (i.t IS NULL OR o.t" + less + "i.t)",
                   "(o.x >= i.k OR i.k IS NULL) AND o.x < coalesce(i.y, 99)");
           case 4 ->
               pick(
                       "o.s || o.x LIKE %s || '%%'",
+                      "position(%s IN o.s || o.x) = 1",
                       "starts_with(o.s || o.x, %s)",
                       "left(o.s || o.x, length(%1$s)) = %1$s",
                       "%s LIKE o.s || '_'",
@@ -168,6 +193,15 @@ final class LookupGenerator {
             .formatted(position, candidates);
   }
 
+  private String createOrder() {
+    return random.nextInt(3) == 0
+        ? createNearestOrder()
+        : " ORDER BY "
+            + pick("i.t", "i.d", "i.x", "coalesce(i.x, o.x)")
+            + expressions.pickDirection()
+            + ", i.id";
+  }
+
   private String createNearestOrder() {
     return " ORDER BY abs("
         + pickDifference()
@@ -186,6 +220,7 @@ final class LookupGenerator {
         "i.n - o.n",
         "o.x - i.n",
         "i.d - o.d",
+        "extract(epoch FROM i.t) - extract(epoch FROM o.t)",
         "i.n::float8 - o.n::float8",
         "o.x::real - i.n::real",
         "i.y::real - CASE o.k WHEN 0 THEN 1e17 WHEN 2 THEN 'Infinity' WHEN 3 THEN 'NaN' ELSE o.n::float8 END",

@@ -32,6 +32,12 @@ final class LookupPlanningTest {
         "SELECT max(p.cost - s.cost) FROM s JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at > s.shipped_at WHERE p.shipped_at <= ALL (SELECT q.shipped_at FROM shipments q WHERE q.lane_id = s.lane_id AND q.shipped_at > s.shipped_at)",
         "SELECT max(i.invoice_id - s.lane_id) FROM s JOIN invoices i ON abs(i.amount::float8 - s.cost::float8) < 1e-6",
         "SELECT sum((SELECT i.invoice_id FROM invoices i WHERE i.customer_id = s.customer_id ORDER BY abs(i.amount::float8 - s.cost::float8), 1 LIMIT 1)) FROM s",
+        "SELECT DISTINCT ON (s.shipment_id) p.cost FROM s LEFT JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at ORDER BY s.shipment_id, p.shipped_at DESC",
+        "SELECT max(p.cost - s.cost) FROM s JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at LEFT JOIN shipments q ON q.lane_id = p.lane_id AND q.shipped_at > p.shipped_at AND q.shipped_at < s.shipped_at WHERE q.shipment_id IS NULL",
+        "SELECT sum((SELECT p.cost FROM shipments p WHERE p.lane_id = s.lane_id AND (p.shipped_at, p.shipment_id) < (s.shipped_at, s.shipment_id) ORDER BY p.shipped_at DESC, p.shipment_id DESC LIMIT 1)) FROM s",
+        "SELECT sum((SELECT p.cost FROM shipments p WHERE p.lane_id = s.lane_id AND p.ship_date > DATE '2026-12-21' AND p.shipment_id <> s.shipment_id ORDER BY abs(p.weight_kg - s.weight_kg) LIMIT 1)) FROM s",
+        "SELECT count(*) FROM s WHERE EXISTS (SELECT 1 FROM invoices i WHERE abs(i.amount - s.cost) <= 0.001 * s.cost)",
+        "SELECT max(c.credit_limit - s.cost) FROM s JOIN customers c ON position(c.name IN s.tracking_code) = 1",
         "SELECT max(c.credit_limit - s.cost) FROM s JOIN customers c ON s.tracking_code LIKE c.name || '%'",
         "SELECT s.shipment_id, avg(p.cost) FROM s JOIN shipments p ON p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at GROUP BY 1",
         "SELECT max(n) FROM s, LATERAL (SELECT count(*) AS n FROM shipments p WHERE p.lane_id = s.lane_id AND p.shipped_at < s.shipped_at GROUP BY p.status) g"

@@ -14,12 +14,13 @@ import dev.convoy.plan.expression.Or;
 import dev.convoy.types.PhysicalType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Two conjuncts of a join that put a value of one input, the <em>point</em>, between two values of
  * the other. All three are stored as longs and cannot fail. A conjunct may also accept a NULL
- * bound. A floating-point band is represented by its buckets.
+ * bound. Floating-point values are represented by their buckets.
  */
 public record JoinInterval(
     boolean isPointLeft,
@@ -32,6 +33,11 @@ public record JoinInterval(
 
   /** For fewer periods per key, the estimate for two independent inequalities is lower. */
   private static final double MIN_PERIOD_COUNT = 9;
+
+  /** The range of floating-point points is divided into about 2 to this power buckets. */
+  private static final int FLOAT_BUCKET_BITS = 32;
+
+  private static final double MIN_FLOAT_SPAN = 1e-100;
 
   private record Bound(Expression conjunct, Comparison comparison, ShiftedValue value) {}
 
@@ -76,27 +82,60 @@ public record JoinInterval(
               JoinEstimator.readsOnly(first, points)
                   ? new Comparison(operator, first, second)
                   : new Comparison(operator.commute(), second, first);
-          ShiftedValue value = ShiftedValue.decompose(oriented.right());
-          if (isPosition(oriented.left(), points)
-              && isPosition(value.base(), intervals)
-              && Math.max(-value.minShift(), value.maxShift()) < MAX_SHIFT
+          Bound bound =
+              oriented.left().type().getPhysicalType() == PhysicalType.DOUBLE
+                  ? findBucketBound(conjunct, oriented, points)
+                  : new Bound(conjunct, oriented, ShiftedValue.decompose(oriented.right()));
+          if (bound != null
+              && isPosition(bound.comparison().left(), points)
+              && isPosition(bound.value().base(), intervals)
+              && Math.max(-bound.value().minShift(), bound.value().maxShift()) < MAX_SHIFT
               && (operands.size() == 1 || operands.contains(new IsNull(oriented.right())))) {
-            bounds.add(new Bound(conjunct, oriented, value));
-          }
-          RoundedBound end = operands.size() == 1 ? RoundedBound.find(oriented) : null;
-          if (end != null) {
-            Expression point = end.createBucket(oriented.left());
-            ShiftedValue bucket = end.getOutermostBucket(oriented.operator().isUpperBound());
-            if (isPosition(point, points) && isPosition(bucket.base(), intervals)) {
-              bounds.add(
-                  new Bound(
-                      conjunct, new Comparison(oriented.operator(), point, bucket.base()), bucket));
-            }
+            bounds.add(bound);
           }
         }
       }
     }
     return bounds;
+  }
+
+  /**
+   * Returns the bound of buckets that the floating-point {@code comparison} implies, or null if no
+   * width suits them.
+   */
+  private static @Nullable Bound findBucketBound(
+      Expression conjunct, Comparison comparison, RelationEstimate points) {
+    RoundedBound end = RoundedBound.find(comparison);
+    double span = StoredRange.estimate(comparison.left(), points).getLength();
+    if (end == null && !(span > MIN_FLOAT_SPAN && Double.isFinite(span))) {
+      return null;
+    }
+    double width =
+        end != null ? end.getWidth() : Math.scalb(1.0, Math.getExponent(span) - FLOAT_BUCKET_BITS);
+    ShiftedValue bucket;
+    if (end != null) {
+      bucket = end.getOutermostBucket(comparison.operator().isUpperBound());
+    } else if (comparison.right() instanceof Call call
+        && Set.of("+", "-").contains(call.function().name())
+        && call.arguments().size() == 2
+        && call.arguments().getLast() instanceof Constant(_, Double amount)) {
+      // Rounding can remove a shift, or double it.
+      double shift = (call.function().name().equals("+") ? 2 : -2) * amount / width;
+      bucket =
+          new ShiftedValue(
+              RoundedBound.createBucket(call.arguments().getFirst(), width),
+              Math.floor(Math.min(0, shift)) - 1,
+              Math.ceil(Math.max(0, shift)) + 1);
+    } else {
+      bucket = new ShiftedValue(RoundedBound.createBucket(comparison.right(), width), 0, 0);
+    }
+    return new Bound(
+        conjunct,
+        new Comparison(
+            comparison.operator(),
+            RoundedBound.createBucket(comparison.left(), width),
+            bucket.base()),
+        bucket);
   }
 
   private static boolean isPosition(Expression value, RelationEstimate side) {

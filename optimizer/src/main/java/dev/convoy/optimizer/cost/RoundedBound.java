@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.cost;
 
 import dev.convoy.plan.expression.Call;
+import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
@@ -36,10 +37,12 @@ public record RoundedBound(Expression center, double limit, SqlType limitType) {
   }
 
   /** Returns the bucket of {@code value}, a bigint. */
-  Expression createBucket(Expression value) {
+  static Expression createBucket(Expression value, double width) {
     return new Call(
         FunctionRegistry.resolve("float_bucket", List.of(SqlType.DOUBLE, SqlType.DOUBLE)),
-        List.of(value, new Constant(SqlType.DOUBLE, getWidth())));
+        List.of(
+            value.type().equals(SqlType.DOUBLE) ? value : new Cast(value, SqlType.DOUBLE, false),
+            new Constant(SqlType.DOUBLE, width)));
   }
 
   /**
@@ -48,11 +51,11 @@ public record RoundedBound(Expression center, double limit, SqlType limitType) {
    */
   ShiftedValue getOutermostBucket(boolean isUpper) {
     double shift = (isUpper ? 1 : -1) * (Math.ceil(Math.max(0, limit) / getWidth()) + 1);
-    return new ShiftedValue(createBucket(center), shift, shift);
+    return new ShiftedValue(createBucket(center, getWidth()), shift, shift);
   }
 
   /** A division by a power of two is exact. */
-  private double getWidth() {
+  double getWidth() {
     return Math.scalb(1.0, Math.getExponent(Math.max(MIN_WIDTH, limit / MIN_BUCKETS_PER_LIMIT)));
   }
 }

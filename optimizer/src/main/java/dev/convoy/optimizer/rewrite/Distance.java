@@ -7,8 +7,12 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.PhysicalType;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.function.FunctionRegistry;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +27,23 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
   static @Nullable Distance find(Expression expression) {
     Expression signed = getArgument(expression, Set.of("abs"));
     Expression value = signed == null ? expression : signed;
-    Expression interval = getArgument(value, Set.of("extract", "date_part"));
-    if (interval != null
-        && !(value.getOperands().getFirst() instanceof Constant(_, String field)
-            && field.equalsIgnoreCase("epoch"))) {
-      return null;
+    if (value instanceof Call call
+        && call.function().name().equals("-")
+        && call.type().kind() == TypeKind.NUMERIC) {
+      // The difference of two exact epochs is the epoch of the difference.
+      List<Expression> times =
+          call.arguments().stream()
+              .flatMap(argument -> Stream.ofNullable(findEpochSource(argument)))
+              .filter(Predicates::isPure)
+              .toList();
+      List<SqlType> types = times.stream().map(Expression::type).toList();
+      if (types.equals(List.of(SqlType.TIMESTAMP, SqlType.TIMESTAMP))
+          || types.equals(List.of(SqlType.TIMESTAMPTZ, SqlType.TIMESTAMPTZ))) {
+        return new Distance(
+            new Call(FunctionRegistry.resolve("-", types), times), signed != null, true);
+      }
     }
+    Expression interval = findEpochSource(value);
     return (interval == null ? value : interval) instanceof Call call
             && call.function().name().equals("-")
             && call.arguments().size() == 2
@@ -38,6 +53,20 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
                 || call.arguments().stream()
                     .allMatch(operand -> RangeAnalysis.isExactNumber(operand.type())))
         ? new Distance(call, signed != null, interval != null)
+        : null;
+  }
+
+  static boolean isAbsoluteDistance(Expression expression) {
+    Distance distance = find(expression);
+    return distance != null && distance.isAbsolute();
+  }
+
+  private static @Nullable Expression findEpochSource(Expression value) {
+    Expression source = getArgument(value, Set.of("extract", "date_part"));
+    return source != null
+            && value.getOperands().getFirst() instanceof Constant(_, String field)
+            && field.equalsIgnoreCase("epoch")
+        ? source
         : null;
   }
 

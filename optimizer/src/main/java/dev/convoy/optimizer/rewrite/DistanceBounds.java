@@ -21,14 +21,16 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a constant limit of the {@link Distance} between an inner value p and an outer value s into
- * bounds of p: {@code abs(p - s) <= c} becomes {@code p >= s - c AND p <= s + c}. Like an index,
- * the resulting range join does not compute the difference of distant rows, and so does not raise
- * its overflow.
+ * Turns a constant or outer limit of the {@link Distance} between an inner value p and an outer
+ * value s into bounds of p: {@code abs(p - s) <= c} becomes {@code p >= s - c AND p <= s + c}. Like
+ * an index, the resulting range join does not compute the difference of distant rows, and so does
+ * not raise its overflow.
  */
 final class DistanceBounds {
   /** Seconds up to this are exact as a double with microseconds. */
@@ -90,6 +92,12 @@ final class DistanceBounds {
   }
 
   private Expression convertComparison(Expression expression, Set<Column> innerColumns) {
+    if (expression instanceof Comparison comparison && !(comparison.right() instanceof Constant)) {
+      return convertOuterLimit(
+              comparison.operator().isLowerBound() ? Predicates.commute(comparison) : comparison,
+              innerColumns)
+          .orElse(expression);
+    }
     if (!(expression
             instanceof
             Comparison(ComparisonOperator operator, Expression value, Constant(_, Number number)))
@@ -112,14 +120,7 @@ final class DistanceBounds {
       Expression bounds = convertComparison(scaled, innerColumns);
       return bounds.equals(scaled) ? expression : bounds;
     }
-    Distance distance =
-        Distance.find(
-            value instanceof Cast cast
-                    && !cast.isExplicit()
-                    && (cast.type().kind() == TypeKind.NUMERIC
-                        || cast.operand().type().kind() == TypeKind.REAL)
-                ? cast.operand()
-                : value);
+    Distance distance = findWidenedDistance(value);
     List<Expression> operands = distance == null ? null : distance.divideOperands(innerColumns);
     if (distance != null && operands != null && distance.isRounded()) {
       return operator.isUpperBound()
@@ -143,6 +144,56 @@ final class DistanceBounds {
       return new And(List.of(backward, forward));
     }
     return operands.getFirst().equals(distance.getMinuend()) ? forward : backward;
+  }
+
+  /** Converts a tolerance that depends on the outer row, such as a percentage of its value. */
+  private Optional<Expression> convertOuterLimit(Comparison comparison, Set<Column> innerColumns) {
+    Distance distance = findWidenedDistance(comparison.left());
+    List<Expression> operands = distance == null ? null : distance.divideOperands(innerColumns);
+    Expression limit = comparison.right();
+    if (distance == null
+        || operands == null
+        || !distance.isAbsolute()
+        || !comparison.operator().isUpperBound()
+        || Predicates.readsAny(limit, innerColumns)
+        || !Predicates.isPure(limit)) {
+      return Optional.empty();
+    }
+    if (distance.isRounded()) {
+      return Predicates.isInclusive(comparison.operator())
+              && limit.type().equals(distance.difference().type())
+          ? Optional.of(createRoundedRange(operands, limit, context))
+          : Optional.empty();
+    }
+    if (RangeCorrelation.isTime(operands.getFirst())) {
+      return Optional.empty();
+    }
+    Expression center =
+        context.factory.coerce(
+            operands.getLast(),
+            TypeCoercion.toNumeric(operands.getLast().type()),
+            CoercionContext.IMPLICIT);
+    return Optional.of(
+        new And(
+            List.of(
+                context.factory.createComparison(
+                    comparison.operator().commute(),
+                    operands.getFirst(),
+                    context.createCall("-", center, limit)),
+                context.factory.createComparison(
+                    comparison.operator(),
+                    operands.getFirst(),
+                    context.createCall("+", center, limit)))));
+  }
+
+  private static @Nullable Distance findWidenedDistance(Expression value) {
+    return Distance.find(
+        value instanceof Cast cast
+                && !cast.isExplicit()
+                && (cast.type().kind() == TypeKind.NUMERIC
+                    || cast.operand().type().kind() == TypeKind.REAL)
+            ? cast.operand()
+            : value);
   }
 
   /**

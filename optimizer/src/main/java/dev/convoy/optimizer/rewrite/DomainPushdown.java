@@ -2,6 +2,7 @@ package dev.convoy.optimizer.rewrite;
 
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
@@ -232,6 +233,23 @@ final class DomainPushdown {
   }
 
   private Domain.Bound pushIntoLimit(Limit limit) {
+    // Bindings that differ only in columns that the limit does not read would each join all rows of
+    // their key.
+    CorrelationLifter.Lifted lifted =
+        properties.getFreeColumns(limit).containsAll(Predicates.getColumns(domain.getExpressions()))
+            ? null
+            : CorrelationLifter.liftCorrelation(limit, context).orElse(null);
+    if (lifted != null && lifted.conjuncts().stream().allMatch(Predicates::isPure)) {
+      List<Comparison> keys =
+          Correlation.classify(lifted.conjuncts(), properties.getOutputColumns(lifted.plan()))
+              .equalities();
+      return push(
+          Plans.createFilter(
+              domain
+                  .reduceInner(new RangeCorrelation(lifted.plan(), Constant.TRUE, keys, List.of()))
+                  .inner(),
+              lifted.conjuncts()));
+    }
     RangeCorrelation range = rangeJoins.findForLimit(limit, Constant.TRUE).orElse(null);
     if (range == null) {
       return pushIntoFirstInput(

@@ -61,6 +61,8 @@ final class ExpressionSimplifier {
     return switch (predicate) {
       case Constant constant -> constant.value() == null ? Constant.FALSE : constant;
       case Or or when findNullSafeEquality(or) instanceof Comparison equality -> equality;
+      case Case branches when findRowComparison(branches) instanceof Or or ->
+          equateNullWithFalse(or);
       case And _, Or _ ->
           simplifyNode(
               predicate.withOperands(
@@ -100,6 +102,32 @@ final class ExpressionSimplifier {
     return null;
   }
 
+  /**
+   * Returns {@code a < x OR (a = x AND ...)} if {@code branches} is the bound form of {@code (a,
+   * ...) < (x, ...)}, else null.
+   */
+  private static @Nullable Expression findRowComparison(Case branches) {
+    List<Expression> operands = branches.operands();
+    if (!(operands.get(1)
+            instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
+        || (operator != ComparisonOperator.LESS && operator != ComparisonOperator.GREATER)
+        || !operands
+            .getFirst()
+            .equals(
+                new Coalesce(
+                    List.of(
+                        new Comparison(ComparisonOperator.NOT_EQUAL, left, right), Constant.TRUE)))
+        || !Predicates.isPure(branches)) {
+      return null;
+    }
+    Expression rest =
+        operands.size() == 3 ? operands.getLast() : new Case(operands.subList(2, operands.size()));
+    return new Or(
+        List.of(
+            operands.get(1),
+            new And(List.of(new Comparison(ComparisonOperator.EQUAL, left, right), rest))));
+  }
+
   private static boolean testsNull(Expression test, Expression value) {
     return test.equals(new IsNull(value))
         || (value instanceof Cast cast && testsNull(test, cast.operand()));
@@ -114,11 +142,14 @@ final class ExpressionSimplifier {
       case Case branches -> simplifyCase(branches);
       case Coalesce coalesce -> simplifyCoalesce(coalesce);
       case Comparison comparison ->
-          fold(comparison) instanceof Constant constant ? constant : simplifyComparison(comparison);
+          fold(comparison) instanceof Constant constant
+              ? constant
+              : PrefixTest.normalize(simplifyComparison(comparison), evaluation);
       case InList list when list.values().size() == 1 ->
           simplifyNode(
               new Comparison(ComparisonOperator.EQUAL, list.operand(), list.values().getFirst()));
-      case Call _, Cast _, IsNull _, InList _ -> fold(node);
+      case Call _ -> PrefixTest.normalize(fold(node), evaluation);
+      case Cast _, IsNull _, InList _ -> fold(node);
     };
   }
 

@@ -16,7 +16,9 @@ import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.Scan;
+import dev.convoy.plan.node.SpoolScan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,8 @@ final class ExtremeRows {
     if (!(node instanceof Apply apply)
         || apply.kind() != JoinKind.ANTI
         || !Predicates.isPure(apply.condition())
-        || !(apply.right() instanceof Filter(Scan scan, Expression predicate))
+        || !(apply.right() instanceof Filter(PlanNode scan, Expression predicate))
+        || !(scan instanceof Scan || scan instanceof SpoolScan)
         || !Predicates.isPure(predicate)) {
       return Optional.empty();
     }
@@ -56,10 +59,15 @@ final class ExtremeRows {
             Expressions.getConjuncts(new And(List.of(predicate, apply.condition()))),
             context.properties.getOutputColumns(scan));
     List<Expression> facts = new ArrayList<>();
-    List<Scan> outerScans = new ArrayList<>();
+    List<PlanNode> outerScans = new ArrayList<>();
     collectFacts(apply.left(), facts, outerScans);
     Set<Column> nonNullColumns = context.properties.getNonNullColumns(apply.left());
-    for (Comparison bound : correlation.inequalities()) {
+    // "No row lies between two rows" has two readings. The lookup starts from the more restricted
+    // row.
+    List<Comparison> bounds = new ArrayList<>(correlation.inequalities());
+    bounds.sort(
+        Comparator.comparingLong(bound -> countRestrictions(bound.right(), outerScans, facts)));
+    for (Comparison bound : bounds) {
       List<Expression> others =
           correlation.getConjuncts().stream().filter(conjunct -> !conjunct.equals(bound)).toList();
       boolean isCandidate =
@@ -104,9 +112,9 @@ final class ExtremeRows {
    * Collects the conjuncts that hold for each row of {@code node}, and the scans of which each row
    * has a row.
    */
-  private static void collectFacts(PlanNode node, List<Expression> facts, List<Scan> scans) {
+  private static void collectFacts(PlanNode node, List<Expression> facts, List<PlanNode> scans) {
     switch (node) {
-      case Scan scan -> scans.add(scan);
+      case Scan _, SpoolScan _ -> scans.add(node);
       case Filter filter -> {
         facts.addAll(Expressions.getConjuncts(filter.predicate()));
         collectFacts(filter.input(), facts, scans);
@@ -121,15 +129,41 @@ final class ExtremeRows {
     }
   }
 
-  /** Maps the columns of {@code source} to the same table columns of {@code target}. */
-  private static Map<Column, Column> mapColumns(Scan source, Scan target) {
+  /**
+   * Counts the {@code facts} that read only the one of {@code scans} that supplies {@code value}.
+   */
+  private long countRestrictions(Expression value, List<PlanNode> scans, List<Expression> facts) {
+    return scans.stream()
+        .filter(scan -> context.readsOutput(value, scan))
+        .flatMap(scan -> facts.stream().filter(fact -> context.isComputable(fact, scan)))
+        .count();
+  }
+
+  /**
+   * Maps the columns of {@code source} to the same columns of the same table or spool in {@code
+   * target}.
+   */
+  private static Map<Column, Column> mapColumns(PlanNode source, PlanNode target) {
+    if (source instanceof Scan first
+        && target instanceof Scan second
+        && first.table().equals(second.table())) {
+      return mapColumns(first.columns(), first.ordinals(), second.columns(), second.ordinals());
+    }
+    return source instanceof SpoolScan first
+            && target instanceof SpoolScan second
+            && first.spoolId() == second.spoolId()
+        ? mapColumns(
+            first.columns(), first.producerColumns(), second.columns(), second.producerColumns())
+        : Map.of();
+  }
+
+  private static <T> Map<Column, Column> mapColumns(
+      List<Column> sources, List<T> sourceOrigins, List<Column> targets, List<T> targetOrigins) {
     Map<Column, Column> columns = new HashMap<>();
-    for (int index = 0;
-        source.table().equals(target.table()) && index < source.columns().size();
-        index++) {
-      int targetIndex = target.ordinals().indexOf(source.ordinals().get(index));
+    for (int index = 0; index < sources.size(); index++) {
+      int targetIndex = targetOrigins.indexOf(sourceOrigins.get(index));
       if (targetIndex >= 0) {
-        columns.put(source.columns().get(index), target.columns().get(targetIndex));
+        columns.put(sources.get(index), targets.get(targetIndex));
       }
     }
     return columns;

@@ -49,8 +49,8 @@ final class FirstOfBranches {
             || (apply.kind() == JoinKind.LEFT && apply.condition().equals(Constant.TRUE)))
         || !((apply.right() instanceof Project top ? top.input() : apply.right())
             instanceof Limit limit)
-        || !(limit.input() instanceof Project sortValues
-            && sortValues.input() instanceof UnionAll union)
+        || !((limit.input() instanceof Project project ? project.input() : limit.input())
+            instanceof UnionAll union)
         || Limits.findReadCount(limit).orElse(0) != 1
         || Limits.getOffset(limit) != 0
         || union.inputs().size() > MAX_BRANCH_COUNT
@@ -60,6 +60,10 @@ final class FirstOfBranches {
             .allMatch(branch -> context.properties.isUnique(branch, Set.of()))) {
       return node;
     }
+    Project sortValues =
+        limit.input() instanceof Project project
+            ? project
+            : new Project(union, Plans.passThrough(union.columns()));
     Column isPresent = context.ids.createColumn("matched", SqlType.BOOLEAN);
     List<Column> columns = ImmutableLists.concatenate(limit.getOutputColumns(), List.of(isPresent));
     PlanNode plan = apply.left();

@@ -66,7 +66,9 @@ public final class LogicalRewriter {
         List.<UnaryOperator<PlanNode>>of(
             new AggregateCoalescing(context)::coalesceLookup,
             new DistanceBounds(context)::rewrite,
+            new JoinsToSubqueries(context)::rewrite,
             placeSubquery,
+            new LimitBranches(context)::rewrite,
             new PrefixBindings(context)::rewrite,
             node -> new FirstOfBranches(context).rewrite(new NearestRows(context).rewrite(node)))) {
       plan = applyRule(plan, rule, required, context);

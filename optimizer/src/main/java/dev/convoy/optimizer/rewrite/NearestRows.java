@@ -75,6 +75,10 @@ final class NearestRows {
     };
   }
 
+  boolean isOrderedByDistance(Limit limit) {
+    return findSearch(limit, true) != null;
+  }
+
   private PlanNode reduceRoundedTies(Apply apply) {
     Search search =
         findSearch(apply.right() instanceof Project top ? top.input() : apply.right(), true);
@@ -265,6 +269,7 @@ final class NearestRows {
   private boolean isRoundedBound(Comparison bound, Search search) {
     RoundedBound end = RoundedBound.find(bound);
     return end != null
+        && search.distance().isRounded()
         && bound.left().equals(widenToDouble(search.operands().getFirst()))
         && end.center().equals(widenToDouble(search.operands().getLast()))
         && end.limitType().equals(search.distance().difference().type());

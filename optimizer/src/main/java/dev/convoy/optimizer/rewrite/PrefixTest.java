@@ -6,7 +6,10 @@ import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -61,6 +64,47 @@ public record PrefixTest(
             .findFirst()
             .orElse(null)
         : null;
+  }
+
+  /**
+   * Rewrites {@code strpos(text, prefix) = 1} and {@code left(text, length(prefix)) = prefix} as
+   * {@code starts_with}. Marks a LIKE as total if its pattern ends with a wildcard, and so not with
+   * an escape.
+   */
+  static Expression normalize(Expression expression, EvaluationContext evaluation) {
+    if (expression instanceof Call like && isCall(like, "~~")) {
+      Expression pattern = like.arguments().getLast();
+      return (isCall(pattern, "||") || isCall(pattern, "concat"))
+              && pattern.getOperands().getLast() instanceof Constant(_, String suffix)
+              && suffix.endsWith("%")
+          ? new Call(like.function().withoutFailure(), like.arguments())
+          : like;
+    }
+    if (!(expression
+            instanceof Comparison(ComparisonOperator operator, Expression left, Expression right))
+        || operator != ComparisonOperator.EQUAL) {
+      return expression;
+    }
+    List<Expression> arguments =
+        (isCall(left, "strpos") || isCall(left, "position"))
+                && right instanceof Constant(_, Long index)
+                && index == 1
+            ? left.getOperands()
+            : hasLengthOf(left, right)
+                ? List.of(left.getOperands().getFirst(), right)
+                : hasLengthOf(right, left) ? List.of(right.getOperands().getFirst(), left) : null;
+    return arguments == null
+        ? expression
+        : new ExpressionFactory(evaluation).createCall("starts_with", arguments);
+  }
+
+  private static boolean hasLengthOf(Expression part, Expression prefix) {
+    return isLeadingPart(part)
+        && part.getOperands().getLast() instanceof Call length
+        && Set.of("length", "char_length").contains(length.function().name())
+        && length.arguments().equals(List.of(prefix))
+        && prefix.type().kind() != TypeKind.CHAR
+        && !Expressions.isVolatile(prefix);
   }
 
   private static boolean isLeadingPart(Expression value) {

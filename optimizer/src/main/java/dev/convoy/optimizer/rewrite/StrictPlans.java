@@ -43,6 +43,7 @@ import java.util.Set;
  *   <li>the overflow of a floating-point or interval aggregate;
  *   <li>the overflow of the inner operand of a correlation;
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
+ *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
  *   <li>any error of a WITH query that only subqueries read.
  * </ul>
  *
@@ -242,6 +243,7 @@ public final class StrictPlans {
 
   private static boolean isSeparableDifference(Expression expression) {
     return isTimeDifference(expression)
+        || Distance.isAbsoluteDistance(expression)
         || (expression instanceof Call call
             && call.function().name().equals("-")
             && call.type().kind() == TypeKind.BIGINT);

@@ -88,9 +88,12 @@ final class DistanceFunctions {
             });
   }
 
-  /** NaN is in bucket 0. */
+  /** Never decreases with {@code value}, in the order of SQL. */
   private static long computeBucket(double value, double width) {
-    return (long) Math.clamp(Math.floor(value / width), -MAX_BUCKET, MAX_BUCKET);
+    return (long)
+        (Double.isNaN(value)
+            ? MAX_BUCKET
+            : Math.clamp(Math.floor(value / width), -MAX_BUCKET, MAX_BUCKET));
   }
 
   /**

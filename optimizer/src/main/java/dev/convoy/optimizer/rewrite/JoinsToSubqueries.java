@@ -1,0 +1,135 @@
+package dev.convoy.optimizer.rewrite;
+
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Limit;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Project;
+import dev.convoy.plan.node.SortKey;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.property.PlanProperties;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Rewrites two idioms over a join as the subqueries that they stand for, which need not enumerate
+ * the pairs of the join.
+ */
+final class JoinsToSubqueries {
+  private final RewriteContext context;
+  private final PlanProperties properties;
+
+  JoinsToSubqueries(RewriteContext context) {
+    this.context = context;
+    this.properties = context.properties;
+  }
+
+  PlanNode rewrite(PlanNode node) {
+    return switch (node) {
+      case Filter(Join join, Expression predicate) when join.kind() == JoinKind.LEFT ->
+          convertNullTest(join, predicate).orElse(node);
+      case TopNPerKey top -> convertTopRows(top).orElse(node);
+      default -> node;
+    };
+  }
+
+  private boolean canBecomeSubquery(PlanNode inner, Join join) {
+    return Predicates.isPure(join.condition())
+        && !properties.canFail(inner)
+        && RangeJoins.isRepeatable(inner);
+  }
+
+  /** {@code LEFT JOIN r ... WHERE r.c IS NULL} is NOT EXISTS if c is not NULL in any match. */
+  private Optional<PlanNode> convertNullTest(Join join, Expression predicate) {
+    PlanNode matches = Plans.createFilter(join.right(), List.of(join.condition()));
+    if (!canBecomeSubquery(join.right(), join)
+        || Expressions.getConjuncts(predicate).stream()
+            .noneMatch(
+                conjunct ->
+                    conjunct instanceof IsNull(Column column)
+                        && context.isComputable(column, matches)
+                        && properties.getNonNullColumns(matches).contains(column))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Filter(
+            Plans.appendColumns(
+                new Apply(JoinKind.ANTI, join.left(), matches, Constant.TRUE, null, Constant.TRUE),
+                matches.getOutputColumns().stream()
+                    .map(column -> new Assignment(column, Predicates.createNull(column.type())))
+                    .toList()),
+            predicate));
+  }
+
+  /**
+   * The first n rows per key of one input of a join, as DISTINCT ON or a row number selects them,
+   * are among the first n matches of that input's rows. The matches are limited first if an as-of
+   * join can do that.
+   */
+  private Optional<PlanNode> convertTopRows(TopNPerKey top) {
+    if (!((top.input() instanceof Project project ? project.input() : top.input())
+            instanceof Join join)
+        || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT)
+        || properties.isVolatile(top)
+        || join.getInputs().stream()
+            .anyMatch(input -> properties.hasAtMostOneMatch(input, join.condition()))) {
+      return Optional.empty();
+    }
+    return limitMatches(top, join, join.left(), join.right())
+        .or(
+            () ->
+                join.kind() == JoinKind.INNER
+                    ? limitMatches(top, join, join.right(), join.left())
+                    : Optional.empty())
+        .map(
+            rows ->
+                Plans.replaceFirstInput(
+                    top,
+                    top.input() instanceof Project project
+                        ? Plans.replaceFirstInput(project, rows)
+                        : rows));
+  }
+
+  private Optional<PlanNode> limitMatches(
+      TopNPerKey top, Join join, PlanNode outer, PlanNode inner) {
+    Map<Column, Expression> definitions =
+        top.input() instanceof Project project ? Plans.getDefinitions(project) : Map.of();
+    if (!canBecomeSubquery(inner, join)
+        || top.keys().stream()
+            .anyMatch(key -> context.readsOutput(definitions.getOrDefault(key, key), inner))) {
+      return Optional.empty();
+    }
+    Projection matches =
+        context.createProjection(Plans.createFilter(inner, List.of(join.condition())));
+    List<SortKey> order = new ArrayList<>();
+    for (SortKey key : top.order()) {
+      Expression value = definitions.getOrDefault(key.column(), key.column());
+      if (context.readsOutput(value, inner)) {
+        order.add(
+            new SortKey(
+                matches.addColumn("sort_key", value), key.isDescending(), key.isNullsFirst()));
+      }
+    }
+    Limit leading =
+        new Limit(
+            matches.build(),
+            List.copyOf(order),
+            Predicates.createBigint(top.count()),
+            Predicates.ZERO,
+            false);
+    return new RangeJoins(context).findForLimit(leading, Constant.TRUE).isPresent()
+            || new NearestRows(context).isOrderedByDistance(leading)
+        ? Optional.of(new Apply(join.kind(), outer, leading, Constant.TRUE, null, Constant.TRUE))
+        : Optional.empty();
+  }
+}
