@@ -19,6 +19,7 @@ final class CpuScheduler {
   private static final long MAX_BACKGROUND_DEBT_NANOS = 100_000_000;
   private static final long URGENT_BURST_NANOS = 50_000_000;
   private static final long STALL_NANOS = 15_000_000;
+  private static final long STALLS_PER_SECOND = 1_000_000_000 / STALL_NANOS;
   private static final int MAX_EXTRA_PERMIT_COUNT = 2;
   private static final Comparator<Waiter> ORDER =
       Comparator.<Waiter>comparingLong(waiter -> waiter.rank.deadline())
@@ -181,10 +182,12 @@ final class CpuScheduler {
 
   /**
    * Lends an extra permit when no running task reaches a checkpoint, which usually means that it
-   * waits for a page from disk. The last extra permit is reserved for the foreground.
+   * waits for a page from disk. The last extra permit is reserved for the foreground. One more is lent for each
+   * second without progress, in case the running tasks need a lock that a waiting one holds.
    */
   private void watchForStalls() {
     long seenProgressCount = -1;
+    long stallCount = 0;
     while (true) {
       synchronized (this) {
         if (getWaitingCount() == 0) {
@@ -193,7 +196,8 @@ final class CpuScheduler {
         }
         PriorityQueue<Waiter> interactive = selectInteractiveQueue();
         int extraCount = MAX_EXTRA_PERMIT_COUNT - (interactive.isEmpty() ? 1 : 0);
-        if (progressCount == seenProgressCount && runningCount < permitCount + extraCount) {
+        stallCount = progressCount == seenProgressCount ? stallCount + 1 : 0;
+        if (stallCount > 0 && (runningCount < permitCount + extraCount || stallCount % STALLS_PER_SECOND == 0)) {
           addRunning(1);
           (interactive.isEmpty() ? background : interactive).remove().grantListener().run();
         }

@@ -66,6 +66,14 @@ public final class TaskContext {
         this::checkpoint, () -> ValueMemory.callWithBudget(query::createReservation, action));
   }
 
+  /**
+   * Calls {@code action}, whose checkpoints keep the permit. For an action that holds a lock, on
+   * which other tasks would block with all permits.
+   */
+  public <T> T callWithoutYielding(Supplier<T> action) {
+    return Cancellation.callWithCheck(query::checkCancellation, action);
+  }
+
   /** Calls {@code action} with a permit, which this task does not hold before or afterwards. */
   public <T extends @Nullable Object> T callWithPermit(Supplier<T> action) {
     acquirePermit();

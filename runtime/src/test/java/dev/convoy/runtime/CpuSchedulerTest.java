@@ -73,6 +73,17 @@ class CpuSchedulerTest {
     assertThat(watched.getRunnableCount()).isZero();
   }
 
+  @Test
+  void grantsAPermitWhileAllLentOnesAreBlocked() {
+    CpuScheduler watched = new CpuScheduler(1, Thread::startVirtualThread);
+    for (int i = 0; i < 3; i++) {
+      var _ = watched.requestPermit(FOREGROUND, () -> {});
+    }
+    CompletableFuture<Boolean> grant = new CompletableFuture<>();
+    assertThat(watched.requestPermit(BACKGROUND, () -> grant.complete(true))).isFalse();
+    assertThat(grant).succeedsWithin(Duration.ofSeconds(30));
+  }
+
   /** Runs {@code sliceCount} slices of endless tasks, and returns how many {@code rank} got. */
   private int countSlices(Rank rank, int sliceCount) {
     int count = 0;
