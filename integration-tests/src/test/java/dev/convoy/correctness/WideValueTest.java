@@ -8,8 +8,11 @@ import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries whose batches of 2,048 rows would not fit in a node's heap. */
@@ -42,6 +45,38 @@ final class WideValueTest {
     try (Connection connection = TestCluster.getShared().connect(1)) {
       assertThatThrownBy(() -> new SqlClient(connection).execute(sql))
           .hasMessageContainingAll("out of memory", "needs 6000");
+    }
+  }
+
+  /** In {@code template}, {@code term} is repeated 20,000 times, with its number for {@code #}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT sum(CASE %s ELSE 0 END) FROM numbers | WHEN n + # = 20000 THEN 2 | 6000
+          SELECT count(*) FROM numbers WHERE true %s | AND n <> greatest(m, #) | 1500
+          """)
+  void dividesBatchesOfLongExpressions(String template, String term, String expected)
+      throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      client.execute(
+          "CREATE TEMP TABLE numbers AS SELECT 0 k, n, n % 2 * 5000 m FROM generate_series(1, 3000) n");
+      String terms =
+          IntStream.range(0, 20_000)
+              .mapToObj(number -> term.replace("#", Integer.toString(number)))
+              .collect(Collectors.joining(" "));
+      assertThat(client.queryValue(template.formatted(terms))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void comparesLongArraysAsSets() throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      assertThat(
+              client.queryValue(
+                  "SELECT a @> b, b <@ a, b @> a, a && c, c @> c, (c || 7) && a FROM (SELECT array_agg(n) a, array_agg(1 + (300000 - n) / 2) b, array_agg(nullif(-n, -5)) c FROM generate_series(1, 300000) n) t"))
+          .isEqualTo("t|t|f|f|f|t");
     }
   }
 

@@ -182,8 +182,9 @@ final class CpuScheduler {
 
   /**
    * Lends an extra permit when no running task reaches a checkpoint, which usually means that it
-   * waits for a page from disk. The last extra permit is reserved for the foreground. One more is lent for each
-   * second without progress, in case the running tasks need a lock that a waiting one holds.
+   * waits for a page from disk. The last extra permit is reserved for the foreground. One more is
+   * lent for each second without progress, in case the running tasks need a lock that a waiting one
+   * holds.
    */
   private void watchForStalls() {
     long seenProgressCount = -1;
@@ -197,7 +198,8 @@ final class CpuScheduler {
         PriorityQueue<Waiter> interactive = selectInteractiveQueue();
         int extraCount = MAX_EXTRA_PERMIT_COUNT - (interactive.isEmpty() ? 1 : 0);
         stallCount = progressCount == seenProgressCount ? stallCount + 1 : 0;
-        if (stallCount > 0 && (runningCount < permitCount + extraCount || stallCount % STALLS_PER_SECOND == 0)) {
+        if (stallCount > 0
+            && (runningCount < permitCount + extraCount || stallCount % STALLS_PER_SECOND == 0)) {
           addRunning(1);
           (interactive.isEmpty() ? background : interactive).remove().grantListener().run();
         }

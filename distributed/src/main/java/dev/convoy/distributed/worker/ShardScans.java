@@ -114,7 +114,8 @@ final class ShardScans {
       case ScanSplit.ByKeyHash _ ->
           reader.scan(selectRows(scan, keyFilters, createHashFilter(scan, workerIndex)), scanTask);
       case ScanSplit.OverReplicas _, ScanSplit.BySegments _ -> {
-        if (task.callWithoutYielding(() -> getSharedScan(scan, shardId, reader)) instanceof SplittableScan shared) {
+        if (task.callWithoutYielding(() -> getSharedScan(scan, shardId, reader))
+            instanceof SplittableScan shared) {
           yield shared.openShare(request, scanTask, shareIndex, shareCount);
         }
         // The uncommitted rows of the reader's own transaction cannot be divided.

@@ -73,7 +73,7 @@ public final class MapOperator extends UnaryOperatorBase {
                     ExpressionCompiler.compileSplittable(assignment.expression(), layout, context))
             .toList();
     // A later operator may copy a constant to every row.
-    int maxRowCount =
+    int constantRowCount =
         BatchSizes.getMaxRowCount(
             1
                 + assignments.stream()
@@ -83,6 +83,11 @@ public final class MapOperator extends UnaryOperatorBase {
                                 ? BoxedValues.estimateFlatBytes(constant.value())
                                 : 0)
                     .sum());
+    int maxRowCount =
+        Math.min(
+            constantRowCount,
+            BatchSplitter.getMaxRowCount(
+                assignments.stream().map(Assignment::expression).toList()));
     return new MapOperator(
         input,
         batch -> {

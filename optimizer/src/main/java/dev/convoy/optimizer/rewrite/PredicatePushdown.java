@@ -148,6 +148,7 @@ final class PredicatePushdown {
     }
     List<Expression> kept = new ArrayList<>();
     List<Expression> impure = new ArrayList<>();
+    Set<Expression> seen = new HashSet<>();
     Map<Column, ValueRange> ranges = new HashMap<>(context.ranges.getRanges(input));
     RangeAnalysis.addRanges(conjuncts, ranges);
     for (Expression conjunct :
@@ -157,7 +158,7 @@ final class PredicatePushdown {
           context.ranges.isImpliedCheck(conjunct, ranges)
               || (conjunct instanceof Not(IsNull(Column column))
                   && context.properties.getNonNullColumns(input).contains(column));
-      if (!isImplied && (!target.contains(conjunct) || Expressions.isVolatile(conjunct))) {
+      if (!isImplied && (seen.add(conjunct) || Expressions.isVolatile(conjunct))) {
         target.add(conjunct);
       }
     }

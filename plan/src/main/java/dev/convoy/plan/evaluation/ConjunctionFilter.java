@@ -4,6 +4,7 @@ import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.function.BatchTooLargeException;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.RowFlags;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ final class ConjunctionFilter implements CompiledFilter {
 
   private final List<Conjunct> conjuncts = new ArrayList<>();
   private final BatchSplitter splitter = new BatchSplitter();
+  private final int maxRowCount;
 
   ConjunctionFilter(Expression predicate, ExpressionCompiler compiler) {
+    maxRowCount = BatchSplitter.getMaxRowCount(List.of(predicate));
     Map<Column, LongRange> ranges = new LinkedHashMap<>();
     List<Expression> others = new ArrayList<>();
     for (Expression conjunct : Expressions.getConjuncts(predicate)) {
@@ -61,6 +64,9 @@ final class ConjunctionFilter implements CompiledFilter {
 
   private int applyConjuncts(Batch batch, int[] rows) {
     int count = batch.getRowCount();
+    if (count > maxRowCount) {
+      throw new BatchTooLargeException(maxRowCount);
+    }
     for (int i = 0; i < conjuncts.size() && count > 0; i++) {
       Conjunct conjunct = conjuncts.get(i);
       byte[] flags =

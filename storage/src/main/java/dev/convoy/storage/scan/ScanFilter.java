@@ -15,6 +15,7 @@ import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.ColumnRanges;
 import dev.convoy.storage.table.RowFilter;
 import dev.convoy.storage.table.SegmentIndex;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * into the request's columns.
  */
 public final class ScanFilter implements RowFilter {
+  // Each residual retains vectors of a whole block. Further conjuncts share one.
+  private static final int MAX_SEPARATE_RESIDUAL_COUNT = 64;
+
   private final ScanRequest request;
   private final int[] storedOrdinals;
   private final Map<Integer, ValueSet> valueSets = new LinkedHashMap<>();
@@ -43,7 +47,15 @@ public final class ScanFilter implements RowFilter {
     this.request = request;
     storedOrdinals =
         request.ordinals().stream().mapToInt(request.table()::getStoredOrdinal).toArray();
-    Expressions.getConjuncts(request.filter()).forEach(this::addConjunct);
+    List<Expression> conjuncts = Expressions.getConjuncts(request.filter());
+    int addedCount = 0;
+    while (addedCount < conjuncts.size() && residuals.size() < MAX_SEPARATE_RESIDUAL_COUNT) {
+      Cancellation.checkCancellation();
+      addConjunct(conjuncts.get(addedCount++));
+    }
+    if (addedCount < conjuncts.size()) {
+      addConjunct(Expressions.createConjunction(conjuncts.subList(addedCount, conjuncts.size())));
+    }
     valueSets.forEach(
         (columnIndex, values) -> {
           long[] points = values.listValues(KeyHint.MAX_BLOOM_KEY_COUNT);

@@ -11,6 +11,7 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.kernel.ComparisonPaths;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of one-dimensional arrays whose first index is 1. */
 final class ArrayFunctions {
+  private static final int MAX_LINEAR_SEARCH_COUNT = 32;
+
   /**
    * Creates an overload from the common array type of its arguments and that type's element type.
    */
@@ -177,11 +180,13 @@ final class ArrayFunctions {
                     })
                 .acceptNulls());
     defineSetComparison(
-        table, "@>", (left, right) -> right.stream().allMatch(value -> contains(left, value)));
+        table,
+        "@>",
+        (left, right) -> right.stream().allMatch(createMemberTest(left, right.size())));
     defineSetComparison(
-        table, "<@", (left, right) -> left.stream().allMatch(value -> contains(right, value)));
+        table, "<@", (left, right) -> left.stream().allMatch(createMemberTest(right, left.size())));
     defineSetComparison(
-        table, "&&", (left, right) -> left.stream().anyMatch(value -> contains(right, value)));
+        table, "&&", (left, right) -> left.stream().anyMatch(createMemberTest(right, left.size())));
   }
 
   private static void defineSetComparison(
@@ -335,8 +340,14 @@ final class ArrayFunctions {
     return call.getLong(1) == 1 && !call.getElements(0).isEmpty();
   }
 
-  private static boolean contains(List<?> elements, @Nullable Object value) {
-    return value != null && findPosition(elements, value) > 0;
+  /** Returns whether a value is in {@code elements}, for up to {@code testCount} values. */
+  private static Predicate<@Nullable Object> createMemberTest(List<?> elements, int testCount) {
+    if (testCount <= MAX_LINEAR_SEARCH_COUNT) {
+      return value -> value != null && findPosition(elements, value) > 0;
+    }
+    Object[] sorted = elements.toArray();
+    Arrays.sort(sorted, BoxedValues::compare);
+    return value -> value != null && Arrays.binarySearch(sorted, value, BoxedValues::compare) >= 0;
   }
 
   /**
