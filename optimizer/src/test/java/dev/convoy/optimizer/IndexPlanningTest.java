@@ -98,6 +98,24 @@ class IndexPlanningTest {
         .isEqualTo(isUsed);
   }
 
+  @ParameterizedTest
+  @CsvSource({"q10, 2026-12-28, 320", "q13, 2026-12-28, 448", "q13, 2026-10-04, 5000"})
+  void boundsStreamsWithAPartialIndex(String template, String day, int maxStreamCount)
+      throws IOException {
+    TestPlanner history =
+        new TestPlanner(new StatisticsCatalog(5_000_000, 1900), planner.settings());
+    history
+        .catalog()
+        .addIndex(
+            "by_customer",
+            "shipments",
+            "customer_id, shipped_at, shipment_id, ship_date, service_level, cost",
+            "ship_date >= '2026-10-01'",
+            true);
+    String sql = FreightTemplates.readQueries().get(template).replace("2026-12-28", day);
+    assertThat(history.countStreams(history.planQuery(sql))).isLessThanOrEqualTo(maxStreamCount);
+  }
+
   @Test
   void readsOneShardForAKeyThatIsNotSpread() {
     planner.catalog().addIndex("by_lane", "shipments", LANE_COLUMNS, null, true);

@@ -1,6 +1,7 @@
 package dev.convoy.optimizer.physical;
 
 import dev.convoy.optimizer.OptimizedPlan;
+import dev.convoy.optimizer.SubqueryStrategy;
 import dev.convoy.optimizer.cost.RelationEstimate;
 import dev.convoy.plan.node.Choice;
 import java.util.List;
@@ -10,6 +11,12 @@ import java.util.Map;
  * Lets the forms of a subquery compete for each distribution, and records their costs for EXPLAIN.
  */
 public final class ChoicePlanner {
+  /**
+   * The fraction by which a form with a domain must be cheaper, on several nodes. Its additional
+   * stages and streams are certain, whereas its gain rests on an estimated overlap of keys.
+   */
+  private static final double DOMAIN_MARGIN = 0.05;
+
   private ChoicePlanner() {}
 
   /** Plans {@code choice}, whose costed forms are {@code forms} by name. */
@@ -32,12 +39,19 @@ public final class ChoicePlanner {
                 distribution,
                 formEstimate,
                 candidate.busiestFraction,
-                0,
+                getMargin(chosen) * candidate.getCost(),
                 RuntimeFilterEffect.NONE,
                 () -> compareForms(choice, forms, chosen, distribution),
                 null));
       }
     }
+  }
+
+  private static double getMargin(Map.Entry<String, PlanSet> form) {
+    return SubqueryStrategy.classifyForm(form.getKey()) != SubqueryStrategy.UNNEST
+            && form.getValue().model.getNodeCount(Distribution.ALL_WORKERS) > 1
+        ? DOMAIN_MARGIN
+        : 0;
   }
 
   /** Returns what each form costs if it delivers {@code distribution}, as the chosen one does. */
@@ -53,7 +67,9 @@ public final class ChoicePlanner {
                 form ->
                     new OptimizedPlan.CostedForm(
                         form.getKey(),
-                        form.getValue().findCheapest(distribution).getCost() / 1e6,
+                        form.getValue().findCheapest(distribution).getCost()
+                            * (1 + getMargin(form))
+                            / 1e6,
                         form.equals(chosen)))
             .toList());
   }
