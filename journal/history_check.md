@@ -149,3 +149,13 @@ On 28b3cbde, seeds 10209 to 10258 ran on 50 machines with 4 cores each, without 
   apparently went undetected. It was [fixed later](recovery_protocol.md#corrupt-files).
 
 With the ports reserved, the same 50 seeds ran 10 faults each without a violation. That does not show that the corruption case is gone.
+
+## Judging the time until writes resume
+
+On 7b8e7721, 24 clusters ran one fault of each kind, two clusters per 8-core machine: 504 faults, 56,571 commits, 41,140 reads, and 742 answers
+from indexes, 389 of them partial. No write was lost, and no answer was wrong.
+
+The longest time without a multi-shard commit around a kill was 1.0 s in the median cluster and at most 1.8 s in 23. **With seed 20396, five nodes
+and TLS, it was 3,181 ms, which violates the 3 s.** The cause is unknown. Both shards that the node led had new leaders within 0.7 s, and no lock of
+the node was broken early, so no writer seems to have waited for one. Its restart took 9.5 s to listen, which suggests a starved machine. The check did not
+record when in the fault's 18 s the gap lay. It now prints that, with the writes that were pending. In 14 local kills without TLS, the longest gap was 875 ms.

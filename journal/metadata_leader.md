@@ -39,6 +39,7 @@ slowest of 749 queries took 1.6 s.
 ## Load
 
 A profile at 197 nodes, 2,000 queries a minute and 100 writes a second showed the leader's machine 47% busy, and about 20% without clients.
+At 2 TB it was 56% busy, also before the changes below.
 Sending took 20% of the process, encoding 16%, the log's fsync 7% and applying entries 5%. So the number of requests decides.
 They were counted on 17 local nodes at 100 commits a second:
 

@@ -3,6 +3,7 @@ package dev.convoy.history;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,12 @@ final class HistorySummary {
   private static final int MAX_LISTED_VIOLATION_COUNT = 4;
 
   private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
+
+  private record Gap(long startTime, long endTime) {
+    long getMillis() {
+      return Duration.ofNanos(endTime - startTime).toMillis();
+    }
+  }
 
   private HistorySummary() {}
 
@@ -42,7 +49,7 @@ final class HistorySummary {
             .collect(
                 Collectors.toMap(
                     History.Fault::getKindName,
-                    fault -> findLongestWriteGap(history, fault).toMillis(),
+                    fault -> findLongestWriteGap(history, fault).getMillis(),
                     Math::max,
                     TreeMap::new));
     if (!writeGaps.isEmpty()) {
@@ -68,15 +75,35 @@ final class HistorySummary {
   static List<Violation> findSlowResumptions(History history, Duration maxGap) {
     List<Violation> violations = new ArrayList<>();
     for (History.Fault fault : history.faults) {
-      Duration gap = findLongestWriteGap(history, fault);
-      if (fault.getKindName().equals(FaultKind.KILL.name()) && gap.compareTo(maxGap) > 0) {
+      Gap gap = findLongestWriteGap(history, fault);
+      if (fault.getKindName().equals(FaultKind.KILL.name())
+          && gap.getMillis() > maxGap.toMillis()) {
         violations.add(
             new Violation(
                 Promise.WRITES_RESUME,
-                "no commit for " + gap.toMillis() + " ms during " + fault.description()));
+                "no commit for %d ms from %s during %s; pending in the middle of it: %s"
+                    .formatted(
+                        gap.getMillis(),
+                        history.formatTime(gap.startTime()),
+                        fault.description(),
+                        describePendingWrites(
+                            history, gap.startTime() + (gap.endTime() - gap.startTime()) / 2))));
       }
     }
     return violations;
+  }
+
+  private static List<String> describePendingWrites(History history, long time) {
+    return history.writes.stream()
+        .filter(write -> write.span().startTime() <= time && time <= write.span().endTime())
+        .map(
+            write ->
+                "%s on node %d until %s"
+                    .formatted(
+                        WriteKind.fromWriteId(write.writeId()),
+                        write.span().nodeId(),
+                        history.formatTime(write.span().endTime())))
+        .toList();
   }
 
   /**
@@ -107,7 +134,7 @@ final class HistorySummary {
     return items.stream().collect(Collectors.groupingBy(key, TreeMap::new, Collectors.counting()));
   }
 
-  private static Duration findLongestWriteGap(History history, History.Fault fault) {
+  private static Gap findLongestWriteGap(History history, History.Fault fault) {
     long[] times = listCommitTimes(history);
     long nextFaultTime =
         history.faults.stream()
@@ -115,14 +142,14 @@ final class HistorySummary {
             .filter(time -> time > fault.startTime())
             .min()
             .orElse(Long.MAX_VALUE);
-    return Duration.ofNanos(
-        IntStream.range(1, times.length)
-            .filter(index -> times[index] > fault.startTime() && times[index - 1] < fault.endTime())
-            .mapToLong(
-                index ->
-                    Math.min(times[index], nextFaultTime)
-                        - Math.max(times[index - 1], fault.startTime()))
-            .max()
-            .orElse(0));
+    return IntStream.range(1, times.length)
+        .filter(index -> times[index] > fault.startTime() && times[index - 1] < fault.endTime())
+        .mapToObj(
+            index ->
+                new Gap(
+                    Math.max(times[index - 1], fault.startTime()),
+                    Math.min(times[index], nextFaultTime)))
+        .max(Comparator.comparingLong(Gap::getMillis))
+        .orElse(new Gap(0, 0));
   }
 }
