@@ -140,8 +140,11 @@ final class PlanBuilder {
     if (!complete.isEmpty()) {
       plan = new Filter(getPlan(), Expressions.createConjunction(complete));
     }
-    for (Expression conjunct : requireNonNull(conjuncts.get(true))) {
-      Expression prepared = prepareExpression(conjunct);
+    List<Expression> incomplete = requireNonNull(conjuncts.get(true));
+    List<List<Column>> reusedValues = findReusedValues(incomplete);
+    for (int index = 0; index < incomplete.size(); index++) {
+      prepareAll(reusedValues.get(index), Constant.TRUE);
+      Expression prepared = prepareExpression(incomplete.get(index));
       plan = new Filter(getPlan(), prepared);
     }
   }
