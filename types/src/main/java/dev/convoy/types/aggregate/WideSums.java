@@ -28,6 +28,7 @@ final class WideSums {
   private final Map<Integer, BigDecimal> overflows = new HashMap<>();
   private final Decimal128 addend = new Decimal128();
   private final Decimal128 total = new Decimal128();
+  private final StatePrefetcher prefetcher = new StatePrefetcher();
   private long[] states = new long[0];
   private int groupCapacity;
 
@@ -75,6 +76,7 @@ final class WideSums {
   /** Adds the non-NULL rows of {@code source}, which must not be compact. */
   void addRows(NumericVector source, int[] groupIds, int rowCount) {
     allocateStates();
+    prefetcher.prefetchStates(states, STATE_LENGTH, groupIds, rowCount);
     for (int row = 0; (row = addSmallRows(source, groupIds, row, rowCount)) < rowCount; row++) {
       if (source.tryLoad(row, addend)) {
         addValue(groupIds[row], addend);

@@ -283,11 +283,18 @@ final class GenericFunctions {
         .withFastPath(
             call ->
                 ArithmeticOperators.hasLongResult(call)
-                        && call.getType(0).hasSameRepresentation(call.getType(1))
+                        && (call.getType(0).hasSameRepresentation(call.getType(1)) || hasStoredZero(call, 1))
                     ? LongPaths.createNullIf()
                     : call.getResultType().kind() == TypeKind.NUMERIC
                         ? NumericPaths.createNullIf()
                         : null);
+  }
+
+  /** Zero is the same stored long at every scale. */
+  private static boolean hasStoredZero(Arguments constants, int index) {
+    return constants.getType(index).getPhysicalType() == PhysicalType.LONG
+        && constants.getValue(index) instanceof BigDecimal number
+        && number.signum() == 0;
   }
 
   private static long countValues(Arguments call) {
