@@ -283,7 +283,8 @@ final class GenericFunctions {
         .withFastPath(
             call ->
                 ArithmeticOperators.hasLongResult(call)
-                        && (call.getType(0).hasSameRepresentation(call.getType(1)) || hasStoredZero(call, 1))
+                        && (call.getType(0).hasSameRepresentation(call.getType(1))
+                            || hasStoredZero(call, 1))
                     ? LongPaths.createNullIf()
                     : call.getResultType().kind() == TypeKind.NUMERIC
                         ? NumericPaths.createNullIf()
