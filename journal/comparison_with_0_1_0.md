@@ -49,10 +49,40 @@ other 16 cores. The speedups over DuckDB were 4.58 and 4.95.
 - q06 used more CPU time in all four runs: 21% by the medians, and 34% in the further run. Its plan changed. The old one first removed the keys
   with a NULL cost, by anti joins, and aggregated 350,000 rows; the new one aggregates all 7 million. On 12 days of the same volume, on a busy
   machine, each build estimated its plan at 54 and 37 ms, but the plans took 152 to 173 and 211 to 213 ms of CPU time once warm. At 200,000
-  shipments a day both builds choose the old plan. The change of costs or rules that causes this was not identified.
+  shipments a day both builds choose the old plan. The cause was [a wrong estimate](index_plans.md#costs), since corrected.
 - q08 and q10 took 1.3 to 1.6 ms longer in both comparisons, with no consistent increase in CPU time. The cause is unknown.
 - q11 and q13 first seemed 12% and 16% slower. That was probably noise from the host: DuckDB took 13% and 17% longer in the same runs,
   and both were faster than before in the further run.
+
+## After the correction of q06
+
+`319dbab` and `aef00247` ran alternately on an idle machine, three times each, with the same data and cores, and with `--warm-up-rounds 0`. A run
+starts the node and executes each template 44 times with changing parameters. It reports the median of the last 31. The answers of
+the two builds had equal checksums.
+
+| Template | Old, ms | New, ms | CPU, old | CPU, new |
+|---|---|---|---|---|
+| q01 | 25.8, 27.0, 30.1 | 13.4, 13.6, 15.8 | 140 | 50 |
+| q02 | 49.2, 52.7, 57.0 | 33.7, 35.4, 38.5 | 264 | 198 |
+| q03 | 37.6, 40.4, 41.1 | 17.9, 19.2, 21.3 | 201 | 59 |
+| q04 | 6.8, 6.6, 7.6 | 6.4, 6.9, 8.0 | 23 | 23 |
+| q05 | 8.1, 9.3, 10.8 | 7.8, 8.2, 9.6 | 27 | 13 |
+| q06 | 20.7, 21.5, 24.1 | 17.9, 19.3, 20.8 | 102 | 97 |
+| q07 | 12.0, 12.7, 13.4 | 8.3, 9.5, 10.4 | 44 | 36 |
+| q08 | 5.8, 6.2, 6.8 | **7.0, 7.8, 9.0** | 14 | 12 |
+| q09 | 7.1, 7.7, 8.7 | **8.4, 10.0, 10.9** | 20 | 21 |
+| q10 | 12.8, 14.1, 15.0 | 10.9, 12.0, 13.7 | 57 | 51 |
+| q11 | 154, 188, 205 | 154, 164, 170 | 1,196 | 1,020 |
+| q12 | 11.6, 11.7, 12.7 | 8.5, 9.9, 10.7 | 49 | 45 |
+| q13 | 78.8, 89.4, 98.1 | 81.8, 89.6, 99.6 | 536 | 552 |
+| q14 | 26.5, 27.0, 31.1 | **30.2, 34.0, 36.3** | 92 | 94 |
+
+q06 and q10 are now faster. **q08, q09 and q14 are slower in every run, with equal operator time.** `7b8e7721`, which did not yet reuse
+searches, took 7.1, 9.9 and 32.2 ms against 6.5, 8.7 and 30.3.
+
+The difference is mostly planning. On a busy machine, the first 60 executions planned in 4.3, 5.5 and 14.0 ms against 2.6, 3.7 and 11.0 (lower
+quartiles; the old node had run longer). After over a hundred more, in which many texts repeated, the whole queries took 4.8, 5.6 and 21.7 ms
+against 5.2, 5.8 and 21.9. A comparison after the nodes' default warm-up is missing.
 
 ## Other statements
 

@@ -60,6 +60,17 @@ if each worker excludes only the keys with NULLs that it has found itself.
   [measured slower](range_joins_at_scale.md#on-192-machines).
 - Invented statistics without NULLs gave other plans for q06 and q07 than real ones. Check a change of costs on loaded data too.
 
+Three later plans joined a subquery with its domain, which removed almost no rows:
+
+| Plan | Cause | Change |
+|---|---|---|
+| q06 on one node, [a fifth more CPU than 0.1.0](comparison_with_0_1_0.md) | Each day is sorted by lane, so one day's lanes were credited with skipping six days of seven | A key with 100 rows per value skips no days |
+| q10 before the range of the partial index: 3,483 round trips on 192 machines | Only this form ended on ten workers, from which a broadcast is cheaper than from one | Every broadcast of 32,768 rows or more may use several relays. The estimate fell from 519 to 399 ms. With a limit of 1,000 rows, q11 and q14 got a further stage too. |
+| q13 in the first week of the partial index: 14,692 streams instead of 4,416 | The domain came from the index, and the form won by 2% | On several nodes, such a form must win by 5% |
+
+The last was found by planning all templates for days around the index's bound. It probably explains the 19,330 round trips of one q13 at 2 TB.
+One q08 with 514 round trips instead of 258 was a second attempt.
+
 ## Suggestions
 
 Planning hypothetical indexes while queries run would tax every node. The view instead parses the logged texts when it is read: 0.7 s for five

@@ -42,12 +42,27 @@ The smaller encodings decode more slowly: `lane_id` 0.31 to 0.50, the id 0.7 to 
 - **Patched differences, and runs from 12 rows on.** The lane index of three days on 64 shards takes 10.5 bytes per row. In bits: cost 18.1,
   `shipped_at` 15.8, row id 14.5, shipment id 11.7, carrier 11.6, `delivered_at` 4.5 (mostly NULL there), summary 1.7, lane 0.4.
 
+## A second column
+
+On 192 machines, q06 spent 1.05 of its 1.5 core-seconds on aggregating a week by lane and service level, and q03 0.36 of 0.9 on the week's
+pairs of lane and carrier. Such summaries had been rejected, because the rows outside them form no runs. That is true, but those are only
+the recent rows and small segments.
+
+| Summary in the lane index | Rows per run | Stored | Sampled CPU ms per shard ([method](template_kernels.md)) |
+|---|---|---|---|
+| By service level | 35 | Counts, sums and extremes | q06: 6.5-6.6 before, 3.7-4.1 after |
+| By carrier | 6.6 | Counts | q03: 4.4 after, in one run, against 5.9-6.4. q07: no gain |
+
+The index grew by 5.6%. Sums by carrier would have added about 5 bits per row (calculated), and no template needs them. The effect on the
+load time was not isolated. Sorting the rows by the second column instead would cost range joins their order by time.
+
+q07 gains nothing because it first excludes the lanes with a NULL carrier, and the remaining lanes have almost no repeated pairs.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | Unpacking with the Vector API | 0.20-0.26 ns per value against 0.54-0.74 in a loop by itself, on a busy machine. But unpacking was 4% of a data node's CPU before summaries, while the JIT compiler took 19%, and the API needs an incubator flag. |
-| Summaries by key and a second column, for q06 and q07 | Rows are not ordered by the second column, so rows outside the summary would form no runs. |
 
 A first test of cold reads showed one page fault per page, in both builds. It had evicted pages within the 10 s for which a segment
 assumes that they are still in memory.
