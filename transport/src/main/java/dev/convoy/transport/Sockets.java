@@ -40,6 +40,7 @@ final class Sockets implements AutoCloseable {
   private final @Nullable SslContext serverTls;
   private final @Nullable SslContext clientTls;
   private final AtomicInteger inboundCount = new AtomicInteger();
+  private final DelayedAckHandler delayedAcks = new DelayedAckHandler();
   private final Channel serverChannel;
 
   Sockets(TransportConfiguration configuration, Supplier<Connection> inboundConnections) {
@@ -95,6 +96,7 @@ final class Sockets implements AutoCloseable {
               "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause()));
     }
     serverChannel = bound.channel();
+    schedule(delayedAcks::restoreDelays, Peer.TICK_MILLIS);
   }
 
   InetSocketAddress getListenAddress() {
@@ -148,8 +150,11 @@ final class Sockets implements AutoCloseable {
     }
   }
 
-  private static void initializeChannel(
+  private void initializeChannel(
       Channel channel, @Nullable SslContext tls, Connection connection) {
+    if (Epoll.isAvailable()) {
+      channel.pipeline().addLast(delayedAcks);
+    }
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
