@@ -81,5 +81,5 @@ The counts fell by 8% to 25%. The change in CPU time is within the noise of that
 | A cache of decoded plans or table descriptors | Decoding is 1.4% of a data node's JVM, and constants differ between queries |
 | Starting an attempt on the event loop | A node's first task starts a median of 0.23 ms after the request arrives |
 | Aggregating at the forwarder | It would save about 12 MB of q01 without indexes, or 0.14 of 2.5 core-seconds, and needs a task there |
-| Delayed TCP acknowledgements | An idle connection acknowledges at once. On loopback, setting `TCP_QUICKACK` to 0 beforehand deferred every acknowledgement, and ten requests answered in 10 ms took 29 segments instead of 33. Unmeasured on many machines |
+| Delayed TCP acknowledgements | An idle connection acknowledges at once. On loopback, setting `TCP_QUICKACK` to 0 beforehand deferred every acknowledgement, and ten requests answered in 10 ms took 29 segments instead of 33. [Built afterwards](slowest_worker.md#delayed-acknowledgements) |
 | A lower priority for query threads | Beside a spinning process on one core, 5 ms of work took 10.2 ms, and 6.8 ms with the spinner at nice 5. The p98 of a wake-up fell from 3.6 to 0.4 ms. Unmeasured on many machines |

@@ -150,8 +150,7 @@ final class Sockets implements AutoCloseable {
     }
   }
 
-  private void initializeChannel(
-      Channel channel, @Nullable SslContext tls, Connection connection) {
+  private void initializeChannel(Channel channel, @Nullable SslContext tls, Connection connection) {
     if (Epoll.isAvailable()) {
       channel.pipeline().addLast(delayedAcks);
     }
