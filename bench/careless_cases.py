@@ -186,6 +186,7 @@ CASES = {
     "large_arrays": create_burst(60, create_array_query(500_000)),
     "in_lists": create_burst(40, f"SELECT count(*) FROM shipments WHERE customer_id IN ({join_terms('{n}', 100_000)})"),
     "long_cases": create_burst(8, f"SELECT max(CASE customer_id {join_terms('WHEN {n} THEN {n}', 20_000, ' ')} END) FROM shipments"),
+    "long_concatenations": create_burst(40, f"SELECT max(md5({join_terms('note', 300, ' || ')})) FROM shipments"),
     "long_filters": create_burst(8, f"SELECT count(*) FROM shipments WHERE {join_terms('note <> {n}::text', 20_000, ' AND ')}"),
     "values_lists": create_burst(8, f"SELECT count(*), max(b) FROM ({VALUES_LIST}) v (a, b, c) JOIN shipments ON shipment_id = a"),
     "values_inserts": create_burst(8, f"CREATE TEMPORARY TABLE listed AS {VALUES_LIST}"),

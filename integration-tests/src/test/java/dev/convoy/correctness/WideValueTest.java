@@ -71,6 +71,31 @@ final class WideValueTest {
   }
 
   @Test
+  void dividesBatchesOfLongConcatenations() throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      client.execute(
+          "CREATE TEMP TABLE notes AS SELECT 0 k, rpad(n::text, 50) s FROM generate_series(1, 2048) n");
+      assertThat(
+              client.queryValue(
+                  "SELECT sum(length(s%s)) FROM notes".formatted(" || s".repeat(199))))
+          .isEqualTo(Integer.toString(2048 * 50 * 200));
+    }
+  }
+
+  @Test
+  void refusesRangeAggregatesWhoseResultsExceedTheQueryMemory() throws SQLException {
+    try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
+      client.execute(
+          "CREATE TEMP TABLE notes AS SELECT 0 k, n, rpad(n::text, 3000) s FROM generate_series(1, 2048) n; ANALYZE notes");
+      assertThat(
+              client.assertFails(
+                  "53200",
+                  "SELECT max(length((SELECT string_agg(b.s, ',') FROM notes b WHERE b.k = a.k AND b.n < a.n))) FROM notes a"))
+          .contains("cannot spill");
+    }
+  }
+
+  @Test
   void comparesLongArraysAsSets() throws SQLException {
     try (SqlClient client = new SqlClient(TestCluster.getShared().connect(1))) {
       assertThat(

@@ -66,12 +66,9 @@ public final class MapOperator extends UnaryOperatorBase {
       List<Column> layout,
       List<Assignment> assignments,
       EvaluationContext context) {
+    List<Expression> values = assignments.stream().map(Assignment::expression).toList();
     List<CompiledExpression> expressions =
-        assignments.stream()
-            .map(
-                assignment ->
-                    ExpressionCompiler.compileSplittable(assignment.expression(), layout, context))
-            .toList();
+        ExpressionCompiler.compileSplittable(values, layout, context);
     // A later operator may copy a constant to every row.
     int constantRowCount =
         BatchSizes.getMaxRowCount(
@@ -83,11 +80,7 @@ public final class MapOperator extends UnaryOperatorBase {
                                 ? BoxedValues.estimateFlatBytes(constant.value())
                                 : 0)
                     .sum());
-    int maxRowCount =
-        Math.min(
-            constantRowCount,
-            BatchSplitter.getMaxRowCount(
-                assignments.stream().map(Assignment::expression).toList()));
+    int maxRowCount = Math.min(constantRowCount, BatchSplitter.getMaxRowCount(values));
     return new MapOperator(
         input,
         batch -> {

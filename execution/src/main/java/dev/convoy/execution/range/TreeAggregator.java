@@ -6,11 +6,15 @@ import dev.convoy.execution.buffer.PageCache;
 import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.aggregate.Accumulator;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
+import dev.convoy.types.vector.ObjectVector;
+import dev.convoy.types.vector.TextVector;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ public final class TreeAggregator implements RangeAggregator {
   private final int[] groupIds = new int[Batch.MAX_ROW_COUNT];
   private final PageCache<StateTree> rowTrees = new PageCache<>(this::buildRowTree);
   private @Nullable StateTree pageTree;
+  private final GrowingReservation outputMemory = new GrowingReservation();
   private int currentStart;
   private int currentEnd;
 
@@ -60,7 +65,7 @@ public final class TreeAggregator implements RangeAggregator {
       }
       addRange(currentEnd, ends[i]);
       currentEnd = ends[i];
-      result.appendResults(0, 1, output);
+      appendResult(output);
     }
   }
 
@@ -71,7 +76,16 @@ public final class TreeAggregator implements RangeAggregator {
     for (int i = 0; i < bounds.length; i += 2) {
       addRange(bounds[i], bounds[i + 1]);
     }
+    appendResult(output);
+  }
+
+  private void appendResult(FlatVector output) {
     result.appendResults(0, 1, output);
+    if (output instanceof TextVector || output instanceof ObjectVector) {
+      Cancellation.checkCancellation();
+      // The vector, and its larger copy while it grows.
+      outputMemory.reserveAtLeast(3 * output.getRetainedBytes());
+    }
   }
 
   private void addRange(int start, int end) {

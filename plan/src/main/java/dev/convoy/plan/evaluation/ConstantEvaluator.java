@@ -26,6 +26,8 @@ public final class ConstantEvaluator {
   // query.
   private static final long MAX_FOLDING_BYTES = 4 << 20;
   private static final long MAX_FOLDING_GROWTH = 100;
+  // A plan may have thousands of constants, which no reservation covers.
+  private static final int MAX_TEXT_GROWTH = 16 << 10;
 
   private ConstantEvaluator() {}
 
@@ -64,17 +66,23 @@ public final class ConstantEvaluator {
         || (node instanceof Call call && call.function().isVolatile())) {
       return node;
     }
-    long maxByteCount = MAX_FOLDING_BYTES;
+    long operandBytes = 0;
     for (Expression operand : node.getOperands()) {
       if (!(operand instanceof Constant constant)) {
         return node;
       }
-      maxByteCount += MAX_FOLDING_GROWTH * BoxedValues.estimateBytes(constant.value());
+      operandBytes += BoxedValues.estimateBytes(constant.value());
     }
     try {
-      return ValueMemory.callWithLimit(
-          Math.min(maxByteCount, ValueMemory.DEFAULT_LIMIT_BYTES),
-          () -> new Constant(node.type(), evaluate(node, context)));
+      Constant folded =
+          ValueMemory.callWithLimit(
+              Math.min(
+                  MAX_FOLDING_BYTES + MAX_FOLDING_GROWTH * operandBytes,
+                  ValueMemory.DEFAULT_LIMIT_BYTES),
+              () -> new Constant(node.type(), evaluate(node, context)));
+      return folded.value() instanceof String text && text.length() > operandBytes + MAX_TEXT_GROWTH
+          ? node
+          : folded;
     } catch (SqlException deferred) {
       Cancellation.checkCancellation();
       return node;

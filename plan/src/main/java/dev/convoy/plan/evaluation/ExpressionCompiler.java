@@ -17,6 +17,7 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.FunctionKernel;
 import dev.convoy.types.function.FunctionRegistry;
+import dev.convoy.types.function.KernelGroup;
 import dev.convoy.types.kernel.FlatOperand;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.ConstantVector;
@@ -34,14 +35,14 @@ public final class ExpressionCompiler {
   private final List<Column> input;
   private final EvaluationContext context;
   private final boolean usesDictionaries;
-  private final boolean refusesLargeBatches;
+  private final KernelGroup kernels;
 
   private ExpressionCompiler(
       List<Column> input,
       EvaluationContext context,
       boolean usesDictionaries,
-      boolean refusesLargeBatches) {
-    this.refusesLargeBatches = refusesLargeBatches;
+      KernelGroup kernels) {
+    this.kernels = kernels;
     this.input = input;
     this.context = context;
     this.usesDictionaries = usesDictionaries;
@@ -49,19 +50,23 @@ public final class ExpressionCompiler {
 
   public static CompiledExpression compile(
       Expression expression, List<Column> input, EvaluationContext context) {
-    return new ExpressionCompiler(input, context, true, false).compileValue(expression);
+    return new ExpressionCompiler(input, context, true, new KernelGroup(false))
+        .compileValue(expression);
   }
 
   /** As {@link #compile}, for a caller that evaluates through a {@link BatchSplitter}. */
-  public static CompiledExpression compileSplittable(
-      Expression expression, List<Column> input, EvaluationContext context) {
-    return new ExpressionCompiler(input, context, true, true).compileValue(expression);
+  public static List<CompiledExpression> compileSplittable(
+      List<Expression> expressions, List<Column> input, EvaluationContext context) {
+    ExpressionCompiler compiler =
+        new ExpressionCompiler(input, context, true, new KernelGroup(true));
+    return expressions.stream().map(compiler::compileValue).toList();
   }
 
   /** A conjunct is evaluated only on the rows for which all earlier ones are true. */
   public static CompiledFilter compileFilter(
       Expression predicate, List<Column> input, EvaluationContext context) {
-    return new ConjunctionFilter(predicate, new ExpressionCompiler(input, context, true, true));
+    return new ConjunctionFilter(
+        predicate, new ExpressionCompiler(input, context, true, new KernelGroup(true)));
   }
 
   CompiledExpression compileValue(Expression expression) {
@@ -69,7 +74,7 @@ public final class ExpressionCompiler {
     if (dictionaryColumn != null) {
       return new DictionaryEvaluator(
           getColumnIndex(dictionaryColumn),
-          new ExpressionCompiler(List.of(dictionaryColumn), context, false, refusesLargeBatches)
+          new ExpressionCompiler(List.of(dictionaryColumn), context, false, kernels)
               .compileValue(expression));
     }
     return switch (expression) {
@@ -122,7 +127,7 @@ public final class ExpressionCompiler {
   }
 
   ExpressionCompiler withInput(List<Column> columns) {
-    return new ExpressionCompiler(columns, context, usesDictionaries, refusesLargeBatches);
+    return new ExpressionCompiler(columns, context, usesDictionaries, kernels);
   }
 
   int getColumnIndex(Column column) {
@@ -138,9 +143,7 @@ public final class ExpressionCompiler {
     CompiledExpression[] operands =
         arguments.stream().map(this::compileValue).toArray(CompiledExpression[]::new);
     Vector[] vectors = new Vector[operands.length];
-    if (refusesLargeBatches) {
-      kernel.refuseLargeBatches();
-    }
+    kernel.joinGroup(kernels);
     return batch -> {
       boolean isUniform = !isVolatile && batch.getRowCount() > 1;
       for (int i = 0; i < operands.length; i++) {

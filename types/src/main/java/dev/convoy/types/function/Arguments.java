@@ -2,12 +2,10 @@ package dev.convoy.types.function;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.convoy.types.Cancellation;
+import dev.convoy.types.GrowingReservation;
 import dev.convoy.types.Interval;
-import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.ValueMemory;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.time.Timestamps;
@@ -25,8 +23,7 @@ final class Arguments {
   private final EvaluationContext context;
   private final @Nullable Object[] values;
   private @Nullable ZoneId zone;
-  private @Nullable MemoryReservation reservation;
-  private long reservedBytes = ValueMemory.MIN_RESERVED_BYTES;
+  private final GrowingReservation reservation = new GrowingReservation();
   private @Nullable Object cacheKey;
   private @Nullable Object cachedValue;
 
@@ -131,15 +128,8 @@ final class Arguments {
    * grows, as the result vector does. Raises 53200.
    */
   void reserveResult(long byteCount) {
-    if (byteCount > reservedBytes) {
-      Cancellation.checkCancellation();
-      if (reservation == null) {
-        reservation = ValueMemory.createReservation();
-      }
-      // The boxed value, its encoding and its copy in the vector.
-      reservation.resize(3 * byteCount);
-      reservedBytes = byteCount + byteCount / 16;
-    }
+    // The boxed value, its encoding and its copy in the vector.
+    reservation.reserveAtLeast(3 * byteCount);
   }
 
   /** As {@link #reserveResult}, for an array of {@code count} short strings. */

@@ -22,7 +22,8 @@ public final class FunctionKernel {
   private final @Nullable FastPath fastPath;
   private final FlatVector result;
   private final boolean hasWideResult;
-  private boolean refusesLargeBatches;
+  private KernelGroup group = new KernelGroup(false);
+  private long reportedBytes;
   private int rowsPerCheckpoint = 1;
 
   FunctionKernel(
@@ -35,11 +36,12 @@ public final class FunctionKernel {
     hasWideResult = BatchSizes.hasVariableWidth(result.getType());
   }
 
-  /**
-   * Makes {@link #evaluate} raise {@link BatchTooLargeException} past {@link BatchSizes#MAX_BYTES}.
-   */
-  public void refuseLargeBatches() {
-    refusesLargeBatches = true;
+  /** Call before {@link #evaluate}. Does nothing for a result of fixed width. */
+  public void joinGroup(KernelGroup newGroup) {
+    if (hasWideResult) {
+      group = newGroup;
+      newGroup.addKernel();
+    }
   }
 
   /** Returns one result per row, borrowed until the next call. */
@@ -50,11 +52,15 @@ public final class FunctionKernel {
         FlatOperand.mergeNulls(argument, result);
       }
       if (fastPath.tryApply(arguments, result)) {
+        if (hasWideResult) {
+          checkFastResult(rowCount);
+        }
         return result;
       }
     }
     result.clear();
     long byteCount = 0;
+    long maxByteCount = group.getMaxResultBytes();
     for (int row = 0; row < rowCount; ) {
       Cancellation.checkCancellation();
       long startNanos = System.nanoTime();
@@ -62,7 +68,7 @@ public final class FunctionKernel {
         Object value = evaluateRow(arguments, row);
         if (hasWideResult) {
           byteCount += BoxedValues.estimateBytes(value);
-          if (refusesLargeBatches && byteCount > BatchSizes.MAX_BYTES && rowCount > 1) {
+          if (byteCount > maxByteCount && rowCount > 1) {
             throw new BatchTooLargeException(Math.max(1, row / 2));
           }
           rowArguments.reserveResult(byteCount);
@@ -74,7 +80,27 @@ public final class FunctionKernel {
               ? 1
               : Math.min(MAX_ROWS_PER_CHECKPOINT, 2 * rowsPerCheckpoint);
     }
+    if (hasWideResult) {
+      reportRetainedBytes();
+    }
     return result;
+  }
+
+  private void checkFastResult(int rowCount) {
+    reportRetainedBytes();
+    long byteCount = BatchSizes.measureRows(result, 0, rowCount);
+    if (byteCount > group.getMaxResultBytes() && rowCount > 1) {
+      throw new BatchTooLargeException(
+          (int) Math.max(1, rowCount * group.getMaxResultBytes() / byteCount / 2));
+    }
+  }
+
+  /** A result past {@link BatchSizes#MAX_BYTES} has a reservation of its own. */
+  private void reportRetainedBytes() {
+    long byteCount = Math.min(BatchSizes.MAX_BYTES, result.getRetainedBytes());
+    long addedBytes = byteCount - reportedBytes;
+    reportedBytes = byteCount;
+    group.addRetainedBytes(addedBytes);
   }
 
   /** A fast path expands encoded arguments, and reserves no memory. */
