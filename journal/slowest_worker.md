@@ -72,3 +72,8 @@ Each pair of nodes talks every few seconds, and Linux acknowledges at once on an
 | Without indexes; the first run is the first use of those plans | 244 / 969 | 203 / 754 | 214 / 858 |
 
 It gains up to 10 ms with indexes, and may lose as much without. The evidence is weak; it stays because dashboards are meant to have indexes.
+
+## A restarted planner
+
+After the metadata leader was killed and restarted at 2 TB, p99 stayed near 450 ms for over a minute. Of 324 queries over 250 ms, 303 had spent over 150 ms
+in planning, presumably on that node, which was busy with its warm-up. A planner now refuses clients' queries until it is warm, and a coordinator avoids it for 30 s instead of 5.

@@ -181,7 +181,8 @@ final class DataStatementRunner {
                 sql,
                 parameters,
                 transactions.getSettings(),
-                createEvaluationContext(trace.getStartTime()));
+                createEvaluationContext(trace.getStartTime()),
+                activity.isWarmUp());
   }
 
   private StatementResult runAttempt(

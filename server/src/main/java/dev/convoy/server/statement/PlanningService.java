@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlanningService implements AutoCloseable {
   static final Endpoint<PlanRequest, Reply> ENDPOINT =
       new Endpoint<>("query.plan", TrafficClass.INTERACTIVE, PlanRequest.class, Reply.class);
+  // For replayed queries, which compile the planner's code and fill its caches.
+  static final Endpoint<PlanRequest, Reply> WARM_UP_ENDPOINT =
+      new Endpoint<>(
+          "query.plan.warm-up", TrafficClass.INTERACTIVE, PlanRequest.class, Reply.class);
   private static final int MAX_QUEUED_COUNT = 6;
   private static final int MAX_REPLY_BYTES = 1 << 20;
 
@@ -56,6 +60,7 @@ public final class PlanningService implements AutoCloseable {
           (_, _) -> {
             throw createRefusal("its queue is full");
           });
+  private volatile boolean isWarmingUp;
   // Only the planner's thread uses it.
   private @Nullable VersionedCatalog latest;
 
@@ -85,7 +90,22 @@ public final class PlanningService implements AutoCloseable {
             .maximumWeight(replyCacheBytes)
             .<ByteBuffer, Reply>weigher((key, reply) -> key.capacity() + reply.bytes().length)
             .build();
-    transport.registerHandler(ENDPOINT, (_, request) -> handleRequest(request));
+    transport.registerHandler(WARM_UP_ENDPOINT, (_, request) -> handleRequest(request));
+    transport.registerHandler(
+        ENDPOINT,
+        (_, request) -> {
+          if (isWarmingUp) {
+            throw new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "node " + transport.getLocalNodeId() + " is warming up");
+          }
+          return handleRequest(request);
+        });
+  }
+
+  /** While set, clients' queries are refused: their coordinators would plan them sooner. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   @Override

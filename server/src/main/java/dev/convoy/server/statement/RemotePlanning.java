@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RemotePlanning {
   private static final int MAX_REQUEST_BYTES = 16 << 10;
-  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  // Several times the interval between two queries of one coordinator.
+  private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final Transport transport;
   private final Supplier<List<Integer>> plannerIds;
@@ -69,7 +70,11 @@ public final class RemotePlanning {
 
   /** Sends a {@link PlanRequest} without blocking. Returns nothing if this node is to plan. */
   public Optional<PendingPlan> requestPlan(
-      String sql, List<Constant> parameters, Settings settings, EvaluationContext evaluation) {
+      String sql,
+      List<Constant> parameters,
+      Settings settings,
+      EvaluationContext evaluation,
+      boolean isWarmUp) {
     PlanningBasis knownBasis = basis;
     if (knownBasis == null || !knownBasis.mayPlanRemotely(settings)) {
       return Optional.empty();
@@ -90,10 +95,15 @@ public final class RemotePlanning {
     return Optional.of(
         new PendingPlan(
             transport
-                .call(plannerId, PlanningService.ENDPOINT, request, timeout)
+                .call(
+                    plannerId,
+                    isWarmUp ? PlanningService.WARM_UP_ENDPOINT : PlanningService.ENDPOINT,
+                    request,
+                    timeout)
                 .handle(
                     (reply, failure) -> {
                       if (failure != null
+                          && !isWarmUp
                           && SqlException.from(failure).getState() == SqlState.CONNECTION_FAILURE) {
                         failureNanosByNode.put(plannerId, System.nanoTime());
                       }

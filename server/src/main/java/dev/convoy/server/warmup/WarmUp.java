@@ -101,11 +101,18 @@ public final class WarmUp implements AutoCloseable {
   @Override
   public void close() {
     remainingRoundCount.set(0);
+    node.planningService().setWarmingUp(false);
     closeSignal.countDown();
+  }
+
+  private void markWarm() throws IOException {
+    node.planningService().setWarmingUp(false);
+    ThreadPriorities.lowerCompilerThreads();
   }
 
   private void runInBackground(int plannedNodeCount) {
     boolean isEnabled = getRemainingRoundCount() > 0;
+    node.planningService().setWarmingUp(isEnabled);
     try {
       deleteDirectory();
       if (isEnabled) {
@@ -122,7 +129,7 @@ public final class WarmUp implements AutoCloseable {
             TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
             replayedCount);
       }
-      ThreadPriorities.lowerCompilerThreads();
+      markWarm();
       while (isEnabled && !closeSignal.await(SAVE_PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
         recentQueries.saveQueries(node.queryLog().getLocalLog());
       }
@@ -199,7 +206,7 @@ public final class WarmUp implements AutoCloseable {
     long count = node.coordinator().getStartedAttemptCount();
     if (count != attemptCount) {
       if (attemptCount < WARM_ATTEMPT_COUNT && count >= WARM_ATTEMPT_COUNT) {
-        ThreadPriorities.lowerCompilerThreads();
+        markWarm();
       }
       attemptCount = count;
       busyUntilNanos = System.nanoTime() + BUSY_PERIOD.toNanos();

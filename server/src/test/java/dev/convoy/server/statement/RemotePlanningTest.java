@@ -159,17 +159,34 @@ class RemotePlanningTest {
   }
 
   @Test
+  void plansOnlyReplayedQueriesDuringTheWarmUp() {
+    try (PlanningService service = startService()) {
+      service.setWarmingUp(true);
+      assertThat(
+              client
+                  .requestPlan(
+                      SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT, true)
+                  .orElseThrow()
+                  .awaitPlan(WITH_INDEX))
+          .isPresent();
+      assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
+    }
+  }
+
+  @Test
   void avoidsAPlannerThatHasFailed() {
     assertThat(requestPlan(SELF_JOIN, 0).awaitPlan(WITH_INDEX)).isEmpty();
     assertThat(
-            client.requestPlan(SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT))
+            client.requestPlan(
+                SELF_JOIN, List.of(), Settings.DEFAULTS, EvaluationContext.DEFAULT, false))
         .isEmpty();
   }
 
   private RemotePlanning.PendingPlan requestPlan(String sql, int epochDay) {
     long time = TimeUnit.DAYS.toMicros(epochDay);
     return client
-        .requestPlan(sql, List.of(), Settings.DEFAULTS, new EvaluationContext("UTC", time, time))
+        .requestPlan(
+            sql, List.of(), Settings.DEFAULTS, new EvaluationContext("UTC", time, time), false)
         .orElseThrow();
   }
 
