@@ -7,6 +7,7 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.metadata.CommitRequest;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogLimit;
 import dev.convoy.cluster.schema.IndexState;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
@@ -349,7 +350,8 @@ final class GatewayTransaction implements Transaction {
 
   void changeSchema(SchemaChange change) {
     getParticipants().checkFailure();
-    var _ = getSchema().applyChanges(List.of(change));
+    List<SchemaChange> changes = Stream.concat(schemaChanges.stream(), Stream.of(change)).toList();
+    var _ = getView().catalog().schema().applyChanges(CatalogLimit.appendCheck(changes));
     schemaChanges.add(change);
   }
 
@@ -442,7 +444,9 @@ final class GatewayTransaction implements Transaction {
             current.getTransaction(),
             current.listPrepared(),
             List.copyOf(tableChanges.values()),
-            Stream.concat(maintainedIndexes.listPreconditions().stream(), schemaChanges.stream())
+            Stream.concat(
+                    maintainedIndexes.listPreconditions().stream(),
+                    CatalogLimit.appendCheck(schemaChanges).stream())
                 .toList());
     isCommitSent = true;
     try {

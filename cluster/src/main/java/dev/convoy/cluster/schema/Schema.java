@@ -105,12 +105,14 @@ public record Schema(
             new LinkedHashMap<>(views),
             new LinkedHashMap<>(properties),
             new LinkedHashMap<>(indexes));
-    changes.forEach(change -> copy.applyInPlace(change, commitVersion));
+    changes.forEach(change -> copy.applyInPlace(change, commitVersion, this));
     return copy;
   }
 
-  private void applyInPlace(SchemaChange change, long commitVersion) {
+  private void applyInPlace(SchemaChange change, long commitVersion, Schema original) {
     switch (change) {
+      case SchemaChange.RequireSize(long maxBytes) ->
+          CatalogLimit.requireSize(original, this, maxBytes);
       case SchemaChange.CreateTable(TableDescriptor table) -> addTable(table);
       case SchemaChange.DropTable(TableDescriptor table, _) -> {
         requireUnchanged(listIndexes(table.tableId()).isEmpty(), table.name());

@@ -18,7 +18,12 @@ public sealed interface SchemaChange {
 
   record CreateView(ViewDescriptor view, boolean isReplaceAllowed) implements SchemaChange {}
 
-  record DropView(ViewDescriptor view) implements SchemaChange {}
+  record DropView(ViewDescriptor view) implements SchemaChange {
+    /** Keeps only the name, because the definition may be large. */
+    public DropView {
+      view = new ViewDescriptor(view.schema(), view.name(), List.of(), "", List.of());
+    }
+  }
 
   record SetProperty(String key, @Nullable String value) implements SchemaChange {}
 
@@ -27,6 +32,9 @@ public sealed interface SchemaChange {
    * commit.
    */
   record CreateIndex(TableDescriptor table, IndexDescriptor index) implements SchemaChange {}
+
+  /** Fails if the changes of its list make the catalog grow beyond {@code maxBytes}. */
+  record RequireSize(long maxBytes) implements SchemaChange {}
 
   record DropIndex(long indexId) implements SchemaChange {}
 

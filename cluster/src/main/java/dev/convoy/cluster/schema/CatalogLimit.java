@@ -1,0 +1,96 @@
+package dev.convoy.cluster.schema;
+
+import com.google.common.base.Strings;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the size of all definitions, which every node holds in memory and the metadata leader
+ * sends as one message. The commit log replays this check, so the way of counting must never
+ * change.
+ */
+public final class CatalogLimit {
+  private static final long MAX_BYTES = 16 << 20;
+  private static final long MAX_TRANSACTION_BYTES = 4 * MAX_BYTES;
+  private static final int BYTES_PER_STRING = 8;
+
+  /** Smaller properties are always accepted, so that backups and grants work at the limit. */
+  private static final int MIN_CHECKED_PROPERTY_BYTES = 4096;
+
+  private CatalogLimit() {}
+
+  /** Returns {@code changes}, followed by a check of the limit if they can add definitions. */
+  public static List<SchemaChange> appendCheck(List<SchemaChange> changes) {
+    long addedBytes = changes.stream().mapToLong(CatalogLimit::measureAddition).sum();
+    if (addedBytes > MAX_TRANSACTION_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the schema changes of one transaction exceed the limit of %d MiB"
+              .formatted(MAX_TRANSACTION_BYTES >> 20));
+    }
+    return addedBytes == 0
+        ? changes
+        : Stream.concat(changes.stream(), Stream.of(new SchemaChange.RequireSize(MAX_BYTES)))
+            .toList();
+  }
+
+  /** A catalog of an earlier release may exceed the limit, as long as it does not grow. */
+  static void requireSize(Schema previous, Schema changed, long maxBytes) {
+    long byteCount = measureSchema(changed);
+    if (byteCount > maxBytes && byteCount > measureSchema(previous)) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definitions of all tables, views, indexes and comments would take %d bytes, above the limit of %d MiB; drop some, or keep long lists of values in a table"
+              .formatted(byteCount, maxBytes >> 20));
+    }
+  }
+
+  private static long measureAddition(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.CreateTable(var table) -> measureTable(table);
+      case SchemaChange.AlterTable(_, var table) -> measureTable(table);
+      case SchemaChange.CreateView(var view, _) -> measureView(view);
+      case SchemaChange.CreateIndex(_, var index) -> measureIndex(index);
+      case SchemaChange.SetProperty(_, var value)
+          when measureText(value) >= MIN_CHECKED_PROPERTY_BYTES ->
+          measureText(value);
+      default -> 0;
+    };
+  }
+
+  private static long measureSchema(Schema schema) {
+    return schema.tables().values().stream().mapToLong(CatalogLimit::measureTable).sum()
+        + schema.views().values().stream().mapToLong(CatalogLimit::measureView).sum()
+        + schema.indexes().values().stream()
+            .mapToLong(index -> measureIndex(index.descriptor()))
+            .sum()
+        + schema.properties().values().stream().mapToLong(CatalogLimit::measureText).sum();
+  }
+
+  private static long measureTable(TableDescriptor table) {
+    return measureText(table.name())
+        + table.columns().stream()
+            .mapToLong(column -> measureText(column.name()) + measureText(column.defaultSql()))
+            .sum();
+  }
+
+  private static long measureView(ViewDescriptor view) {
+    return measureText(view.name())
+        + measureText(view.querySql())
+        + view.columnNames().stream().mapToLong(CatalogLimit::measureText).sum();
+  }
+
+  private static long measureIndex(IndexDescriptor index) {
+    return measureTable(index.storage()) + measureText(index.predicateSql());
+  }
+
+  private static long measureText(@Nullable String text) {
+    return BYTES_PER_STRING + (long) Strings.nullToEmpty(text).length();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.convoy.cluster.node;
+
+import static dev.convoy.cluster.node.Accounts.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.Snapshot;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlState;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CatalogLimitTest {
+  private static final String LONG_TEXT = "x".repeat(9 << 20);
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesGrowthBeyondTheLimitEvenFromConcurrentTransactions() {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction first = accounts.begin(1);
+          Transaction second = accounts.begin(1)) {
+        first.createView(describeView("first"), false);
+        second.createView(describeView("second"), false);
+        first.commit();
+        assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, second::commit);
+      }
+      try (Transaction transaction = accounts.begin(1)) {
+        assertFailsWith(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, () -> transaction.setProperty("comment", LONG_TEXT));
+        transaction.dropView(describeView("first"));
+        transaction.createView(describeView("third"), false);
+        transaction.commit();
+      }
+      try (Transaction transaction = accounts.begin(1)) {
+        for (int count = 0; count < 7; count++) {
+          transaction.createView(describeView("third"), true);
+        }
+        assertFailsWith(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            () -> transaction.createView(describeView("third"), true));
+      }
+      cluster.stop(1);
+      cluster.start(1);
+      try (Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
+        assertThat(snapshot.getCatalog().getViews())
+            .extracting(ViewDescriptor::name)
+            .containsExactly("third");
+      }
+    }
+  }
+
+  private static ViewDescriptor describeView(String name) {
+    return new ViewDescriptor(
+        "public", name, List.of("text"), "SELECT '" + LONG_TEXT + "'", List.of());
+  }
+}
