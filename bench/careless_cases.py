@@ -94,6 +94,12 @@ def create_copy(copy_format, row_count, note_length):
     return copy_rows
 
 
+def export_slowly(connection):
+    with connection.cursor().copy("COPY wide TO STDOUT (FORMAT csv)") as copy:
+        for _ in copy:
+            time.sleep(0.0005)
+
+
 def open_cursors(clients):
     clients.run_serially(["BEGIN"] + [f"DECLARE c{n} CURSOR FOR SELECT * FROM shipments; FETCH 10 FROM c{n}" for n in range(60)])
 
@@ -203,6 +209,10 @@ CASES = {
     "index_builds": build_indexes,
     "returning": create_burst(
         25, "CREATE TEMPORARY TABLE copied (id bigint, note text); INSERT INTO copied SELECT shipment_id, note FROM shipments RETURNING *"
+    ),
+    "wide_row_exports": lambda clients: clients.run_concurrently([export_slowly] * 100, 20),
+    "wide_row_copies": lambda clients: clients.run_concurrently(
+        ["CREATE TEMPORARY TABLE copied WITH (shard_key = 'c5') AS SELECT * FROM wide"] * 40, 20
     ),
     "wide_row_joins": create_burst(12, "SELECT * FROM wide a JOIN (SELECT c1 FROM wide) b ON a.c2 = b.c1 OFFSET 1000000"),
     "slow_plans": lambda clients: clients.run_concurrently([SLOW_PLAN] * 20, 30),

@@ -264,16 +264,9 @@ public final class QueryRunner {
                     .getStatistics()
                     .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
-    return new BatchSource() {
-      @Override
-      public @Nullable Batch readBatch() {
-        return context.session().getCanceller().readBatch(execution);
-      }
-
-      @Override
-      public void close() {
-        execution.close();
-      }
-    };
+    return new QueryRows(
+        () -> context.session().getCanceller().readBatch(execution),
+        execution::close,
+        context.node().resources().openQuery(0).createReservation());
   }
 }
