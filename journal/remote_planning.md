@@ -31,3 +31,15 @@ Each column is one sample of about a minute, in the second or third minute after
 The expectation was a p95 near 25 ms. That was wrong: parsing and binding stay on the cold node, the followers are 40% busy with Raft, and
 q01 lost. Dashboard p99 in those minutes was 447 ms before and 428 to 436 ms after, which is within the noise; q02's median fell from
 312 to 254 ms. No run isolated this change.
+
+## Sending the text instead
+
+The snapshot (p50 / p95: 5 / 15 ms), planning (18 / 92) and admission (4 / 13) were serial, and the cold node still bound the query and encoded
+the result. The request now holds only the text, the parameters and the settings, and leaves before the snapshot is read. The reply names the
+relations that the query reads, for the privilege check, and a digest of the planner's schema, which must equal that of the snapshot. A version
+would also change with statistics and with the temporary tables of other sessions.
+
+Replies are [cached](plan_cache.md) by text. The binder folds `now()` and `'today'` into constants, so the first attempt runs in a context whose clock
+raises an exception, and only a reply from that attempt is cached. Binding at two times and comparing would be wrong for `now() BETWEEN a AND b`.
+
+Admission still follows planning. It needs the plan's shape and fingerprints, and an early grant would hold a slot and choose replicas too soon.
