@@ -78,8 +78,7 @@ templates on a cold node. For the index by customer it estimated 10.4 bytes a ro
 
 ## Open
 
-- A median or an ordered window over a spread key still repartitions all rows (4,416 streams for `above_median`). Splitting the percentile
-  at the spread keys was offered to the search, which did not choose it.
+- An ordered window over a spread key still repartitions all rows. A median [no longer does](ordered_aggregates.md#on-an-index).
 - So does a range whose length is not a multiple of 8 hours.
 - q09 needs two stages on all workers, although its first reads one shard of the index.
 - Without an index, q10 still exchanges a day's rows.
