@@ -57,10 +57,5 @@ before, and 215, 204 and 203 ms after.
 
 - Reading the home slots of `SparseKeyIndex` in chunks, and keeping small tables emptier, should have saved a fifth of four questions. Their
   CPU time did not change beyond the noise.
-- The cost of a numeric division, 1,200 ns, predates the 128-bit kernel. A cost of 40 ns for every division changes q14's plan on 64 nodes,
-  which could not be measured. It applies only where both operands have at most 18 digits or are constants.
-- The JIT compiler matters more to the mean than all the fixes. A new question runs loops that the warm-up has not compiled:
-  `consecutive_late_deliveries` took 181 ms in one first pass, and 24 ms in the second. A wider warm-up was not tried.
-- Millions of groups run at DuckDB's speed (`largest_customer_per_carrier`, `daily_spend_spikes`). In the first, the partial aggregate keeps 57% of
-  the rows, which are hashed again after the exchange.
+- [Millions of groups](hash_operators.md#millions-of-groups) run at little more than DuckDB's speed (`largest_customer_per_carrier`, `daily_spend_spikes`).
 - A distinct count over a range without a key still runs on one worker. Two subqueries that group the same rows by different keys scan them twice.

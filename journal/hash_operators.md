@@ -62,6 +62,42 @@ all 14 templates still give the right answers.
   bypass was suspected. It is not active. Alone, the fused loop takes 0.55 ns a row, two passes 0.8 and a bit mask 0.75 to 1.2. The likely cause is other
   processes on the same cores and caches.
 
+## Millions of groups
+
+Sparse keys cost over 100 ns a row and table, much of it in a branch-free loop that was meant to overlap its cache misses. It hardly did, probably because
+the instructions that wait for each load fill the processor's scheduler. Nanoseconds a row in isolated loops, on a busy machine:
+
+| Table | Hash, load and compare | Only load | Increment |
+|---|---|---|---|
+| 32 KB | 4.1 | 1.5 | 1.2 |
+| 8 MB | 22 | 3.0 | 2.5 |
+| 32 MB | 43 | 11 | 8.9 |
+
+So hash tables, Bloom filters of text and large aggregate states are now loaded by a loop that does nothing else. Scattering one column 64 ways costs
+3 ns a row, so radix partitioning of three columns would cost about what it still saves. It was not built. Two changes landed with the loops:
+
+- A slot gives the group id only the bits that the key leaves. Keys of 35 to 47 bits no longer need a second miss in a copy of the keys, while the ids fit.
+- A partial aggregate in which over half of the rows start a group is *frozen* at cache size. Dropping the table instead would send a frequent
+  group's rows to one worker. In the first query below it returns 14.1 million rows instead of 11.9, and took 960 ms instead of 2,250.
+
+Operator CPU ms on one node with 8 cores, the least of 5 runs, for three alternating starts of `85a70c1d` and `f519d89a`. The load average rose to 60, and
+this time includes waiting for a core. The last two columns compare process CPU time with DuckDB's, from one alternating run of each build, and are less noisy.
+
+| Query | Groups or keys, millions | Before | After | Speedup over DuckDB, before | After |
+|---|---|---|---|---|---|
+| Sum by two integers | 7.6 | 7,746, 4,315, 6,436 | 7,887, 2,275, 6,598 | 0.63 | 1.44 |
+| Sum and count by three | 9.8 | 8,745, 5,877, 7,222 | 4,799, 3,328, 10,260 | 0.50 | 0.89 |
+| Distinct pairs | 12 | 2,184, 1,808, 2,071 | 1,050, 928, 2,809 | 0.85 | 1.39 |
+| Sum by text | 10 | 2,206, 1,309, 1,777 | 1,636, 1,311, 2,334 | 1.32 | 1.43 |
+| Sum by the shard key | 19 | 1,393, 1,029, 1,182 | 1,007, 853, 1,600 | 2.24 | 2.47 |
+| Join on two keys | 6.1 | 3,739, 2,824, 3,742 | 1,615, 1,876, 4,090 | 0.75 | 1.04 |
+| Join on text | 6 | 1,971, 1,469, 2,269 | 1,401, 1,659, 3,960 | 1.22 | 1.24 |
+| Join on the shard key | 15 | 1,228, 1,408, 1,297 | 953, 1,037, 2,082 | 4.18 | 4.72 |
+| q11 | 11 | 1,287, 1,049, 1,137 | 901, 912, 1,843 | 7.35 | 7.54 |
+
+The goal of 3 times DuckDB is missed wherever the rows are repartitioned. What remains is spread out: 15 to 20% in probing after a collision, whose
+branches are mispredicted, 10% in the loads, about 15% in growing arrays, and the copies of the exchange.
+
 ## Sixty-four workers
 
 On 64 one-core nodes a worker has 78,000 rows a day, so partial aggregates reduce little, and a stream or a byte costs far more than

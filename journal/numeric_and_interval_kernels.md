@@ -42,6 +42,41 @@ Nanoseconds per row in a loop over vectors, on the same busy machine:
 
 The prototype promised a factor of 2.5, and the complete version gained about 15%.
 
+## Batch loops
+
+At 2 TB the cost per kilogram still took 32 core-seconds and the transit interval 6, against a target of 5. Each reads 150 million rows, so the
+budget is 33 ns a row. A quotient needs about 75 instructions and its sum 25; with the scan, the floor is an estimated 10 ns.
+
+- `BatchDivider` finds the leading digits that decide the scale with a table and one multiplication, and divides in a separate loop.
+- `WideSums` keeps 128-bit sums in a `long[]`. Summing each run in registers was tried first: a table's runs are so short that storing their
+  sums still took 30% of the query.
+- Interval sums use prefix sums, and supply `count`. Intervals are compared as spans.
+- A difference of times is [speculated](errors_of_unread_rows.md) not to fail, which removes the join with the domain: 11% of the profile, and two
+  stages. A division keeps that join, because a zero divisor is not rare.
+- A narrow division now costs 10 ns in the model, and a wide one 60. q14 with an index loses one exchange.
+- `ConcurrentHashMap.computeIfAbsent` for the table of a scale took 11% of one question on 8 threads.
+
+The first attempt at separate loops gained 15% above. This one halves the query, but its changes were only measured together. Operator CPU ms on 8 shards
+of 78,125 shipments a day, with the plans for 64 nodes; the least of 10 runs, for three alternating starts of `85a70c1d` and `f519d89a`. The load average was about 60 on 32 cores.
+
+| Question | Index, before | After | No index, before | After |
+|---|---|---|---|---|
+| Cost per kilogram | 1,593, 2,135, 2,054 | 859, 1,165, 983 | 1,665, 2,266, 1,928 | 1,092, 1,359, 919 |
+| Transit interval | 458, 524, 534 | 287, 432, 374 | 438, 607, 594 | 389, 512, 358 |
+| [Median](ordered_aggregates.md#on-an-index) | 380, 585, 1,058 | 271, 405, 232 | 385, 564, 367 | 350, 604, 236 |
+| A week of outer days | 724, 733, 1,249 | 753, 1,637, 1,240 | 1,235, 1,135, 1,474 | 791, 1,142, 957 |
+| q01 | 96, 153, 177 | 147, 157, 111 | 157, 215, 128 | 147, 201, 123 |
+
+Without an index, the division takes 6.8 to 7.5 times q01's CPU (target: 5), the interval 2.5 to 2.9 (2), the median 1.9 to 3.0 (3) and the week 5.4 to 7.8 (3).
+q01 reads stored summaries, which no expression has. The week exchanges a partial sum for each lane, day and worker, and was not worked on.
+On one shard and a quieter machine, the division takes 24 ns a row instead of 49.
+
+The cost per kilogram had used no index because none included `weight_kg`. This one matches:
+
+```sql
+CREATE INDEX ON shipments (lane_id, shipped_at) INCLUDE (ship_date, cost, weight_kg);
+```
+
 ## Not changed
 
 - Sum and count in one long: on 192 nodes, the loops that sum runs and find them were about 4% of the CPU, and stored summaries now replace many of them.

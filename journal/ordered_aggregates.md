@@ -25,3 +25,20 @@ The third lost at first, because the estimate of a union restored the key's skew
 Sorting by group took as long as the previous per-group sort (111 ns a row). Quickselect brought a median per lane from 238 to 215 ms on 2.5 million rows
 (DuckDB: 167): buffering the rows costs more than selecting. A percentile of intervals went from 4,988 to 371 ms, mostly through
 [primitive intervals](numeric_and_interval_kernels.md), which also gives the method.
+
+## On an index
+
+An index did not help the median, because the rows of a spread key are on all shards. `SplitAggregateAtSpreadKeys` finishes the other keys in place.
+These are the optimizer's estimates for 35 million rows on 64 nodes, with 32 spread keys:
+
+| Plan for the spread keys | Rows exchanged, millions | Cost, ms |
+|---|---|---|
+| No split: two passes for 3 keys, and all other rows by hash | 20 | 982 |
+| All their rows by hash | 19 | 3,413 |
+| Two passes for all 32. For most, a worker has about as many buckets as rows. | 2 | Above the first |
+| Two passes for 3, and the other 29 by hash (chosen) | 4 | 746 |
+
+The last lost until an `IN` list without the most frequent key no longer inherited its frequency. The fraction, a constant column of
+8 bytes a row, is now appended after the exchange.
+
+Quickselect skips the weights of a group if all are 1. A first version inferred that from their sum, which `FrequentKeyTest` refuted: under `FILTER`, a weight can be 0.

@@ -42,3 +42,18 @@ JDK 25's AOT cache was not tried. It is tied to the exact jars and JVM, so each 
 
 The Raft library installs a handler for SIGUSR2, which the JVM also uses to sample threads. Profiling a node wrote megabytes of
 state dumps into its working directory. The launcher now gives the JVM another signal.
+
+## Ad hoc questions
+
+A first pass over 120 analyst questions, four runs each on 8 cores, spent 27% of its operator time in interpreted or C1 code, and a second pass 1.6%.
+`analytic.sql` adds 29 statements for nodes with four or more cores. They were written from that profile, so the 120 questions are not unseen.
+The share fell to 9%, and the geometric mean of a question's first run from 83 to 55 ms (warm: 41), together with faster kernels. The warm-up took 63 s instead of 42.
+In one later first pass, sets 1 and 2 were 3.28 and 3.52 times faster than DuckDB, and no question was slower.
+
+A small node gets only the four new statements of `occasional.sql`, and runs three others a fifth as often. With three replicas, a question's first three runs
+may each be a node's first. Operator CPU ms on one shard of 64 with `--cores 1`, for one start of each build, side by side:
+
+| | Warm-up, s | Cost per kilogram | Transit interval | Median | Week |
+|---|---|---|---|---|---|
+| `e979051c`: first run (least of 20) | 46 | 223 (115) | 121 (31) | 90 (14) | 235 (84) |
+| With these statements and the new kernels | 45 | 93 (56) | 56 (24) | 26 (15) | 160 (71) |
