@@ -85,7 +85,13 @@ public final class TaskContext {
   }
 
   public void acquirePermit() {
-    requestPermit().join();
+    CompletableFuture<Boolean> grant = requestPermit();
+    try {
+      grant.join();
+    } catch (VirtualMachineError parkingFailure) {
+      releaseWhenGranted(grant);
+      throw parkingFailure;
+    }
     beginSlice();
   }
 
@@ -163,12 +169,29 @@ public final class TaskContext {
         }
         LockSupport.park(this);
       }
+    } catch (VirtualMachineError parkingFailure) {
+      if (!completion.complete(false) && heldPermit) {
+        releaseWhenGranted(resumption);
+      }
+      throw parkingFailure;
     } finally {
       query.getWaitingThreads().remove(thread);
     }
     if (heldPermit) {
       beginSlice();
     }
+  }
+
+  /** Parking copies a virtual thread's stack to the heap, which fails if that is too large. */
+  private void releaseWhenGranted(CompletableFuture<Boolean> grant) {
+    var _ =
+        grant.thenAccept(
+            isGranted -> {
+              if (isGranted) {
+                query.addRunnableTasks(-1);
+                scheduler.releasePermit();
+              }
+            });
   }
 
   private CompletableFuture<Boolean> requestPermit() {
