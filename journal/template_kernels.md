@@ -32,7 +32,7 @@ These are single profiles before and after.
 
 | Change | Before, ms | After, ms |
 |---|---|---|
-| **Interleaved runs.** Inserts fall between the loaded rows of their day. Past one split in 32 rows, the join sorted all its input. Now it copies and merges only the runs that interleave. | The join: 28 | 5.5 |
+| **Interleaved runs.** Inserts fall between the loaded rows of their day. Past one split in 32 rows, the join sorted all its input. Now it copies and merges only the runs that interleave. | The join, by `EXPLAIN ANALYZE`: 28 | In samples: 5.5 |
 | **Inversions by page.** A block lists about 70 late rows, so selecting by block cost 22 ns a row. | q03's late scan: 1.83 | 0.84 |
 | **NULL lists** decide `IS NULL` and `IS NOT NULL` without decoding values. | q08's scan: 0.76 | 0.49 |
 | **Packed search** compares all codes of a word at once. | q10's selection: 0.65 | 0.30 |
