@@ -57,5 +57,7 @@ before, and 215, 204 and 203 ms after.
 
 - Reading the home slots of `SparseKeyIndex` in chunks, and keeping small tables emptier, should have saved a fifth of four questions. Their
   CPU time did not change beyond the noise.
+- The JIT compiler mattered more to the mean than all the fixes: `consecutive_late_deliveries` took 181 ms in one first pass, and 24 ms in the second.
+  That led to a [wider warm-up](warm_up.md#ad-hoc-questions).
 - [Millions of groups](hash_operators.md#millions-of-groups) run at little more than DuckDB's speed (`largest_customer_per_carrier`, `daily_spend_spikes`).
 - A distinct count over a range without a key still runs on one worker. Two subqueries that group the same rows by different keys scan them twice.

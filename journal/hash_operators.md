@@ -95,7 +95,9 @@ this time includes waiting for a core. The last two columns compare process CPU 
 | Join on the shard key | 15 | 1,228, 1,408, 1,297 | 953, 1,037, 2,082 | 4.18 | 4.72 |
 | q11 | 11 | 1,287, 1,049, 1,137 | 901, 912, 1,843 | 7.35 | 7.54 |
 
-The goal of 3 times DuckDB is missed wherever the rows are repartitioned. What remains is spread out: 15 to 20% in probing after a collision, whose
+The 14 templates, without indexes, are unchanged within the noise: the geometric mean was 99, 89 and 122 ms before, and 92, 93 and 85 after.
+
+The goal of 3 times DuckDB is missed for the repartitioned aggregates and joins. What remains is spread out: 15 to 20% in probing after a collision, whose
 branches are mispredicted, 10% in the loads, about 15% in growing arrays, and the copies of the exchange.
 
 ## Sixty-four workers
