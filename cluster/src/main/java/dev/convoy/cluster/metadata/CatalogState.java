@@ -13,6 +13,8 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,9 @@ import java.util.stream.Collectors;
  * The schema, and the state of each table. An index is that of the metadata entry being applied.
  */
 final class CatalogState {
+  /** Every node holds the statistics of all tables, and receives them in one message. */
+  private static final long MAX_STATISTICS_BYTES = 32 << 20;
+
   private final Map<Long, TableState> tables = new TreeMap<>();
   private Schema schema = Schema.EMPTY;
   private long schemaIndex;
@@ -55,6 +60,8 @@ final class CatalogState {
     lastTableId = image.lastTableId();
     tables.clear();
     tables.putAll(image.tables());
+    // A snapshot of an earlier release may exceed the limit.
+    limitStatistics(catalogIndex);
   }
 
   void skipTableIds(long count) {
@@ -175,6 +182,20 @@ final class CatalogState {
     updateTable(
         command.tableId(),
         table -> table.withStatistics(command.statistics(), command.version(), index));
+    limitStatistics(index);
+  }
+
+  private void limitStatistics(long index) {
+    while (tables.keySet().stream().mapToLong(this::getStatisticsBytes).sum()
+        > MAX_STATISTICS_BYTES) {
+      long largestId =
+          Collections.max(tables.keySet(), Comparator.comparingInt(this::getStatisticsBytes));
+      updateTable(largestId, table -> table.withReducedStatistics(index));
+    }
+  }
+
+  private int getStatisticsBytes(long tableId) {
+    return tables.getOrDefault(tableId, TableState.EMPTY).statistics().getByteCount();
   }
 
   /** Returns the version of each table whose statistics are stale, by table id. */

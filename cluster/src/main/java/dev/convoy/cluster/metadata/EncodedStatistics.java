@@ -12,11 +12,53 @@ import java.util.List;
 public record EncodedStatistics(long rowCount, byte[] encodedColumns) {
   static final EncodedStatistics EMPTY = new EncodedStatistics(0, new byte[0]);
 
+  private static final int MAX_BYTES = 4 << 20;
+
   private record Columns(List<ColumnStatistics> columns) {}
 
   public static EncodedStatistics encode(TableStatistics statistics) {
+    EncodedStatistics encoded = encodeFully(statistics);
+    while (encoded.getByteCount() > MAX_BYTES) {
+      encoded = encoded.reduceDetail();
+    }
+    return encoded;
+  }
+
+  private static EncodedStatistics encodeFully(TableStatistics statistics) {
     return new EncodedStatistics(
         (long) statistics.rowCount(), RecordCodec.encode(new Columns(statistics.columns())));
+  }
+
+  int getByteCount() {
+    return encodedColumns.length;
+  }
+
+  /** Drops the samples, or else the histograms and frequent values, or else the columns. */
+  EncodedStatistics reduceDetail() {
+    List<ColumnStatistics> columns = decode().columns();
+    boolean hasSamples = columns.stream().anyMatch(column -> column.sample().length > 0);
+    EncodedStatistics reduced =
+        encodeFully(
+            new TableStatistics(
+                (double) rowCount,
+                columns.stream().map(column -> reduceColumn(column, hasSamples)).toList()));
+    return reduced.getByteCount() < getByteCount() ? reduced : EMPTY.withRowCount(rowCount);
+  }
+
+  /** Always keeps the minimum, the maximum and the most frequent value, which reveals skew. */
+  private static ColumnStatistics reduceColumn(ColumnStatistics column, boolean keepsHistogram) {
+    List<Object> bounds = column.histogramBounds();
+    return new ColumnStatistics(
+        column.distinctCount(),
+        column.nullFraction(),
+        column.averageByteCount(),
+        keepsHistogram || bounds.size() <= 2
+            ? bounds
+            : List.of(bounds.getFirst(), bounds.getLast()),
+        keepsHistogram
+            ? column.frequentValues()
+            : column.frequentValues().stream().limit(1).toList(),
+        column.isClustered());
   }
 
   EncodedStatistics withRowCount(long newRowCount) {

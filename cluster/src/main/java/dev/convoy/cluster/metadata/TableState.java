@@ -45,6 +45,10 @@ record TableState(
         version, rowCount, unseenRowCount, newStatistics.withRowCount(rowCount), index);
   }
 
+  TableState withReducedStatistics(long index) {
+    return new TableState(version, rowCount, changedRowCount, statistics.reduceDetail(), index);
+  }
+
   boolean hasStaleStatistics() {
     return changedRowCount > STALE_FRACTION * rowCount;
   }
