@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,7 +36,7 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   private final TransportConfiguration configuration;
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
-  private final Map<Integer, Handler<?>> handlers = new ConcurrentHashMap<>();
+  private final HandlerRegistry handlers;
   private final List<IntConsumer> disconnectListeners = new CopyOnWriteArrayList<>();
   private final TrafficCounters totals = new TrafficCounters();
   private final AtomicLong nextRequestId = new AtomicLong();
@@ -50,6 +49,7 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   NettyTransport(TransportConfiguration configuration) {
     this.configuration = configuration;
+    handlers = new HandlerRegistry(configuration.nodeId());
     sockets =
         new Sockets(
             configuration,
@@ -118,20 +118,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   @Override
   public <Q, R> void registerHandler(
       Endpoint<Q, R> endpoint, BiFunction<Integer, Q, CompletableFuture<R>> handler) {
-    handlers.merge(
-        endpoint.name().hashCode(),
-        new Handler<>(endpoint.name(), endpoint.requestType(), handler),
-        (previous, added) -> {
-          if (!previous.name().equals(added.name())) {
-            throw new IllegalArgumentException(
-                "the endpoint names "
-                    + previous.name()
-                    + " and "
-                    + added.name()
-                    + " have equal hashes");
-          }
-          return added;
-        });
+    handlers.registerHandler(endpoint, handler);
   }
 
   @Override
@@ -265,14 +252,15 @@ final class NettyTransport implements Transport, Connection.Listener {
       }
       case MESSAGE -> {
         CompletableFuture<?> handled =
-            dispatch(connection.getPeerId(), frame.endpointId(), frame.payload());
+            handlers.dispatch(connection.getPeerId(), frame.endpointId(), frame.payload());
         if (handled.isCompletedExceptionally()) {
           connection.close("message not handled: " + handled.exceptionNow());
         }
       }
       case REQUEST -> {
         var _ =
-            dispatch(connection.getPeerId(), frame.endpointId(), frame.payload())
+            handlers
+                .dispatch(connection.getPeerId(), frame.endpointId(), frame.payload())
                 .thenApply(value -> Frame.encode(Frame.Kind.RESPONSE, 0, frame.requestId(), value))
                 .exceptionally(
                     failure -> encodeFailure(frame.requestId(), SqlException.from(failure)))
@@ -401,7 +389,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   private <Q> CompletableFuture<?> sendRequest(
       int nodeId, Endpoint<Q, ?> endpoint, Q request, @Nullable TrafficCounters counters) {
     if (nodeId == getLocalNodeId()) {
-      return dispatch(nodeId, endpoint.name().hashCode(), request).copy();
+      return handlers.dispatch(nodeId, endpoint.name().hashCode(), request).copy();
     }
     try {
       long requestId = nextRequestId.incrementAndGet();
@@ -418,7 +406,8 @@ final class NettyTransport implements Transport, Connection.Listener {
       int nodeId, Endpoint<M, Void> endpoint, M message, @Nullable TrafficCounters counters) {
     count(counters, TrafficCounters::frames, 1);
     if (nodeId == getLocalNodeId()) {
-      return CompletableFuture.allOf(dispatch(nodeId, endpoint.name().hashCode(), message));
+      return CompletableFuture.allOf(
+          handlers.dispatch(nodeId, endpoint.name().hashCode(), message));
     }
     try {
       ByteBuf frame = Frame.encode(Frame.Kind.MESSAGE, endpoint.name().hashCode(), 0, message);
@@ -441,28 +430,6 @@ final class NettyTransport implements Transport, Connection.Listener {
     return peer.getConnection(endpoint.trafficClass());
   }
 
-  /** Passes {@code message}, an object or its encoding, to its handler. */
-  private CompletableFuture<?> dispatch(int senderId, int endpointId, Object message) {
-    Handler<?> handler = handlers.get(endpointId);
-    if (handler == null) {
-      return CompletableFuture.failedFuture(
-          new SqlException(
-              SqlState.CONNECTION_FAILURE, "node " + getLocalNodeId() + " is still starting"));
-    }
-    try {
-      return handler.handle(senderId, message);
-    } catch (RejectedExecutionException _) {
-      return CompletableFuture.failedFuture(
-          new SqlException(
-              SqlState.CONNECTION_FAILURE, "node " + getLocalNodeId() + " is shutting down"));
-    } catch (RuntimeException e) {
-      if (!(e instanceof SqlException)) {
-        LOGGER.error("The handler of {} failed", handler.name(), e);
-      }
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
   private void count(
       @Nullable TrafficCounters counters,
       Function<TrafficCounters, LongAdder> counter,
@@ -470,19 +437,6 @@ final class NettyTransport implements Transport, Connection.Listener {
     counter.apply(totals).add(amount);
     if (counters != null) {
       counter.apply(counters).add(amount);
-    }
-  }
-
-  private record Handler<Q>(
-      String name,
-      Class<Q> requestType,
-      BiFunction<Integer, Q, ? extends CompletableFuture<?>> function) {
-    CompletableFuture<?> handle(int senderId, Object message) {
-      return function.apply(
-          senderId,
-          message instanceof ByteReader payload
-              ? RecordCodec.read(payload, requestType)
-              : requestType.cast(message));
     }
   }
 }

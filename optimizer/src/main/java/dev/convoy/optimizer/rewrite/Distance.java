@@ -51,7 +51,7 @@ record Distance(Call difference, boolean isAbsolute, boolean isInSeconds) {
             && (call.arguments().stream().allMatch(RangeCorrelation::isTime)
                 || (signed != null && isFloatingPoint(call))
                 || call.arguments().stream()
-                    .allMatch(operand -> RangeAnalysis.isExactNumber(operand.type())))
+                    .allMatch(operand -> MonotonicFunctions.isExactNumber(operand.type())))
         ? new Distance(call, signed != null, interval != null)
         : null;
   }

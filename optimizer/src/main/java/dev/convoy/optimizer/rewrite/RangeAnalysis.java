@@ -1,5 +1,10 @@
 package dev.convoy.optimizer.rewrite;
 
+import static dev.convoy.optimizer.rewrite.MonotonicFunctions.getVariable;
+import static dev.convoy.optimizer.rewrite.MonotonicFunctions.isMonotonic;
+import static dev.convoy.optimizer.rewrite.MonotonicFunctions.isTemporalType;
+import static dev.convoy.optimizer.rewrite.MonotonicFunctions.isZoneFunction;
+import static dev.convoy.optimizer.rewrite.MonotonicFunctions.replaceVariable;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.plan.evaluation.ConstantEvaluator;
@@ -60,8 +65,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives constant ranges of columns and expressions. A column with a range is not NULL. */
 final class RangeAnalysis {
-  private static final Set<String> ZONE_FUNCTION_NAMES = Set.of("date", "date_trunc", "+", "-");
-
   private final PlanProperties properties;
   private final EvaluationContext evaluation;
   private final IdentityHashMap<PlanNode, Map<Column, ValueRange>> cache = new IdentityHashMap<>();
@@ -349,73 +352,6 @@ final class RangeAnalysis {
     }
   }
 
-  /**
-   * Returns whether {@code expression} never decreases when its only non-constant operand
-   * increases.
-   */
-  private static boolean isMonotonic(Expression expression) {
-    if (expression instanceof Cast cast) {
-      return (isCalendarType(cast.type()) && isCalendarType(cast.operand().type()))
-          || (isExactNumber(cast.type()) && isExactNumber(cast.operand().type()));
-    }
-    if (!(expression instanceof Call call) || call.arguments().size() != 2) {
-      return false;
-    }
-    int variableIndex = getVariableIndex(call);
-    SqlType type = call.arguments().get(variableIndex).type();
-    if (!(call.arguments().get(1 - variableIndex) instanceof Constant constant)
-        || constant.value() == null) {
-      return false;
-    }
-    // Months are clamped to the last day, and days in a time zone vary in length.
-    boolean isShift =
-        constant.value() instanceof Interval interval
-            ? (interval.months() == 0 || type.kind() == TypeKind.DATE)
-                && call.type().kind() != TypeKind.INTERVAL
-                && (isCalendarType(type)
-                    || (type.kind() == TypeKind.TIMESTAMPTZ && interval.days() == 0))
-            : isExactNumber(constant.type())
-                && (isExactNumber(type) || type.kind() == TypeKind.DATE);
-    return switch (call.function().name()) {
-      case "+" -> isShift;
-      case "-" -> isShift && variableIndex == 0;
-      case "date_trunc" -> variableIndex == 1 && type.kind() == TypeKind.TIMESTAMP;
-      default -> false;
-    };
-  }
-
-  /**
-   * Returns whether {@code expression} is a function of one date or time that is monotonic except
-   * in some time zones.
-   */
-  private static boolean isZoneFunction(Expression expression) {
-    return (expression instanceof Cast
-            || (expression instanceof Call call
-                && ZONE_FUNCTION_NAMES.contains(call.function().name())))
-        && isTemporalType(expression.type())
-        && isTemporalType(getVariable(expression).type())
-        && expression.getOperands().stream()
-                .filter(operand -> !(operand instanceof Constant))
-                .count()
-            == 1;
-  }
-
-  private static Expression getVariable(Expression expression) {
-    return expression.getOperands().get(getVariableIndex(expression));
-  }
-
-  private static Expression replaceVariable(Expression expression, Expression replacement) {
-    List<Expression> operands = new ArrayList<>(expression.getOperands());
-    operands.set(getVariableIndex(expression), replacement);
-    return expression.withOperands(operands);
-  }
-
-  private static int getVariableIndex(Expression expression) {
-    return expression.getOperands().getFirst() instanceof Constant
-        ? expression.getOperands().size() - 1
-        : 0;
-  }
-
   /** {@code direction} is 1 for a lower end and -1 for an upper end. */
   private ValueRange.@Nullable End mapEnd(
       Expression expression, ValueRange.@Nullable End end, int direction) {
@@ -450,17 +386,5 @@ final class RangeAnalysis {
     return type.kind() == TypeKind.DATE
         ? value > Timestamps.MIN_DATE && value < Timestamps.MAX_DATE
         : value > Timestamps.MIN_TIMESTAMP && value < Timestamps.MAX_TIMESTAMP;
-  }
-
-  private static boolean isTemporalType(SqlType type) {
-    return isCalendarType(type) || type.kind() == TypeKind.TIMESTAMPTZ;
-  }
-
-  private static boolean isCalendarType(SqlType type) {
-    return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP;
-  }
-
-  static boolean isExactNumber(SqlType type) {
-    return type.isInteger() || type.kind() == TypeKind.NUMERIC;
   }
 }

@@ -7,7 +7,6 @@ import dev.convoy.types.BoxedValues;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.types.io.BoxedValueCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -16,12 +15,8 @@ import dev.convoy.types.vector.DictionaryVector;
 import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
-import dev.convoy.types.vector.NumericVector;
-import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import dev.convoy.types.vector.Vector;
-import java.math.BigDecimal;
-import java.util.UUID;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -464,53 +459,8 @@ public final class ColumnReader {
     // The codes serve as scratch space.
     blockCodes.reset(rowCount);
     decodedBlock = -1;
-    switch (blockValues) {
-      case TextVector text -> decodeText(input, text, blockCodes.getValues());
-      case NumericVector numerics -> decodeNumerics(input, numerics, blockCodes.getValues());
-      case ObjectVector uuids when format == ColumnFormat.UUID ->
-          decodeUuids(input, uuids, blockCodes.getValues());
-      case FlatVector boxed -> {
-        boxed.clear();
-        for (int row = 0; row < rowCount; row++) {
-          boxed.appendValue(BoxedValueCodec.read(input));
-        }
-      }
-    }
+    UncodedBlocks.decodeBlock(format, codec, input, blockValues, blockCodes.getValues());
     decodedValuesBlock = block;
     return blockValues;
-  }
-
-  private void decodeUuids(ByteReader input, ObjectVector uuids, long[] highHalves) {
-    long[] lowHalves = new long[uuids.getRowCount()];
-    codec.read(input, highHalves, lowHalves.length);
-    codec.read(input, lowHalves, lowHalves.length);
-    for (int row = 0; row < lowHalves.length; row++) {
-      uuids.getValues()[row] = new UUID(highHalves[row], lowHalves[row]);
-    }
-  }
-
-  private void decodeText(ByteReader input, TextVector text, long[] lengths) {
-    int rowCount = text.getRowCount();
-    codec.read(input, lengths, rowCount);
-    int[] offsets = text.getOffsets();
-    int byteCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      byteCount += (int) lengths[row];
-      offsets[row + 1] = byteCount;
-    }
-    System.arraycopy(chunk, input.skip(byteCount), text.reserveBytes(byteCount), 0, byteCount);
-  }
-
-  private void decodeNumerics(ByteReader input, NumericVector numerics, long[] scales) {
-    int rowCount = numerics.getRowCount();
-    codec.read(input, numerics.getUnscaled(), rowCount);
-    codec.read(input, scales, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      if (scales[row] == NumericVector.WIDE) {
-        numerics.setDecimal(row, (BigDecimal) requireNonNull(BoxedValueCodec.read(input)));
-      } else {
-        numerics.getScales()[row] = (byte) scales[row];
-      }
-    }
   }
 }
