@@ -61,3 +61,40 @@ before, and 215, 204 and 203 ms after.
   That led to a [wider warm-up](warm_up.md#ad-hoc-questions).
 - [Millions of groups](hash_operators.md#millions-of-groups) run at little more than DuckDB's speed (`largest_customer_per_carrier`, `daily_spend_spikes`).
 - A distinct count over a range without a key still runs on one worker. Two subqueries that group the same rows by different keys scan them twice.
+
+## Sets 3 and 4
+
+A model wrote `bench/analyst_questions_{3,4}.sql` from the schema. The method is the same, and the machine again ran other work. The means omit the
+questions that DuckDB did not finish, whose answers are therefore unchecked. No question failed, and no compared answer differed.
+
+| Run | Load average at the end | Set 3 | Set 4 |
+|---|---|---|---|
+| **First run of set 3** (`e979051`), after the load | 55 | 3.87 (4.29), 0.86, 0 of 37 | |
+| **First run of set 4**, after a restart, with the plan changes below | 16 | | 3.34 (3.64), 0.32, 1 of 35 |
+| `c4f0f33`, after a restart: also batch division, faster large hash tables and a wider warm-up; timeout 10 s | 57 | 4.42 (5.67), 1.05, 0 of 37 | 4.13 (4.85), 0.82, 0 of 34 |
+
+Three questions of each set are 30 to 41 times faster. Without them, the means of the first runs are 3.2 and 2.7.
+
+To find more bad plans, a model that knew the optimizer wrote 50 questions of unusual shapes: 3.95 times DuckDB, at worst 0.71. One answer differed,
+for an average of intervals. With `extract(epoch ...)` both engines returned Convoy's answer.
+
+CPU ms follow. The load average rose to 137 during the second measurement, in which an unchanged plan took 3 times as long, so only large gains show.
+
+| Change | Question | Before | After | Estimated cost |
+|---|---|---|---|---|
+| `SpoolRestriction`: a `WITH` query with two readers scanned all 45 days | Daily totals against the previous week | 284 | 29 | |
+| `ZeroCounts` | Shipments with a count of 0 invoices | 851 | 169 | |
+| `UniqueKeyJoin` instead of a sort | Shipments above each carrier's average; invoices above each customer's limit | 666; 1,738 | 382; 1,987 | 674 to 265 for the second |
+| One lookup for three columns of a row | Attributes of an invoice's shipment | 1,723 | 1,379 | 75 to 42 |
+| No minimum per key for `EXISTS` if the outer key is unique | `delivered_without_timely_invoice` | 670 | 1,020 | 140 to 108 |
+| Correlation through `UNION ALL` | `last_account_activity` | 872 | 888 | 260 to 112 |
+| Duplicates per day are removed before a range join without keys | `rolling_active_customers`, wall time | 88 | 145 | |
+
+The last three gains are thus not established.
+
+- `discounted_against_customer_rate` averages 17 million exact quotients, which DuckDB computes in floating point. Batch division took it from
+  0.32 to 0.71. With a prefetch of wide sums and `nullif(x, 0)` on longs, it ran at 0.82. Deciding most keys from floating-point bounds was not tried.
+- Judging a partial aggregate below a join by the groups per worker, not overall, changed the plans of q03 and q14, the latter from 1,293 to 1,683
+  streams. It was reverted.
+- Deeply nested queries plan 20 to 45% slower in `8967d30` than in `e979051`, with equal memos. The change that causes it was not identified.
+- Random queries found an older wrong answer. In `(a, (subquery)) BETWEEN` two rows, the binder evaluated the subquery only for rows that tied with the lower bound.

@@ -29,7 +29,42 @@ No operator was added. A rewrite that always wins is in the rewriter; one that n
 - Giving counts a histogram also shrank their estimated width, which turned q12's repartition into a broadcast. The width stays as it was.
 - `s.t - p.t <= d` became `s.t <= p.t + d`, which looked like the end of an interval and read the whole history twice. The shift now moves to the outer side.
 
+## Prefixes, floating-point distances and other phrasings
+
+The longest prefix took 4 to 5.3 times its rewrite, and floating-point distances and `<= ALL` were quadratic. After those fixes a model wrote 31 further
+phrasings, of which 12 exceeded a timeout of 2 s and three took 4 to 8 core-seconds. Figures are CPU ms at 300,000 shipments a day, the best of up to 8
+executions on a busy machine.
+
+| Change | Form | Before | After |
+|---|---|---|---|
+| A fast path for `left(text, column)`. The guess above blamed the five rows per shipment, but boxed calls were 40% of the time. | Prefix by `DISTINCT ON` (rewrite: 98 to 119) | 348 | 228 |
+| Also `PrefixBindings`: 10,000 bindings instead of 300,000. It gains nothing if the longest prefix is as long as the texts. | Prefix by `LATERAL` | 478 | 110 |
+| `LIKE` with a final `%` cannot fail; `position` and `left` become `starts_with` | Join on the greatest prefix; `position`; `left` | timeout; timeout; 387 | 80; 69; 69 |
+| `ExtremeRows` reads the condition of the anti join | Exchange rate by `>= ALL` | 2.4 billion estimated pairs | 244 |
+| It starts from the more restricted row: "no row between" is symmetric | Next shipment by `<= ALL` | timeout | 335 |
+| Exact bounds of a rounded distance | Nearest floating-point value, without and with ties | not timed | 300, 447 |
+| A kernel for the clamp, and no NULL branches under `min` | The same | 300, 447 | 173, 277 |
+| Buckets of floating-point values | Join on a range | timeout | 46 |
+| `JoinsToSubqueries` | `LEFT JOIN ... IS NULL`; `row_number`; `DISTINCT ON` | 3,889; 7,309; timeout | 63; 112; 680 |
+| `LimitBranches` | Row comparison; nearest other row | timeout | 187; 470 |
+| A tolerance may read the outer row | Within 0.01% | timeout | 82 |
+
+Two designs were not built. An as-of join on the prefixes would help however long they are, but took 109 ms by itself, as much as the whole
+rewrite. A slightly wider floating-point range with the original test as a residual is simpler than exact bounds, but no range join accepts a residual.
+
+The planning test for the nearest other row showed that the branch for a NULL outer value joined each such binding with all rows of its key.
+A limit that reads only some columns of the domain is now applied per key first.
+
 ## What remains
+
+Either key grows 12.8 to 15-fold, and its rewrite 12.9 to 13.6-fold. Its result grows 14.6-fold, and the matches of the second key 64-fold. At the small size
+a runtime filter on the amount removes three quarters of the probes; at the large size the plan repartitions without one. A filter on the hash of both
+columns was not built.
+
+The exchange rate by `row_number` takes 7.3 times its rewrite. The rewrite keeps the per-key limit and the window above the as-of join, although each
+partition then has one row. Removing them for a known key was not tried.
+
+The longest prefix written with `NOT EXISTS` is linear, but takes about 5 times the rewrite. A join on the overlap of two intervals still tests all pairs.
 
 The distinct-count sketch has a standard error of 3.3%, so `FindRepeatedKeysFirst` counts repeats only above 6.5% of the rows. Below that it still
 assumes none: trusting the sketch would change the plan of a really unique key by chance.
