@@ -97,3 +97,5 @@ and under 25 ms of CPU. Runs with 0.40 and 0.93 s of collection had a p99 of 0.3
 - Many bursts exceed 3 times the normal p99. Those above 2 s were not traced.
 - `statement_timeout` came up to 4 s late with 60 large arrays. The large `VALUES` lists took 56 s under a timeout of 20 s on the ZGC node.
 - An OOM outside a statement still halts the node, and the budgets for queries, writes and the cache add up to more than the heap. No case filled them all at once.
+
+[dashboard_stalls.md](dashboard_stalls.md) and [heap_shares.md](heap_shares.md) follow these up.

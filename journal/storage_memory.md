@@ -44,3 +44,18 @@ The two rows were measured 15 minutes apart, at load averages of about 35 and 60
 A profile of the updates showed no storage code among their busiest methods, but the search for merges took about a tenth of a core. It now pauses in proportion
 to its duration; the updates were not measured again. A cold scan of all segments took 74 s. Checkpoints and statistics still visit every
 segment, in the background.
+
+## 337,000 segments
+
+Three columns, commit c1051d1b. Both nodes were killed and restarted, and then measured in turn; medians in ms of five rounds of 500 queries and 150 writes of each kind.
+Merges went on meanwhile.
+
+| Segments | Start | Heap | Query of 7 days | Insert | Update by key |
+|---|---|---|---|---|---|
+| 16,801 to 14,663 | | 36 MB | 4.0, 3.7, 3.7, 3.4, 3.4 | 3.6 to 4.4 | 6.0 to 6.7 |
+| 336,926 to 336,738 | 24 s | 177 MB | 4.6, 4.2, 4.2, 3.8, 3.9 | 4.6 to 5.4 | 7.2 to 8.2 |
+
+In five earlier rounds, directly after the restart, the query's ratio fell from 1.46 to 1.18; the smaller node had by then run 18,000 inserts, and had 22,000 to 18,700 segments.
+
+The same commit opened two new directories on which 319dbab had exited: at table 377 (and again after one of two restarts), and at table 8,120 (idle restarts survived).
+Every acknowledged table had its rows, and both took writes.
