@@ -81,11 +81,7 @@ class AggregateOperatorTest {
     Random random = new Random(keyCount);
     List<List<Object>> rows = createRows(300_000, keyCount, random);
     Aggregate node =
-        new Aggregate(
-            TestRows.createInput(INPUT),
-            List.of(KEY),
-            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
-            true);
+        createSum(INPUT, List.of(KEY), true);
     OperatorContext context = TestContexts.createStandalone(memoryLimit, spillDirectory);
     List<List<Object>> actual =
         TestRows.readRows(
@@ -104,11 +100,7 @@ class AggregateOperatorTest {
       rows.add(List.of(row % 3 == 0 ? frequentKey : row * 1009, random.nextLong(40), true));
     }
     Aggregate node =
-        new Aggregate(
-            TestRows.createInput(INPUT),
-            List.of(KEY),
-            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
-            true);
+        createSum(INPUT, List.of(KEY), true);
     List<List<Object>> actual =
         TestRows.readRows(
             AggregateOperator.create(
@@ -145,11 +137,7 @@ class AggregateOperatorTest {
     rows.forEach(
         row -> sums.merge(Arrays.asList(row.get(0), row.get(2)), (Long) row.get(1), Long::sum));
     Aggregate node =
-        new Aggregate(
-            TestRows.createInput(input),
-            List.of(KEY, name),
-            List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
-            false);
+        createSum(input, List.of(KEY, name), false);
 
     List<List<Object>> actual =
         TestRows.readRows(
@@ -260,5 +248,9 @@ class AggregateOperatorTest {
     Map<Object, Optional<Long>> sums = new HashMap<>();
     groupValues(rows).forEach((key, values) -> sums.put(key, values.stream().reduce(Long::sum)));
     return sums;
+  }
+
+  private static Aggregate createSum(List<Column> input, List<Column> keys, boolean isPartial) {
+    return new Aggregate(TestRows.createInput(input), keys, List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))), isPartial);
   }
 }
