@@ -47,9 +47,9 @@ final class FirstOfBranches {
     if (!(node instanceof Apply apply)
         || !(apply.kind() == JoinKind.INNER
             || (apply.kind() == JoinKind.LEFT && apply.condition().equals(Constant.TRUE)))
-        || !((apply.right() instanceof Project top ? top.input() : apply.right())
+        || !(Plans.skipProject(apply.right())
             instanceof Limit limit)
-        || !((limit.input() instanceof Project project ? project.input() : limit.input())
+        || !(Plans.skipProject(limit.input())
             instanceof UnionAll union)
         || Limits.findReadCount(limit).orElse(0) != 1
         || Limits.getOffset(limit) != 0

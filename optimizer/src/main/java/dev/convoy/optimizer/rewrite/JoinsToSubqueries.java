@@ -77,7 +77,7 @@ final class JoinsToSubqueries {
    * join can do that.
    */
   private Optional<PlanNode> convertTopRows(TopNPerKey top) {
-    if (!((top.input() instanceof Project project ? project.input() : top.input())
+    if (!(Plans.skipProject(top.input())
             instanceof Join join)
         || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT)
         || properties.isVolatile(top)

@@ -33,7 +33,7 @@ final class LimitBranches {
     if (!(node instanceof Limit limit)
         || Limits.findReadCount(limit).stream()
             .noneMatch(count -> count > 0 && count < Long.MAX_VALUE)
-        || !((limit.input() instanceof Project project ? project.input() : limit.input())
+        || !(Plans.skipProject(limit.input())
             instanceof Filter filter)
         || !context.properties.isCorrelated(filter)
         || !Predicates.isPure(filter.predicate())

@@ -81,7 +81,7 @@ final class NearestRows {
 
   private PlanNode reduceRoundedTies(Apply apply) {
     Search search =
-        findSearch(apply.right() instanceof Project top ? top.input() : apply.right(), true);
+        findSearch(Plans.skipProject(apply.right()), true);
     if (search == null
         || !search.hasRoundedTies()
         || Limits.findReadCount(search.limit()).orElse(0) != 1

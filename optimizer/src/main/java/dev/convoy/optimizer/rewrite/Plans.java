@@ -106,6 +106,11 @@ final class Plans {
     return rule.apply(mapInputs(node, input -> rewriteBottomUp(input, rule)));
   }
 
+  /** Returns the input of {@code node} if it is a Project, else {@code node}. */
+  static PlanNode skipProject(PlanNode node) {
+    return node instanceof Project project ? project.input() : node;
+  }
+
   static PlanNode replaceFirstInput(PlanNode node, PlanNode input) {
     List<PlanNode> inputs = new ArrayList<>(node.getInputs());
     inputs.set(0, input);

@@ -210,7 +210,7 @@ final class SubqueryNormalizer {
    * p as a scalar aggregate. The equality with it leaves only the tied rows to compare.
    */
   private PlanNode narrowToFirstPosition(Apply apply) {
-    PlanNode top = apply.right() instanceof Project project ? project.input() : apply.right();
+    PlanNode top = Plans.skipProject(apply.right());
     if (!(top instanceof Limit limit)
         || limit.order().isEmpty()
         || Limits.findReadCount(limit).orElse(0) != 1

@@ -19,7 +19,7 @@ final class RunKeyReader {
   RunKeyReader(ColumnReader column) {
     this.column = column;
     SqlType codeType =
-        column.getType().getPhysicalType() == PhysicalType.LONG ? column.getType() : SqlType.BIGINT;
+        column.getCodeType();
     pages = new PageReader(codeType);
     page = new LongVector(codeType);
   }

@@ -117,6 +117,10 @@ public final class ColumnReader {
     return type;
   }
 
+  public SqlType getCodeType() {
+    return blockCodes.getType();
+  }
+
   /** See {@link ColumnFormat#storesCodes}. */
   public boolean storesCodes() {
     return format.storesCodes();
