@@ -33,8 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories that released builds wrote, one for each format version. If this test
- * fails, a change has broken stored data; do not replace a fixture. {@link #main} writes the fixture
- * of a new format version.
+ * fails, a change has broken stored data; do not replace a fixture. {@link #main} writes the
+ * fixture of a new format version.
  */
 final class StoredFormatTest {
   private static final long ROW_COUNT = 3000;
@@ -109,14 +109,23 @@ final class StoredFormatTest {
   /** Returns the rows with the ids in {@code [firstId, endId)}. Half of them are in lane 0. */
   private static List<List<Object>> createShipments(long firstId, long endId) {
     return LongStream.range(firstId, endId)
-        .mapToObj(id -> List.<Object>of(id, id % 2 == 0 ? 0 : id % 100, id / 10_000, BigDecimal.valueOf(id % 700, 2), "status" + id % 3))
+        .mapToObj(
+            id ->
+                List.<Object>of(
+                    id,
+                    id % 2 == 0 ? 0 : id % 100,
+                    id / 10_000,
+                    BigDecimal.valueOf(id % 700, 2),
+                    "status" + id % 3))
         .toList();
   }
 
-  private static void insertShipments(TestCluster cluster, TableDescriptor table, long firstId, long endId) {
+  private static void insertShipments(
+      TestCluster cluster, TableDescriptor table, long firstId, long endId) {
     BatchBuilder rows = new BatchBuilder(table.getColumnTypes());
     createShipments(firstId, endId).forEach(rows::appendValues);
-    try (Transaction transaction = cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
+    try (Transaction transaction =
+        cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
       transaction.acquireSnapshot().close();
       transaction.insertRows(table, rows.toBatch());
       transaction.commit();
@@ -131,16 +140,43 @@ final class StoredFormatTest {
             new ColumnDescriptor("day", SqlType.DATE, false, null),
             new ColumnDescriptor("cost", SqlType.createNumeric(12, 2), false, null),
             new ColumnDescriptor("status", SqlType.TEXT, false, null));
-    try (Transaction transaction = cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
-      TableDescriptor table = transaction.createTable(new TableDescriptor(0, "public", "shipments", columns, TableDistribution.SHARDED, 0, List.of(0), List.of(2)));
-      TableDescriptor storage = new TableDescriptor(0, IndexDescriptor.STORAGE_SCHEMA, "by_lane", INDEXED_ORDINALS.stream().map(columns::get).toList(), TableDistribution.SHARDED, 0, List.of(), List.of(1));
-      var _ = transaction.createIndex(table, new IndexDescriptor(table.tableId(), storage, INDEXED_ORDINALS, 2, null, List.of(), false));
+    try (Transaction transaction =
+        cluster.getNode(1).beginTransaction(IsolationLevel.READ_COMMITTED)) {
+      TableDescriptor table =
+          transaction.createTable(
+              new TableDescriptor(
+                  0,
+                  "public",
+                  "shipments",
+                  columns,
+                  TableDistribution.SHARDED,
+                  0,
+                  List.of(0),
+                  List.of(2)));
+      TableDescriptor storage =
+          new TableDescriptor(
+              0,
+              IndexDescriptor.STORAGE_SCHEMA,
+              "by_lane",
+              INDEXED_ORDINALS.stream().map(columns::get).toList(),
+              TableDistribution.SHARDED,
+              0,
+              List.of(),
+              List.of(1));
+      var _ =
+          transaction.createIndex(
+              table,
+              new IndexDescriptor(
+                  table.tableId(), storage, INDEXED_ORDINALS, 2, null, List.of(), false));
       transaction.commit();
       return table;
     }
   }
 
-  /** Writes an archive to the path {@code arguments[0]}: an index, snapshots, log entries and an orphan. */
+  /**
+   * Writes an archive to the path {@code arguments[0]}: an index, snapshots, log entries and an
+   * orphan.
+   */
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createTempDirectory("fixture");
     TestCluster cluster = new TestCluster(directory, 1, 2, 1);

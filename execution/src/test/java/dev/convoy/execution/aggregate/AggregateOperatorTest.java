@@ -80,8 +80,7 @@ class AggregateOperatorTest {
   void returnsPartialGroupsWithoutSpilling(long memoryLimit, int keyCount) {
     Random random = new Random(keyCount);
     List<List<Object>> rows = createRows(300_000, keyCount, random);
-    Aggregate node =
-        createSum(INPUT, List.of(KEY), true);
+    Aggregate node = createSum(INPUT, List.of(KEY), true);
     OperatorContext context = TestContexts.createStandalone(memoryLimit, spillDirectory);
     List<List<Object>> actual =
         TestRows.readRows(
@@ -99,8 +98,7 @@ class AggregateOperatorTest {
       long frequentKey = row < 400_000 ? -1 : -2;
       rows.add(List.of(row % 3 == 0 ? frequentKey : row * 1009, random.nextLong(40), true));
     }
-    Aggregate node =
-        createSum(INPUT, List.of(KEY), true);
+    Aggregate node = createSum(INPUT, List.of(KEY), true);
     List<List<Object>> actual =
         TestRows.readRows(
             AggregateOperator.create(
@@ -136,8 +134,7 @@ class AggregateOperatorTest {
     Map<List<Object>, Long> sums = new HashMap<>();
     rows.forEach(
         row -> sums.merge(Arrays.asList(row.get(0), row.get(2)), (Long) row.get(1), Long::sum));
-    Aggregate node =
-        createSum(input, List.of(KEY, name), false);
+    Aggregate node = createSum(input, List.of(KEY, name), false);
 
     List<List<Object>> actual =
         TestRows.readRows(
@@ -251,6 +248,10 @@ class AggregateOperatorTest {
   }
 
   private static Aggregate createSum(List<Column> input, List<Column> keys, boolean isPartial) {
-    return new Aggregate(TestRows.createInput(input), keys, List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))), isPartial);
+    return new Aggregate(
+        TestRows.createInput(input),
+        keys,
+        List.of(new AggregateCall(createOutput(10), "sum", List.of(VALUE))),
+        isPartial);
   }
 }

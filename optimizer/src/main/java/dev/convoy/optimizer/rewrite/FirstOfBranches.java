@@ -47,10 +47,8 @@ final class FirstOfBranches {
     if (!(node instanceof Apply apply)
         || !(apply.kind() == JoinKind.INNER
             || (apply.kind() == JoinKind.LEFT && apply.condition().equals(Constant.TRUE)))
-        || !(Plans.skipProject(apply.right())
-            instanceof Limit limit)
-        || !(Plans.skipProject(limit.input())
-            instanceof UnionAll union)
+        || !(Plans.skipProject(apply.right()) instanceof Limit limit)
+        || !(Plans.skipProject(limit.input()) instanceof UnionAll union)
         || Limits.findReadCount(limit).orElse(0) != 1
         || Limits.getOffset(limit) != 0
         || union.inputs().size() > MAX_BRANCH_COUNT

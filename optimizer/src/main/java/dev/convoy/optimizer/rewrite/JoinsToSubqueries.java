@@ -77,8 +77,7 @@ final class JoinsToSubqueries {
    * join can do that.
    */
   private Optional<PlanNode> convertTopRows(TopNPerKey top) {
-    if (!(Plans.skipProject(top.input())
-            instanceof Join join)
+    if (!(Plans.skipProject(top.input()) instanceof Join join)
         || (join.kind() != JoinKind.INNER && join.kind() != JoinKind.LEFT)
         || properties.isVolatile(top)
         || join.getInputs().stream()

@@ -33,8 +33,7 @@ final class LimitBranches {
     if (!(node instanceof Limit limit)
         || Limits.findReadCount(limit).stream()
             .noneMatch(count -> count > 0 && count < Long.MAX_VALUE)
-        || !(Plans.skipProject(limit.input())
-            instanceof Filter filter)
+        || !(Plans.skipProject(limit.input()) instanceof Filter filter)
         || !context.properties.isCorrelated(filter)
         || !Predicates.isPure(filter.predicate())
         || !RangeJoins.isRepeatable(limit.input())) {

@@ -80,8 +80,7 @@ final class NearestRows {
   }
 
   private PlanNode reduceRoundedTies(Apply apply) {
-    Search search =
-        findSearch(Plans.skipProject(apply.right()), true);
+    Search search = findSearch(Plans.skipProject(apply.right()), true);
     if (search == null
         || !search.hasRoundedTies()
         || Limits.findReadCount(search.limit()).orElse(0) != 1

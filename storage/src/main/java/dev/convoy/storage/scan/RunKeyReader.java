@@ -4,7 +4,6 @@ import dev.convoy.storage.segment.ColumnReader;
 import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.PageReader;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
@@ -18,8 +17,7 @@ final class RunKeyReader {
 
   RunKeyReader(ColumnReader column) {
     this.column = column;
-    SqlType codeType =
-        column.getCodeType();
+    SqlType codeType = column.getCodeType();
     pages = new PageReader(codeType);
     page = new LongVector(codeType);
   }
