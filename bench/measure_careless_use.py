@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the cases of careless_cases.py beside two dashboard clients and a writer, and prints a Markdown table.
+"""Runs the cases of careless_cases.py and analyst_mistakes.py beside two dashboard clients and a writer, and prints a Markdown table.
 
 It needs psycopg 3, Linux, and a scratch cluster on this machine, such as `bin/convoy cluster start --memory 2g --cores 1`.
 All clients use one node. The careless ones run in a process of their own, so that they do not delay the measuring threads.
@@ -15,9 +15,12 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
+import analyst_mistakes
+import careless_cases
 import psycopg
-from careless_cases import CASES, Clients, load_tables
+from careless_cases import Clients, load_tables
 
+CASES = careless_cases.CASES | analyst_mistakes.CASES
 DASHBOARD_SQL = """SELECT count(*), sum(cost) FROM shipments s WHERE ship_date = '2026-03-01' AND cost > (
     SELECT avg(cost) FROM shipments t WHERE t.lane_id = s.lane_id AND t.ship_date BETWEEN '2026-01-30' AND '2026-03-01')"""
 PAUSE_SECONDS = 0.1

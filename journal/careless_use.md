@@ -99,3 +99,55 @@ and under 25 ms of CPU. Runs with 0.40 and 0.93 s of collection had a p99 of 0.3
 - An OOM outside a statement still halts the node, and the budgets for queries, writes and the cache add up to more than the heap. No case filled them all at once.
 
 [dashboard_stalls.md](dashboard_stalls.md) and [heap_shares.md](heap_shares.md) follow these up.
+
+## A second independent check
+
+A model that wrote none of the fixes tried about 110 more cases, which are in `bench/analyst_mistakes.py`. Three of them ended nodes, and three more
+exhausted a heap. The final pass, on commit b230b5b6, had no exit and no OOM. It repeated the failures and ran 18 further cases, not all 110.
+
+The cluster and tables were those above, with pauses of 0.1 s and a load average near 30. The normal p99 was 0.02 to 0.03 s. Timeouts were 5 s at first,
+and 10 to 25 s later: `range_lists` passed at 5 s and failed at 25, so raise `TIMEOUT_SECONDS` in `bench/careless_cases.py` to repeat these.
+Each cell is one run.
+
+| Case | Before | Cause | Final pass: outcome; p99 |
+|---|---|---|---|
+| `concatenated_columns`: 40 clients, 300 terms | **Two nodes exit** | Each function call kept an unreserved result vector | Timeout; 0.08 |
+| `views_of_pasted_lists`: 3.3 MB each | At 55 views, no metadata leader for 40 s; **a node exits twice** | The catalog had no size limit, and its snapshot is one array | 54000 at the sixth; 0.12 |
+| `wide_table_samples`: tables of 1,500 columns and 600 rows | At 231 tables, **all nodes exit** | Statistics took 7 MB of heap per table, with no total | 240 succeed; 0.41 |
+| `range_lists`: `string_agg` over all earlier rows | **OOM** | A range self join built its results without a reservation | 53200; 0.16 |
+| `wide_exports`: 100 slow readers of `COPY` | **OOM**, 15.6 | 1,380 MB live, mostly decoded batches, against 596 MB reserved | 53200 or timeout; 0.44 |
+| `wide_table_copies`: 80 clients | **OOM**, 9.9 | With 40 clients, 1,018 MB live against 262 MB reserved | 53200 or timeout; 0.44 |
+| `array_overlap`: `&&` of 200,000 elements | Still running 35 s after its timeout | Quadratic, with no cancellation check | Succeeds; 1.17 |
+| `window_arrays`: `array_agg` over 2.7 million rows | 9.2 | No cancellation check between the rows of a batch | 53200 or timeout; 2.8 |
+| `unpivot`: 30 clients, `LATERAL (VALUES ...)` of 1,500 columns | 10.5 | `DomainPushdown` had no cancellation check, and held the carrier threads | Timeout 6.7 s late; **9.9**, and **82** under a timeout of 60 s |
+
+With one cancellation check in `DomainPushdown`, which b230b5b6 lacks, `unpivot` had a p99 of 0.29 under the 60 s timeout, which came 0.21 s late.
+The directories that the views and the statistics had left both opened with their fixes. The second still had 420 to 560 MB of live heap per node.
+
+The three exits of the first check did not recur: the 1 MB default succeeds on 2,000 rows (0.36), the 10,000 fractions reach a timeout of 100 s (0.44), and
+the 20 MB messages succeed or get 53200 (0.09).
+
+The 18 further cases, from `recursion_with_window` to the end of the file, had a timeout of 10 s:
+
+| p99 | Cases |
+|---|---|
+| Up to 0.2 | Recursions with a window, in cursors and in `DELETE`; `array_chain`, `case_per_column`, `nullable_not_in`, `sliding_lists`, `running_medians`, `rollup_lists` |
+| 0.3 to 1.2 | `merge_without_key`, `recursion_distinct_paths`, `row_arrays`, `natural_self_join`, `replicated_copies` |
+| 1.7 to 2.2 | `correlation_matrix`, `contended_reloads`, `union_of_wide_tables` |
+| 9.9 | `unpivot` |
+
+The freight benchmark ran on all three nodes for 420 s beside the final pass (but not beside `wide_table_samples`), with 450,000 shipments, 200 queries a minute,
+5 writes a second and the cache on. Its 1,272 dashboard queries had no error, a p50 of 43 ms and a p99 of 1.8 s. Writes had a p99 of 5.5 s. The audit found
+none of 2,446 inserts wrong; the benchmark's answers were not verified. No answer of the two checking clients was wrong.
+
+**The wrong guess** was that new code would fail. No case of recursion, the plan cache or forwarded exchanges (forced on three nodes) ended a node or
+exhausted its heap, and neither did 40 ADBC clients that ingested, read or listed the catalog. The exits came from state that was limited per item, but not in total.
+
+**Open**
+
+- Most bursts still exceed 3 times the normal p99.
+- Timeouts came over 1 s late with `wide_exports` (1.4 s) and `union_of_wide_tables` (1.2 s). On earlier builds, and not repeated, so did those of
+  `long_union` (8.7 s), `pasted_statements` (5.1 s, with a p99 of 3.9) and `many_numeric_expressions` (2.4 s).
+- On b941b1c7, and not repeated, the p99 was 3.1 with `recursion_burst`, 3.2 with `doubling_ctes` and 2.3 with `schema_browsers`.
+- The message of 22P02 contained the whole invalid value, also one of 20 MB.
+- The nodes ran without a warm-up, so its replay of recent queries was not tried.
