@@ -37,6 +37,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.ImmutableLists;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,7 @@ final class DomainPushdown {
   }
 
   Domain.Bound push(PlanNode node) {
+    Cancellation.checkCancellation();
     if (!properties.isCorrelated(node)) {
       Domain.Bound instance = domain.createInstance();
       return new Domain.Bound(
