@@ -98,3 +98,22 @@ The last three gains are thus not established.
   streams. It was reverted.
 - Deeply nested queries plan 20 to 45% slower in `8967d30` than in `e979051`, with equal memos. The change that causes it was not identified.
 - Random queries found an older wrong answer. In `(a, (subquery)) BETWEEN` two rows, the binder evaluated the subquery only for rows that tied with the lower bound.
+
+## Set 5 misses the target
+
+`bench/analyst_questions_5.sql` first ran on `6c672fd`, and nothing was tuned for it. Each of three runs followed a restart and the default warm-up, on
+8 cores of a 32-vCPU AMD EPYC virtual machine. The only other work was the comparison of the 14 templates (`compare_templates` of
+`bench/compare_duckdb.py`, 4 untimed and 7 timed runs), with its own node on 8 other cores. No query failed, and no compared answer differed.
+
+| Speedup over DuckDB 1.5.1 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Set 5, geometric mean of 38 in wall time (in CPU time) | 2.81 (3.21) | 2.75 (3.27) | 2.82 (3.32) |
+| The worst, `bookings_on_lanes_with_weight_in_transit` | 0.47 | 0.57 | 0.43 |
+| The second worst | 1.04 | 1.14 | 0.95 |
+| The 14 templates, geometric mean | 5.28 | 5.33 | 5.50 |
+| The same without q07, which is over 220 times faster | 3.9 | 4.0 | 4.1 |
+| The worst template, q14 | 1.23 | 1.56 | 1.75 |
+| Core-seconds per query of the mix, Convoy and DuckDB | 0.085, 1.56 | 0.077, 1.47 | 0.082, 1.55 |
+
+DuckDB did not finish `isolated_deliveries` and `idle_time_before_departure` in 20 s. Convoy took 0.2 and 0.07 s, and those answers are unchecked.
+Unlike sets 3 and 4, this set has no compared question that is over 11 times faster.
