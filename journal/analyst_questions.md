@@ -117,3 +117,6 @@ The last three gains are thus not established.
 
 DuckDB did not finish `isolated_deliveries` and `idle_time_before_departure` in 20 s. Convoy took 0.2 and 0.07 s, and those answers are unchecked.
 Unlike sets 3 and 4, this set has no compared question that is over 11 times faster.
+
+The worst question has two ranges. Its plan broadcasts the 970,000 inner rows of the window's edge days, estimated at 417,000, and every worker joins them with
+its share of 2 million outer rows, which have only 19,000 distinct keys. That join takes 1.9 of 2.3 core-seconds. Aggregating either side first was not tried.

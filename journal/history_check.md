@@ -159,3 +159,9 @@ The longest time without a multi-shard commit around a kill was 1.0 s in the med
 and TLS, it was 3,181 ms, which violates the 3 s.** The cause is unknown. Both shards that the node led had new leaders within 0.7 s, and no lock of
 the node was broken early, so no writer seems to have waited for one. Its restart took 9.5 s to listen, which suggests a starved machine. The check did not
 record when in the fault's 18 s the gap lay. It now prints that, with the writes that were pending. In 14 local kills without TLS, the longest gap was 875 ms.
+
+## 1,050 faults without a violation
+
+On 1ee9d308, seeds 20396 to 20445 ran once each, with 21 faults and alone on a machine with 8 cores. There was no violation in 207,364 commits, 133,540 reads, 11,283 index
+comparisons and 2,006 answers from indexes, 1,098 of them partial. The longest time without a commit after a kill was 543 ms in the median cluster, and 880 ms at worst.
+Seed 20396 is among them, but with twice the CPU of its failed run, so its pass does not prove the cause of that gap.
