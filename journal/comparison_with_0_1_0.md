@@ -82,7 +82,44 @@ searches, took 7.1, 9.9 and 32.2 ms against 6.5, 8.7 and 30.3.
 
 The difference is mostly planning. On a busy machine, the first 60 executions planned in 4.3, 5.5 and 14.0 ms against 2.6, 3.7 and 11.0 (lower
 quartiles; the old node had run longer). After over a hundred more, in which many texts repeated, the whole queries took 4.8, 5.6 and 21.7 ms
-against 5.2, 5.8 and 21.9. A comparison after the nodes' default warm-up is missing.
+against 5.2, 5.8 and 21.9.
+
+## After the default warm-up
+
+`319dbab` and `abb0ae9c` ran alternately on an idle machine, three times each: one node with 8 cores, `--memory 15000m` and otherwise default
+options, 45 million shipments, no index, and the cache off. Each build loaded the data once. A run starts the node on a fresh copy of that
+directory, so the warm-up replays no earlier query. It waits until `convoy_warm_up_remaining_rounds` is 0, which took 22 to 25 s (old) and 40 to 42 s (new).
+
+It then executes each template 44 times and reports the median of the last 31. All runs use the same texts, and no text repeats within a run.
+Templates whose only parameter is the day (q04, q06, q07 and q10 to q13) are timed on each of the last 31 days, after 13 earlier ones. The others use
+`draw_parameters` of `bench/compare_duckdb.py`, so a day recurs with other constants. The answers had equal checksums in all six runs.
+
+Times are in milliseconds: the median of the three runs, and their range. CPU and planning are `cpu_ms` and `planning_ms` of `convoy.last_query`.
+
+| Template | Old | New | New / old | CPU, old | CPU, new | Planning, old | Planning, new |
+|---|---|---|---|---|---|---|---|
+| q01 | 28.9 (27.3-32.5) | 17.4 (17.1-18.8) | 0.60 | 154 | 66 | 2.3 | 1.3 |
+| q02 | 51.3 (50.7-62.5) | 38.5 (36.5-39.5) | 0.75 | 272 | 222 | 6.6 | 1.7 |
+| q03 | 45.5 (39.7-46.8) | 20.2 (19.0-21.3) | 0.44 | 229 | 74 | 4.9 | 3.2 |
+| q04 | 7.9 (6.7-9.5) | 9.6 (9.5-9.6) | **1.21** | 26 | 30 | 1.1 | 1.7 |
+| q05 | 8.6 (8.4-9.5) | 9.9 (9.5-10.8) | **1.15** | 26 | 23 | 1.7 | 2.6 |
+| q06 | 23.3 (21.8-23.6) | 22.1 (21.0-22.2) | 0.95 | 110 | 102 | 2.8 | 2.6 |
+| q07 | 12.4 (12.0-12.7) | 11.5 (10.5-11.9) | 0.93 | 48 | 42 | 2.9 | 2.3 |
+| q08 | 5.4 (5.0-5.8) | 7.4 (7.0-7.5) | **1.37** | 13 | 13 | 1.1 | 1.9 |
+| q09 | 8.0 (6.5-8.1) | 8.9 (7.8-9.4) | **1.12** | 21 | 23 | 1.5 | 2.5 |
+| q10 | 14.8 (13.2-15.5) | 13.4 (13.1-13.5) | 0.91 | 66 | 62 | 2.1 | 2.3 |
+| q11 | 196.8 (195.0-199.8) | 171.9 (171.4-176.6) | 0.87 | 1,235 | 1,083 | 2.1 | 2.2 |
+| q12 | 11.4 (10.4-11.8) | 10.4 (10.2-11.0) | 0.91 | 47 | 41 | 1.8 | 1.9 |
+| q13 | 98.2 (94.3-101.1) | 88.7 (86.8-96.7) | 0.90 | 611 | 528 | 2.8 | 2.9 |
+| q14 | 26.3 (26.0-26.6) | 29.1 (28.4-32.4) | **1.11** | 92 | 100 | 6.4 | 7.8 |
+
+The geometric mean of new / old is 0.91. **Nine templates are faster by the medians, but five are slower, by 0.9 to 2.8 ms.**
+
+- The warm-up does not remove the difference for q08, q09 and q14. q04 and q05, which were not slower without it, are slower too.
+- q04, q05, q08 and q14 are slower in all three pairs of runs, and q09 in two. The ranges of q08 and q14 are clearly disjoint.
+  Those of q04 and q05 meet at 9.5 ms, and those of q09 overlap, as do those of the faster q06, q10, q12 and q13.
+- The five plan 0.7 to 1.3 ms longer. That is all of the difference for q09, and 35 to 71% of it for the others. No profile was taken,
+  so the causes of the longer planning and of the remainder are unknown.
 
 ## Other statements
 
