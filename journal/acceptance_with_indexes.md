@@ -1,7 +1,7 @@
 # The 2 TB acceptance run with indexes
 
-[The manual](../docs/performance.md#many-machines) has the setup and the final figures. This entry has the runs before them, and the
-figures that the manual omits. The data was loaded once, by `4b7d926`, and every later build opened it. Each row is one run, so
+[The manual](../docs/performance.md#many-machines) has the setup, and [a later entry](second_acceptance.md) the next acceptance. This one had a p99 of 486, 427 and 466 ms, on `e8a7cf7`,
+`18f4057` and `f6278b5`; its other figures are in `docs/performance.md` at e979051c. The data was loaded once, by `4b7d926`, and every later build opened it. Each row is one run, so
 differences between builds are not isolated from differences in warm-up.
 
 ## Runs before the acceptance

@@ -25,3 +25,5 @@ Formatting is dominated by the calls around each value. That version is in the c
 
 `bench freight questions` now first reads two million generated rows from its last host, and prints its own CPU time. Its times are therefore
 those of a warm client, unlike the earlier ones.
+
+At 2 TB beside the dashboards, the last row then came after 2.4 to 3.8 s on 74281d7a, and after 3.0 to 4.5 s on abb0ae9c. The shares of the server and of the warm client were not separated.
