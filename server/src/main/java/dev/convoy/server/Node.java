@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
     PrometheusRegistry registry = new PrometheusRegistry();
     services = NodeServices.start(configuration.cluster(), transport, resources, registry);
     Cluster cluster = services.cluster();
-    warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), resources, services);
+    warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
     AccessPolicy policy = new AccessPolicy(cluster, credentials);

@@ -75,9 +75,7 @@ final class NodeLoad {
   double estimateFinishNanos(ReplicaLoads.Work work, long now) {
     // A node usually finishes its part long before the query ends on the slowest node.
     long remainingNanos =
-        Math.max(
-            Math.min(getQueuedNanos(now), foregroundNanos),
-            (long) (LATE_WORK_FRACTION * (double) foregroundNanos));
+        Math.max(getQueuedNanos(now), (long) (LATE_WORK_FRACTION * (double) foregroundNanos));
     // Background tasks delay a foreground query only by their share and by their messages.
     long delayNanos =
         remainingNanos
@@ -91,7 +89,7 @@ final class NodeLoad {
   /** Records that the node starts on {@code work} when it has finished earlier foreground work. */
   void enqueueWork(ReplicaLoads.Work work, long now) {
     if (!work.isBackground()) {
-      queuedNanos = Math.min(getQueuedNanos(now), foregroundNanos) + work.coreNanos();
+      queuedNanos = getQueuedNanos(now) + work.coreNanos();
       enqueueNanos = now;
     }
     addWork(work, 1);
@@ -124,8 +122,8 @@ final class NodeLoad {
   }
 
   private long getQueuedNanos(long now) {
-    return Math.max(
-        0, queuedNanos - (long) (DRAIN_RATE * (double) Math.max(0, now - enqueueNanos)));
+    long drainedNanos = (long) (DRAIN_RATE * (double) Math.max(0, now - enqueueNanos));
+    return Math.min(Math.max(0, queuedNanos - drainedNanos), foregroundNanos);
   }
 
   private double getStallNanos(long now) {

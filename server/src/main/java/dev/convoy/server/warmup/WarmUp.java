@@ -3,7 +3,6 @@ package dev.convoy.server.warmup;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.convoy.runtime.CipherWarmUp;
-import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.ThreadPriorities;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.statement.NodeServices;
@@ -54,7 +53,6 @@ public final class WarmUp implements AutoCloseable {
 
   private final Path directory;
   private final TransportConfiguration.@Nullable TlsFiles tls;
-  private final NodeResources nodeResources;
   private final NodeServices node;
   private final RecentQueries recentQueries;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -68,12 +66,10 @@ public final class WarmUp implements AutoCloseable {
       Path dataDirectory,
       TransportConfiguration.@Nullable TlsFiles tls,
       int roundCount,
-      NodeResources nodeResources,
       NodeServices node) {
     directory = dataDirectory.resolve("warm-up");
     recentQueries = new RecentQueries(dataDirectory.resolve("recent-queries"));
     this.tls = tls;
-    this.nodeResources = nodeResources;
     this.node = node;
     remainingRoundCount = new AtomicInteger(roundCount);
   }
@@ -141,7 +137,7 @@ public final class WarmUp implements AutoCloseable {
   }
 
   private int runScratchCluster(int plannedNodeCount) throws IOException, InterruptedException {
-    try (ScratchCluster cluster = new ScratchCluster(directory, tls, nodeResources);
+    try (ScratchCluster cluster = new ScratchCluster(directory, tls, node.resources());
         ScratchClient client = new ScratchClient(cluster.startNodes())) {
       return runWorkload(client, plannedNodeCount);
     }
@@ -156,7 +152,7 @@ public final class WarmUp implements AutoCloseable {
     client.runStatement("SET convoy.false_node_count = " + plannedNodeCount);
     List<String> workload = readStatements("workload.sql");
     List<String> occasional = new ArrayList<>(readStatements("occasional.sql"));
-    if (nodeResources.getCoreCount() >= MIN_ANALYTIC_CORE_COUNT) {
+    if (node.resources().getCoreCount() >= MIN_ANALYTIC_CORE_COUNT) {
       occasional.addAll(readStatements("analytic.sql"));
     }
     List<RecentQueries.Query> replays = recentQueries.takeQueries();
