@@ -17,7 +17,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "convoy",
     description = "A sharded, replicated SQL database.",
-    version = "Convoy 0.1.0",
+    version = "Convoy 0.2.0",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
