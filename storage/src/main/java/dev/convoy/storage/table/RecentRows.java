@@ -66,6 +66,10 @@ public final class RecentRows {
     return rows.toBatch();
   }
 
+  long getRowId(int row) {
+    return ((LongVector) rows.getVector(types.size() - 1)).getValues()[row];
+  }
+
   public WriteStamp getInsertStamp(int row) {
     return insertStamps.get(row);
   }

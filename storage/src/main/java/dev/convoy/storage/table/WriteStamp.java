@@ -52,6 +52,10 @@ public final class WriteStamp {
     return version == PENDING;
   }
 
+  public boolean isPendingElsewhere(TransactionId own) {
+    return isPending() && !transaction.equals(own);
+  }
+
   public boolean isAborted() {
     return version == Outcome.ABORTED;
   }

@@ -57,7 +57,7 @@ final class ConflictChecks {
             delete.getTransaction().equals(transaction)
                 ? rejectRepeatedDelete(table)
                 : new CommandResult.Blocked(delete.getTransaction());
-      } else if (isPendingElsewhere(row.insert(), transaction)) {
+      } else if (row.insert().isPendingElsewhere(transaction)) {
         result = new CommandResult.Blocked(row.insert().getTransaction());
       }
     }
@@ -70,10 +70,6 @@ final class ConflictChecks {
         "statement cannot change a row of table \""
             + table.getDescriptor().name()
             + "\" a second time");
-  }
-
-  private static boolean isPendingElsewhere(WriteStamp stamp, TransactionId transaction) {
-    return stamp.isPending() && !stamp.getTransaction().equals(transaction);
   }
 
   /**
@@ -130,8 +126,11 @@ final class ConflictChecks {
             requireNonNull(
                 keysAndRowIds.getVector(keysAndRowIds.getColumnCount() - 1).getValue(row));
     RowLocations.RowStamps stamps =
-        RowLocations.find(table, new long[] {rowId}).streamStamps(table).findFirst().orElseThrow();
-    if (isPendingElsewhere(stamps.insert(), transaction)) {
+        RowLocations.find(table, new long[] {rowId}, transaction)
+            .streamStamps(table)
+            .findFirst()
+            .orElseThrow();
+    if (stamps.insert().isPendingElsewhere(transaction)) {
       return new CommandResult.Blocked(stamps.insert().getTransaction());
     }
     WriteStamp delete = stamps.delete();

@@ -138,7 +138,7 @@ public final class ReplicaState {
     if (rowIds.length == 0) {
       return CommandResult.ACCEPTED;
     }
-    RowLocations locations = RowLocations.find(table, rowIds);
+    RowLocations locations = RowLocations.find(table, rowIds, stamp.getTransaction());
     CommandResult result =
         ConflictChecks.checkDeletes(table, rowIds, locations, stamp.getTransaction());
     if (result instanceof CommandResult.Accepted) {
