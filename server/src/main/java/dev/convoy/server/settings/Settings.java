@@ -3,6 +3,7 @@ package dev.convoy.server.settings;
 import dev.convoy.distributed.schedule.ForwardingPolicy;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -36,6 +37,8 @@ public final class Settings {
           Setting.FORWARDED_STREAM_SIZE,
           Setting.FALSE_NODE_COUNT,
           Setting.COST_NOISE_SEED);
+
+  private static final long MAX_MILLISECONDS = Duration.ofDays(36_500).toMillis();
 
   private final String[] values;
   private final Map<Setting, String> limits;
@@ -117,8 +120,9 @@ public final class Settings {
     return parseValue(setting, Units.BYTES);
   }
 
+  /** Returns at most a century, so that a deadline in nanoseconds cannot overflow. */
   public long getMilliseconds(Setting setting) {
-    return parseValue(setting, Units.MILLISECONDS);
+    return Math.min(MAX_MILLISECONDS, parseValue(setting, Units.MILLISECONDS));
   }
 
   public long getCount(Setting setting) {

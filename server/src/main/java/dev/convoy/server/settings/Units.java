@@ -1,5 +1,8 @@
 package dev.convoy.server.settings;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,15 +32,24 @@ record Units(List<Unit> units, long defaultMultiplier) {
           1);
 
   private static final Pattern QUANTITY =
-      Pattern.compile("\\s*(\\d{1,12}(?:\\.\\d{1,6})?)\\s*([A-Za-z]*)\\s*");
+      Pattern.compile("\\s*(\\d{1,19}(?:\\.\\d{1,6})?)\\s*([A-Za-z]*)\\s*");
 
-  /** Returns {@code text} in the smallest unit. */
+  /** Returns {@code text} in the smallest unit. Accepts every result of {@link #normalize}. */
   long parse(String text) {
     Matcher matcher = QUANTITY.matcher(text);
     if (!matcher.matches()) {
       throw new IllegalArgumentException("expected a non-negative number");
     }
-    return Math.round(Double.parseDouble(matcher.group(1)) * getMultiplier(matcher.group(2)));
+    BigInteger quantity =
+        new BigDecimal(matcher.group(1))
+            .multiply(BigDecimal.valueOf(getMultiplier(matcher.group(2))))
+            .setScale(0, RoundingMode.HALF_UP)
+            .toBigInteger();
+    if (quantity.bitLength() >= Long.SIZE) {
+      throw new IllegalArgumentException(
+          "the maximum is " + Long.MAX_VALUE + units.getLast().suffix());
+    }
+    return quantity.longValue();
   }
 
   /** Returns {@code text} in the largest unit that expresses it exactly. */
