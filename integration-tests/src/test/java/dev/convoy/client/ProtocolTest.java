@@ -3,57 +3,19 @@ package dev.convoy.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.convoy.testing.SqlClient;
-import dev.convoy.testing.TestCluster;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Message sequences that drivers rarely send. A transcript has one character per message of the
- * server.
- */
+/** Message sequences that drivers rarely send. */
 @Timeout(60)
-class ProtocolTest {
+class ProtocolTest extends WireProtocolFixture {
   private static final int CANCEL_REQUEST = 80_877_102;
-
-  private final TestCluster cluster = TestCluster.getShared();
-  private final Map<Character, byte[]> lastBodies = new HashMap<>();
-  private Socket socket;
-  private DataInputStream input;
-
-  @BeforeEach
-  void connect() throws IOException {
-    socket = openSocket(1);
-    input = new DataInputStream(socket.getInputStream());
-    byte[] parameters = "user\0convoy\0_pq_.future\0on\0\0".getBytes(UTF_8);
-    socket
-        .getOutputStream()
-        .write(
-            ByteBuffer.allocate(8 + parameters.length)
-                .putInt(8 + parameters.length)
-                .putInt(3 << 16 | 2)
-                .put(parameters)
-                .array());
-    assertThat(readTranscript()).matches("vRS+KS+Z");
-  }
-
-  @AfterEach
-  void disconnect() throws IOException {
-    socket.close();
-  }
 
   @Test
   void acceptsACancelRequestAtAnotherNode() throws Exception {
@@ -246,83 +208,5 @@ class ProtocolTest {
     assertThat(runQuery("DEALLOCATE ALL")).isEqualTo("CZ");
     sendMessage('P', "large" + body);
     assertThat(synchronize()).isEqualTo("1Z");
-  }
-
-  private int getProcessId() {
-    return ByteBuffer.wrap(lastBodies.get('K')).getInt();
-  }
-
-  private void waitForRow(String query) throws Exception {
-    try (SqlClient observer = new SqlClient(cluster.connect(1))) {
-      while (observer.queryRows(query).isEmpty()) {
-        Thread.sleep(100);
-      }
-    }
-  }
-
-  private void sendParse(String sql) throws IOException {
-    sendMessage('P', "\0" + sql + "\0\0\0");
-  }
-
-  /**
-   * Binds the unnamed statement to the text {@code values}, executes it, and returns the
-   * transcript.
-   */
-  private String runUnnamed(String... values) throws IOException {
-    StringBuilder body = new StringBuilder("\0".repeat(5)).append((char) values.length);
-    for (String value : values) {
-      body.append("\0\0\0").append((char) value.length()).append(value);
-    }
-    sendMessage('B', body + "\0\0");
-    sendMessage('E', "\0".repeat(5));
-    return synchronize();
-  }
-
-  private String runQuery(String sql) throws IOException {
-    sendMessage('Q', sql + "\0");
-    return readTranscript();
-  }
-
-  private String synchronize() throws IOException {
-    sendMessage('S', "");
-    return readTranscript();
-  }
-
-  /** Returns the value of the last DataRow, which has one column. */
-  private String getLastValue() {
-    return new String(lastBodies.get('D'), UTF_8).substring(Short.BYTES + Integer.BYTES);
-  }
-
-  private Socket openSocket(int nodeId) throws IOException {
-    Socket opened = new Socket(InetAddress.ofLiteral("127.0.0.1"), cluster.getSqlPort(nodeId));
-    opened.setSoTimeout(60_000);
-    return opened;
-  }
-
-  /** Each character of {@code body} is one byte. */
-  private void sendMessage(char type, String body) throws IOException {
-    socket
-        .getOutputStream()
-        .write(
-            ByteBuffer.allocate(5 + body.length())
-                .put((byte) type)
-                .putInt(4 + body.length())
-                .put(body.getBytes(StandardCharsets.ISO_8859_1))
-                .array());
-  }
-
-  private String readTranscript() throws IOException {
-    StringBuilder transcript = new StringBuilder();
-    char type;
-    do {
-      type = (char) input.readUnsignedByte();
-      lastBodies.put(type, input.readNBytes(input.readInt() - 4));
-      transcript.append(type);
-    } while (type != 'Z');
-    return transcript.toString();
-  }
-
-  private String getLastError() {
-    return new String(lastBodies.get('E'), UTF_8);
   }
 }

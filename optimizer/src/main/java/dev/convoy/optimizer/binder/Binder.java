@@ -88,6 +88,20 @@ public final class Binder {
     };
   }
 
+  /**
+   * Returns {@code sql}, from which {@code statement} was parsed, with time literals that depend on
+   * neither the time zone nor the clock.
+   */
+  public String makeLiteralsAbsolute(
+      String sql, Statement.Bindable statement, List<SqlType> parameterTypes) {
+    BindingContext context = createContext(Parameters.createPlaceholders(parameterTypes));
+    return context.timeLiterals.makeAbsolute(
+        sql,
+        () -> {
+          var _ = bindStatement(context, statement);
+        });
+  }
+
   /** Evaluates an argument of EXECUTE as a value of {@code type}. */
   public Constant evaluateArgument(Term argument, SqlType type) {
     BindingContext context = createContext(Parameters.createValues(List.of()));

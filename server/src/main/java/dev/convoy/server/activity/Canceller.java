@@ -104,6 +104,15 @@ public final class Canceller {
     transaction = writer;
   }
 
+  /**
+   * Undoes {@link #watchWrites}, and raises a cancellation that has stopped the writes. A later one
+   * leaves the transaction usable.
+   */
+  public synchronized void finishWrites() {
+    transaction = null;
+    checkCancellation();
+  }
+
   /** Returns null unless the running command is cancelled. */
   public @Nullable SqlException getReason() {
     return reason;

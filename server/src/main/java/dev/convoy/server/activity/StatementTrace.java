@@ -142,6 +142,10 @@ public final class StatementTrace {
     commitVersion = version;
   }
 
+  public boolean isCommitted() {
+    return commitVersion != null;
+  }
+
   public void setFailure(SqlException failure) {
     errorMessage = truncateText(failure.getMessage(), MAX_MESSAGE_LENGTH);
     state = failure.getState();
@@ -260,7 +264,16 @@ public final class StatementTrace {
     OptimizedPlan lastPlan = plan;
     if (lastPlan != null && !isRunning()) {
       plan = null;
-      planSummary = PlanSummary.of(lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles());
+      try {
+        planSummary = PlanSummary.of(lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles());
+      } catch (RuntimeException | StackOverflowError failure) {
+        // The statement has its outcome, and the caller may be another session.
+        planSummary =
+            new PlanSummary(
+                List.of("The plan cannot be printed: " + SqlException.from(failure).getMessage()),
+                List.of(),
+                lastPlan.counters());
+      }
     }
   }
 

@@ -173,6 +173,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
   private boolean tryCommand(CommandWatcher.SocketAction command) throws IOException {
     try {
       watcher.watchCommand(command);
+      session.recordSuccess();
       return true;
     } catch (RuntimeException | VirtualMachineError failure) {
       if (!(failure instanceof SqlException)) {
@@ -272,6 +273,7 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
             statements.isEmpty() ? null : statements.getFirst(),
             oids.stream().map(ParameterDecoder::getType).toList(),
             oids);
+    query.setDefinitionContext(session.getFormatContext());
     session.checkAllowed(query);
     boolean isAnalysisDeferred = query.isAnalyzedAtParse() && "BD".indexOf(peekNextType()) >= 0;
     if (query.isAnalyzedAtParse() && !isAnalysisDeferred) {
@@ -388,21 +390,33 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
               case 'B', 'P' -> Successor.STATEMENT;
               default -> Successor.UNKNOWN;
             };
-    runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
+    try {
+      runPortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE, successor, false);
+    } catch (RuntimeException | VirtualMachineError failure) {
+      watcher.setInputInUse(true);
+      reader.skipSyncBeforeCopyData();
+      throw failure;
+    }
     pendingParse = null;
   }
 
   private void runPortal(
       Portal portal, long maxRowCount, Successor successor, boolean sendsDescription)
       throws IOException {
+    if (reader.pollNewInput()) {
+      session.recordNewInput();
+    }
     session.startCommand();
-
     try {
       switch (session.startPortal(portal, successor)) {
-        case StatementResult.Command(String tag) -> writer.writeCommandComplete(tag);
+        case StatementResult.Command(String tag) -> completePortal(portal, tag);
         case StatementResult.Rows rows ->
             sendRows(portal, rows, maxRowCount, successor, sendsDescription);
       }
+      session.recordSuccess();
+    } catch (RuntimeException | VirtualMachineError failure) {
+      portal.checkNotCommitted(failure);
+      throw failure;
     } finally {
       watcher.setInputInUse(false);
       session.finishCommand();
@@ -418,8 +432,8 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
       throws IOException {
     ResultSender sender = new ResultSender(writer, watcher, scheduler);
     if (rows.copyFormatters() != null) {
-      writer.writeCommandComplete(
-          rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatters())));
+      completePortal(
+          portal, rows.tagFormatter().apply(sender.sendCopyData(rows, rows.copyFormatters())));
       return;
     }
     if (sendsDescription) {
@@ -437,9 +451,13 @@ final class CommandProcessor implements ClientChannel, AutoCloseable {
     if (rowCount == maxRowCount) {
       writer.writeEmpty('s');
     } else {
-      portal.close();
-      writer.writeCommandComplete(rows.tagFormatter().apply(rowCount));
+      completePortal(portal, rows.tagFormatter().apply(rowCount));
     }
+  }
+
+  private void completePortal(Portal portal, String tag) {
+    portal.finish();
+    writer.writeCommandComplete(tag);
   }
 
   private void closeObject(Message message) {

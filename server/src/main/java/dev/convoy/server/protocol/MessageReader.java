@@ -23,13 +23,15 @@ final class MessageReader {
   private static final Duration CANCELLATION_POLL_PERIOD = Duration.ofMillis(200);
 
   private final Socket socket;
+  private final YieldingInput socketInput;
   private final InputBuffer buffer;
   private final DataInputStream input;
   private int remainingCopyBytes;
+  private boolean isAwaitingCopyData;
 
   private static final class InputBuffer extends BufferedInputStream {
     InputBuffer(InputStream source) {
-      super(new YieldingInput(source), BUFFER_BYTES);
+      super(source, BUFFER_BYTES);
     }
 
     boolean isEmpty() {
@@ -39,7 +41,8 @@ final class MessageReader {
 
   MessageReader(Socket socket) throws IOException {
     this.socket = socket;
-    buffer = new InputBuffer(socket.getInputStream());
+    socketInput = new YieldingInput(socket.getInputStream());
+    buffer = new InputBuffer(socketInput);
     input = new DataInputStream(buffer);
   }
 
@@ -90,6 +93,11 @@ final class MessageReader {
     }
   }
 
+  /** Returns whether bytes have been taken from the socket since the last call. */
+  boolean pollNewInput() {
+    return socketInput.pollNewInput();
+  }
+
   /** Limits the time for which a read waits; 0 for no limit. */
   void setTimeout(long timeoutMillis) throws IOException {
     socket.setSoTimeout(Math.clamp(timeoutMillis, 0, Integer.MAX_VALUE));
@@ -107,6 +115,7 @@ final class MessageReader {
    */
   InputStream openCopyData() throws IOException {
     setTimeout(COPY_IDLE_TIMEOUT.toMillis());
+    isAwaitingCopyData = true;
     return new CopyDataStream();
   }
 
@@ -128,10 +137,31 @@ final class MessageReader {
     return body;
   }
 
+  /**
+   * Call before the error of a COPY is sent. A Sync that precedes its data gets no reply: libpq
+   * sends one with Execute, and waits only for the one after CopyDone.
+   */
+  void skipSyncBeforeCopyData() throws IOException {
+    if (!isAwaitingCopyData) {
+      return;
+    }
+    setTimeout(CANCELLATION_POLL_PERIOD.toMillis());
+    try {
+      while (peekType() == 'S' || peekType() == 'H') {
+        skipMessage();
+      }
+    } catch (SocketTimeoutException _) {
+      // The client has sent nothing more.
+    } finally {
+      setTimeout(COPY_IDLE_TIMEOUT.toMillis());
+    }
+  }
+
   /** Consumes the part of a CopyData message that a failed COPY has left unread. */
   void skipCopyRemainder() throws IOException {
     input.skipNBytes(remainingCopyBytes);
     remainingCopyBytes = 0;
+    isAwaitingCopyData = false;
   }
 
   private final class CopyDataStream extends InputStream {
@@ -180,6 +210,7 @@ final class MessageReader {
 
     private void startMessage() throws IOException {
       awaitInput();
+      isAwaitingCopyData &= peekType() == 'S' || peekType() == 'H';
       if (peekType() == 'd') {
         input.readUnsignedByte();
         remainingCopyBytes = readLength(input, Integer.MAX_VALUE);

@@ -29,7 +29,10 @@ record CursorRunner(Session session, SessionObjects objects, TransactionState tr
     if (!(cursor.getResult() instanceof StatementResult.Rows rows)) {
       throw SqlException.createUnsupported("FETCH from a portal that is not a started query");
     }
-    BatchSource source = cursor.fetchRows(fetch.rowCount(), false);
+    BatchSource source =
+        fetch.rowCount() == 0
+            ? cursor.fetchCurrentRow()
+            : cursor.fetchRows(fetch.rowCount(), false);
     if (!fetch.isMove()) {
       return new StatementResult.Rows(rows.columns(), source, rowCount -> "FETCH " + rowCount);
     }

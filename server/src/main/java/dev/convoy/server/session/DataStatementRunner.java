@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
 import dev.convoy.optimizer.binder.Binder;
@@ -22,6 +23,7 @@ import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.statement.OwnershipWriter;
 import dev.convoy.server.statement.QueryRunner;
 import dev.convoy.server.statement.RemotePlanning;
+import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.RowWriter;
 import dev.convoy.server.statement.SchemaWriter;
 import dev.convoy.server.statement.SelectRunner;
@@ -41,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,8 @@ final class DataStatementRunner {
   private @Nullable StatementContext batchContext;
   // The last statements of that run, which fail with it.
   private final Deque<StatementTrace> batchTraces = new ArrayDeque<>();
+  // Whether statements have arrived since the catalog of that run was last found to be the newest.
+  private boolean isBatchCatalogExpired;
   // The index that the current statement has created.
   private @Nullable IndexDescriptor createdIndex;
 
@@ -75,16 +80,12 @@ final class DataStatementRunner {
 
   /** Takes the statement's snapshot, which the caller closes. */
   private StatementContext openContext(StatementTrace trace) {
-    batchContext = null;
-
-    int snapshotId =
-        (int) Math.min(Integer.MAX_VALUE, transactions.getSettings().getCount(Setting.SNAPSHOT_ID));
+    flushBatch(trace);
+    int snapshotId = getRetainedSnapshotId();
     Snapshot snapshot =
         snapshotId == 0
             ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
             : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId);
-
-    batchTraces.clear();
     trace.setSnapshotVersion(snapshot.getVersion());
     try {
       Authorizer authorizer =
@@ -101,14 +102,22 @@ final class DataStatementRunner {
     }
   }
 
-  <T> T withBinder(Function<Binder, T> action) {
-    batchContext = null;
-    try (Snapshot snapshot = transactions.acquireCatalogSnapshot()) {
-      batchTraces.clear();
+  /** Returns 0 unless the session reads a retained snapshot. */
+  private int getRetainedSnapshotId() {
+    return Ints.saturatedCast(transactions.getSettings().getCount(Setting.SNAPSHOT_ID));
+  }
+
+  <T> T withBinder(EvaluationContext evaluation, Function<Binder, T> action) {
+    flushBatch(null);
+    int snapshotId = getRetainedSnapshotId();
+    try (Snapshot snapshot =
+        snapshotId == 0
+            ? transactions.acquireCatalogSnapshot()
+            : node.cluster().getRetainedSnapshots().acquireSnapshot(snapshotId)) {
       return action.apply(
           new Binder(
               new SystemCatalog(snapshot.getCatalog(), activity.getTemporarySchema()),
-              createEvaluationContext(Instant.now()),
+              evaluation,
               new SystemFunctions(activity, transactions.getSettings())));
     }
   }
@@ -127,12 +136,16 @@ final class DataStatementRunner {
     }
   }
 
-  /** The statement of {@code parsed} must be bindable. */
+  /**
+   * The statement of {@code parsed} must be bindable. {@code resultCheck} can refuse the columns of
+   * RETURNING before the write commits.
+   */
   StatementResult runBindable(
       ParsedStatement parsed,
       List<Constant> parameters,
       StatementTrace trace,
-      Successor successor) {
+      Successor successor,
+      Consumer<ResultColumns> resultCheck) {
     Statement.Bindable statement = (Statement.Bindable) parsed.statement();
     if (statement instanceof Statement.Select) {
       SelectRunner runner =
@@ -162,7 +175,7 @@ final class DataStatementRunner {
               statement,
               trace,
               successor,
-              context -> runAttempt(statement, parameters, context, reservation));
+              context -> runAttempt(statement, parameters, context, reservation, resultCheck));
     }
     if (createdIndex != null) {
       new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)
@@ -189,20 +202,27 @@ final class DataStatementRunner {
       Statement.Bindable statement,
       List<Constant> parameters,
       StatementContext context,
-      RetryReservation reservation) {
+      RetryReservation reservation,
+      Consumer<ResultColumns> resultCheck) {
     if (!RetryReservation.isWorthwhile(context.trace().getRowCount())) {
-      return runChange(statement, parameters, context);
+      return runChange(statement, parameters, context, resultCheck);
     }
     reservation.reserveRows(statement, parameters, context);
     StatementContext laterContext = openContext(context.trace());
     try (var _ = laterContext.snapshot()) {
-      return runChange(statement, parameters, laterContext);
+      return runChange(statement, parameters, laterContext, resultCheck);
     }
   }
 
   private StatementResult runChange(
-      Statement.Bindable statement, List<Constant> parameters, StatementContext context) {
+      Statement.Bindable statement,
+      List<Constant> parameters,
+      StatementContext context,
+      Consumer<ResultColumns> resultCheck) {
     BoundStatement bound = context.bindStatement(statement, parameters);
+    if (bound instanceof BoundStatement.Write write && !write.returningNames().isEmpty()) {
+      resultCheck.accept(new ResultColumns(write.returningNames(), write.getReturningTypes()));
+    }
     StatementResult result = runBound(bound, context);
     new OwnershipWriter(context).recordChange(bound);
     transactions.getTemporaryTables().recordChange(statement, bound, context.getCatalog());
@@ -224,6 +244,7 @@ final class DataStatementRunner {
     if (!(statement instanceof Statement.Analyze)) {
       checkNotReadOnly();
     }
+    flushBatch(trace);
     int savepointId =
         canRetry && !isAutocommit ? transactions.getTransaction().createSavepoint() : 0;
     for (int retryCount = 0; ; retryCount++) {
@@ -231,21 +252,7 @@ final class DataStatementRunner {
       long previousLockWaitNanos = context.transaction().getLockWaitNanos();
       try (var _ = context.snapshot()) {
         StatementResult result = write.apply(context);
-        activity.getCanceller().checkCancellation();
-        if (isAutocommit) {
-          context.transaction().flush();
-          trace
-              .measurePhase(Phase.COMMIT, transactions::commitWrites)
-              .ifPresent(trace::setCommitVersion);
-          if (result instanceof StatementResult.Rows) {
-            // A committed statement must not fail while it sends the rows of RETURNING.
-            activity.getCanceller().finishCommand();
-          }
-        } else {
-          transactions.markWrites();
-          context.transaction().flush();
-        }
-        return result;
+        return closeOnFailure(result, () -> finishWrite(context, result, isAutocommit));
       } catch (SqlException failure) {
         if (!canRetry
             || !isConflict(statement, failure, retryCount)
@@ -270,13 +277,67 @@ final class DataStatementRunner {
     }
   }
 
-  /** Ends a run of pipelined INSERT statements, and raises the errors of their rows. */
-  void flushBatch() {
-    if (isInBatch()) {
-      batchContext = null;
-      activity.getCanceller().watchWrites(transactions.getTransaction());
-      transactions.getTransaction().flush();
-      batchTraces.clear();
+  private void finishWrite(StatementContext context, StatementResult result, boolean isAutocommit) {
+    activity.getCanceller().checkCancellation();
+    transactions.markWrites();
+    context.transaction().flush();
+    if (!isAutocommit) {
+      activity.getCanceller().finishWrites();
+      return;
+    }
+    StatementTrace trace = context.trace();
+    trace.measurePhase(Phase.COMMIT, transactions::commitWrites).ifPresent(trace::setCommitVersion);
+    if (result instanceof StatementResult.Rows) {
+      // A committed statement must not fail while it sends the rows of RETURNING.
+      activity.getCanceller().finishCommand();
+    }
+  }
+
+  /** Runs {@code action} and returns {@code result}, whose rows hold memory until it is closed. */
+  private static StatementResult closeOnFailure(StatementResult result, Runnable action) {
+    try {
+      action.run();
+      return result;
+    } catch (RuntimeException | Error failure) {
+      if (result instanceof StatementResult.Rows rows) {
+        rows.source().close();
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Ends a run of pipelined INSERT statements, and raises the errors of their rows. {@code trace}
+   * is the statement that waits for their locks, if there is one.
+   */
+  void flushBatch(@Nullable StatementTrace trace) {
+    if (!isInBatch()) {
+      return;
+    }
+    batchContext = null;
+    Transaction transaction = transactions.getTransaction();
+    long previousLockWaitNanos = transaction.getLockWaitNanos();
+    activity.getCanceller().watchWrites(transaction);
+    try {
+      activity.getCanceller().checkCancellation();
+      transaction.flush();
+    } finally {
+      if (trace != null) {
+        trace.addNanos(Phase.LOCK_WAIT, transaction.getLockWaitNanos() - previousLockWaitNanos);
+      }
+    }
+    activity.getCanceller().finishWrites();
+    batchTraces.clear();
+  }
+
+  void expireBatchCatalog() {
+    isBatchCatalogExpired = true;
+  }
+
+  /** Reads no snapshot of the transaction, because that would flush its rows. */
+  private boolean isCatalogCurrent(StatementContext context, StatementTrace trace) {
+    try (Snapshot newest = trace.measurePhase(Phase.SNAPSHOT, node.cluster()::acquireSnapshot)) {
+      return newest.getCatalogVersion() == context.snapshot().getCatalogVersion();
     }
   }
 
@@ -304,8 +365,9 @@ final class DataStatementRunner {
   }
 
   /**
-   * Adds the rows of INSERT ... VALUES to the transaction's buffer. A run of them shares one
-   * catalog and one round of replication. Returns null if the statement reads a table.
+   * Adds the rows of INSERT ... VALUES to the transaction's buffer. A run of them shares one round
+   * of replication, and those that arrive together share one read of the catalog. Returns null if
+   * the statement reads a table.
    */
   private @Nullable StatementResult bufferInsert(
       Statement.Insert insert,
@@ -314,12 +376,13 @@ final class DataStatementRunner {
       Successor successor) {
     checkNotReadOnly();
     StatementContext context;
-    if (batchContext == null) {
+    if (batchContext == null || (isBatchCatalogExpired && !isCatalogCurrent(batchContext, trace))) {
       context = openContext(trace);
       context.snapshot().close();
     } else {
       context = createContext(batchContext.snapshot(), batchContext.authorizer(), trace);
     }
+    isBatchCatalogExpired = false;
     if (!(context.bindStatement(insert, parameters) instanceof BoundStatement.Write write)
         || !LiteralPlans.isLiteral(write.query().plan())) {
       return null;
@@ -328,14 +391,13 @@ final class DataStatementRunner {
     batchContext = context;
     StatementResult result = new RowWriter(context).runWrite(write);
     if (successor != Successor.STATEMENT) {
-      flushBatch();
-    } else {
-      if (batchTraces.size() == QueryLog.MAX_RECENT_COUNT) {
-        batchTraces.removeFirst();
-      }
-      batchTraces.addLast(trace);
+      return closeOnFailure(result, () -> flushBatch(trace));
     }
-    return result;
+    if (batchTraces.size() == QueryLog.MAX_RECENT_COUNT) {
+      batchTraces.removeFirst();
+    }
+    batchTraces.addLast(trace);
+    return closeOnFailure(result, activity.getCanceller()::finishWrites);
   }
 
   private StatementResult runBound(BoundStatement bound, StatementContext context) {
@@ -404,7 +466,7 @@ final class DataStatementRunner {
         client);
   }
 
-  private EvaluationContext createEvaluationContext(Instant statementStart) {
+  EvaluationContext createEvaluationContext(Instant statementStart) {
     return new EvaluationContext(
         transactions.getSettings().getValue(Setting.TIME_ZONE),
         transactions.getStartMicroseconds(),

@@ -15,14 +15,14 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
   /** Waits now if the statement has committed, and otherwise when its transaction does. */
   void awaitAfterCommit(TransactionState transactions, ClientChannel client) {
     if (!transactions.hasWrites()) {
-      awaitBuild();
+      awaitBuild(client);
       return;
     }
     transactions.addCommitAction(
         () -> {
           try {
-            if (isInCatalog()) {
-              awaitBuild();
+            if (mayBeInCatalog()) {
+              awaitBuild(client);
             }
           } catch (SqlException failure) {
             client.sendNotice(
@@ -32,28 +32,47 @@ record IndexBuildWaiter(Cluster cluster, Canceller canceller, IndexDescriptor in
         });
   }
 
-  /** Returns false if the transaction has dropped the index again, or rolled it back. */
-  private boolean isInCatalog() {
+  /** Returns false if the index is known to have been dropped or rolled back. */
+  private boolean mayBeInCatalog() {
     try (Snapshot snapshot = cluster.acquireSnapshot()) {
       return snapshot.getCatalog().getIndexes(index.tableId()).stream()
           .anyMatch(other -> other.getIndexId() == index.getIndexId());
+    } catch (SqlException _) {
+      return true;
     }
   }
 
-  /** A cancellation drops the index. The build continues if the session ends in another way. */
-  private void awaitBuild() {
-    while (!cluster.awaitIndex(index)) {
-      try {
-        canceller.checkCancellation();
-      } catch (SqlException reason) {
-        if (reason.getState() == SqlState.QUERY_CANCELED) {
-          try (Transaction transaction = cluster.beginTransaction(IsolationLevel.READ_COMMITTED)) {
-            transaction.dropIndex(index);
-            var _ = transaction.commit();
+  /** A cancellation drops the index. If the wait ends and the index remains, that is no error. */
+  private void awaitBuild(ClientChannel client) {
+    boolean isDropped = false;
+    try {
+      while (!cluster.awaitIndex(index)) {
+        SqlException reason = canceller.getReason();
+        if (reason != null) {
+          if (reason.getState() == SqlState.QUERY_CANCELED) {
+            dropIndex();
+            isDropped = true;
           }
+          throw reason;
         }
-        throw reason;
       }
+    } catch (SqlException failure) {
+      if (isDropped
+          || failure.getState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          || !mayBeInCatalog()) {
+        throw failure;
+      }
+      client.sendNotice(
+          failure.getState(),
+          "index \"%s\" is created, and its build continues in the background: %s"
+              .formatted(index.storage().name(), failure.getMessage()));
+    }
+  }
+
+  private void dropIndex() {
+    try (Transaction transaction = cluster.beginTransaction(IsolationLevel.READ_COMMITTED)) {
+      transaction.dropIndex(index);
+      var _ = transaction.commit();
     }
   }
 }

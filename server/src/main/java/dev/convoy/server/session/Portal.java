@@ -2,8 +2,12 @@ package dev.convoy.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
@@ -15,6 +19,15 @@ import org.jspecify.annotations.Nullable;
  * portal.
  */
 public final class Portal implements AutoCloseable {
+  private enum State {
+    READY,
+    /** The current statement has started it or taken rows that the client may not get. */
+    ACTIVE,
+    /** Its statement had an effect, which a further Execute would only seem to repeat. */
+    DONE,
+    FAILED
+  }
+
   private final PreparedQuery query;
   private final List<Constant> parameters;
   private final List<Boolean> binaryColumns;
@@ -22,6 +35,8 @@ public final class Portal implements AutoCloseable {
   private @Nullable Batch batch;
   private int batchOffset;
   private Runnable pauseListener = () -> {};
+  private State state = State.READY;
+  private boolean isCommitted;
 
   /**
    * {@code binaryColumns} is empty for all text, or has one element for all columns or one for
@@ -60,9 +75,83 @@ public final class Portal implements AutoCloseable {
     }
   }
 
-  void setResult(StatementResult result, Runnable pauseListener) {
+  void setResult(StatementResult result, boolean isCommitted, Runnable pauseListener) {
     this.pauseListener = pauseListener;
+    this.isCommitted = isCommitted;
     this.result = result;
+  }
+
+  /** Raises an error unless the client can be sent rows of {@code columns}. */
+  void checkResultColumns(ResultColumns columns) {
+    query.checkResultColumns(columns);
+    if (binaryColumns.size() > 1 && binaryColumns.size() != columns.types().size()) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message has %d result formats but query has %d columns"
+              .formatted(binaryColumns.size(), columns.types().size()));
+    }
+  }
+
+  /** Makes this portal fail with the current statement. Raises 55000 if it cannot be run. */
+  void activate() {
+    if (state == State.DONE || state == State.FAILED) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "portal cannot be run, because "
+              + (state == State.DONE ? "it has finished" : "a statement that ran it has failed"));
+    }
+    state = State.ACTIVE;
+  }
+
+  /** Call when a statement ends. */
+  void deactivate(boolean isFailure) {
+    if (state == State.ACTIVE) {
+      state = isFailure ? State.FAILED : State.READY;
+      if (isFailure) {
+        batch = null;
+        close();
+      }
+    }
+  }
+
+  /** Call when the client has been sent the whole result. Only a read can be executed again. */
+  public void finish() {
+    close();
+    boolean isRead =
+        result instanceof StatementResult.Rows
+            && switch (requireNonNull(query.getParsed()).statement()) {
+              case Statement.Select _,
+                  Statement.Explain _,
+                  Statement.Fetch _,
+                  Statement.ShowSetting _ ->
+                  true;
+              default -> false;
+            };
+    if (!isRead) {
+      state = State.DONE;
+    }
+  }
+
+  /**
+   * Raises 08007 if {@code failure} follows the commit: any other error says that none took place.
+   */
+  public void checkNotCommitted(Throwable failure) {
+    if (isCommitted && state == State.ACTIVE) {
+      throw new SqlException(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          "the statement is committed, but its result could not be sent: "
+              + SqlException.from(failure).getMessage(),
+          failure);
+    }
+  }
+
+  /** Returns the row that was fetched last, unless the portal is before or after all rows. */
+  BatchSource fetchCurrentRow() {
+    activate();
+    return BatchSource.of(
+        batch == null || batchOffset == 0
+            ? List.of()
+            : List.of(copyRows(batch, batchOffset - 1, 1)));
   }
 
   /**
@@ -71,11 +160,13 @@ public final class Portal implements AutoCloseable {
    */
   public BatchSource fetchRows(long maxRowCount, boolean isLastFetch) {
     StatementResult.Rows rows = (StatementResult.Rows) requireNonNull(result);
+    activate();
     return new BatchSource() {
       private long remainingCount = maxRowCount;
 
       @Override
       public @Nullable Batch readBatch() {
+        activate();
         Batch next =
             remainingCount == 0
                 ? null
@@ -109,11 +200,14 @@ public final class Portal implements AutoCloseable {
     }
     int rowCount = Math.min(maxRowCount, batch.getRowCount() - batchOffset);
     batchOffset += rowCount;
-    if (rowCount == batch.getRowCount()) {
-      return batch;
-    }
-    BatchBuilder slice = new BatchBuilder(rows.columns().types());
-    slice.appendRange(batch, batchOffset - rowCount, rowCount);
+    return rowCount == batch.getRowCount()
+        ? batch
+        : copyRows(batch, batchOffset - rowCount, rowCount);
+  }
+
+  private static Batch copyRows(Batch source, int offset, int rowCount) {
+    BatchBuilder slice = new BatchBuilder(source.getTypes());
+    slice.appendRange(source, offset, rowCount);
     return slice.toBatch();
   }
 }

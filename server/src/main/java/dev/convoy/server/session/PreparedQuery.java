@@ -1,5 +1,7 @@
 package dev.convoy.server.session;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.convoy.optimizer.binder.StatementDescription;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
@@ -10,11 +12,13 @@ import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, which is bound anew at each execution. */
@@ -29,7 +33,9 @@ public final class PreparedQuery {
   private final Map<Integer, Integer> inferredOids = new HashMap<>();
   private final int parameterCount;
   private List<SqlType> parameterTypes;
-  private @Nullable List<SqlType> describedTypes;
+  private @Nullable ResultColumns describedColumns;
+  private @Nullable EvaluationContext definitionContext;
+  private @Nullable ParsedStatement withAbsoluteLiterals;
 
   /**
    * {@code parsed} is null for an empty query. A parameter type is UNKNOWN or missing if it is to
@@ -92,6 +98,26 @@ public final class PreparedQuery {
     return parsed;
   }
 
+  /** Sets the context in which the statement's time literals get their values. */
+  public void setDefinitionContext(EvaluationContext context) {
+    definitionContext = context;
+  }
+
+  /**
+   * Returns the statement to bind in {@code timeZone}. If it was prepared in another time zone,
+   * {@code literalFixer} rewrites it once for the context of its definition.
+   */
+  ParsedStatement getStatementForZone(
+      String timeZone, Function<EvaluationContext, ParsedStatement> literalFixer) {
+    if (withAbsoluteLiterals == null
+        && definitionContext != null
+        && isAnalyzedAtParse()
+        && !definitionContext.timeZone().equals(timeZone)) {
+      withAbsoluteLiterals = literalFixer.apply(definitionContext);
+    }
+    return requireNonNullElse(withAbsoluteLiterals, parsed);
+  }
+
   public List<SqlType> getParameterTypes() {
     return parameterTypes;
   }
@@ -105,12 +131,25 @@ public final class PreparedQuery {
     inferredOids.putAll(description.inferredOids());
   }
 
-  /** Raises 0A000 if the client may have been told other result types before. */
-  void checkResultTypes(ResultColumns columns) {
-    List<SqlType> types = columns.types().stream().map(TypeCoercion::removeModifiers).toList();
-    if (describedTypes != null && !describedTypes.equals(types)) {
+  /** Raises 0A000 if the client may have been told other column names or types before. */
+  void checkResultColumns(ResultColumns columns) {
+    ResultColumns current =
+        new ResultColumns(
+            columns.names(), columns.types().stream().map(TypeCoercion::removeModifiers).toList());
+    if (describedColumns != null && !describedColumns.equals(current)) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, RESULT_TYPE_CHANGED);
     }
-    describedTypes = types;
+    describedColumns = current;
+  }
+
+  /**
+   * Call before {@code columns} are sent to the client. Those of FETCH and EXECUTE may change with
+   * each description, because they belong to another statement.
+   */
+  void recordDescription(ResultColumns columns) {
+    if (!isAnalyzedAtParse()) {
+      describedColumns = null;
+    }
+    checkResultColumns(columns);
   }
 }

@@ -1,13 +1,17 @@
 package dev.convoy.server.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.optimizer.binder.Binder;
 import dev.convoy.parser.ParsedStatement;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +23,53 @@ record PreparedStatementRunner(Session session, SessionObjects objects) {
         new PreparedQuery(
             parsed.withStatement(prepare.statement()),
             prepare.parameterTypes().stream().map(Binder::resolveType).toList());
+    query.setDefinitionContext(session.getFormatContext());
     var _ = session.analyzeQuery(query);
     objects.addPreparedQuery(prepare.name(), query);
   }
 
   ParsedStatement getBindableStatement(Statement.Execute execute) {
-    ParsedStatement parsed = objects.getPreparedQuery(execute.name()).getParsed();
+    PreparedQuery query = objects.getPreparedQuery(execute.name());
+    ParsedStatement parsed = query.getParsed();
     if (parsed == null || !(parsed.statement() instanceof Statement.Bindable)) {
       throw SqlException.createUnsupported("EXECUTE of this kind of statement");
     }
-    return parsed;
+    return getExecutableStatement(query);
+  }
+
+  /** Returns the statement of {@code query}, whose time literals ignore a later SET TIME ZONE. */
+  ParsedStatement getExecutableStatement(PreparedQuery query) {
+    return query.getStatementForZone(
+        session.getSettings().getValue(Setting.TIME_ZONE),
+        context -> makeLiteralsAbsolute(query, context));
+  }
+
+  private ParsedStatement makeLiteralsAbsolute(PreparedQuery query, EvaluationContext context) {
+    // The offsets of literals must refer to this statement's text, not to a whole query message.
+    ParsedStatement parsed = parsePreparedText(requireNonNull(query.getParsed()).sql());
+    if (!(getInnermostStatement(parsed.statement()) instanceof Statement.Bindable statement)) {
+      return parsed;
+    }
+    return parsePreparedText(
+        session.withBinder(
+            context,
+            binder ->
+                binder.makeLiteralsAbsolute(parsed.sql(), statement, query.getParameterTypes())));
+  }
+
+  private ParsedStatement parsePreparedText(String sql) {
+    ParsedStatement parsed = session.parseStatements(sql).getFirst();
+    return parsed.statement() instanceof Statement.Prepare prepare
+        ? parsed.withStatement(prepare.statement())
+        : parsed;
+  }
+
+  private static Statement getInnermostStatement(Statement statement) {
+    return switch (statement) {
+      case Statement.Explain explain -> explain.statement();
+      case Statement.DeclareCursor declare -> declare.query();
+      default -> statement;
+    };
   }
 
   List<Constant> evaluateArguments(Statement.Execute execute) {

@@ -156,23 +156,21 @@ public final class Session implements AutoCloseable {
         parsed == null
             ? Optional.empty()
             : callInCommand(parsed.sql(), () -> describeStatement(parsed.statement(), query));
-    columns.ifPresent(query::checkResultTypes);
+    columns.ifPresent(query::recordDescription);
     return columns;
   }
 
-  /**
-   * Returns the result columns of {@code portal}. A query is started, so that it is bound only
-   * once.
-   */
+  /** Returns the result columns of {@code portal}. */
   public Optional<ResultColumns> describePortal(Portal portal) {
     ParsedStatement parsed = portal.getQuery().getParsed();
     if (parsed == null || isWithoutResult(parsed.statement())) {
       return Optional.empty();
     }
-    if (portal.getResult() == null && !(parsed.statement() instanceof Statement.Select)) {
+    if (portal.getResult() == null) {
       return describeQuery(portal.getQuery());
     }
-    return startPortal(portal, Successor.UNKNOWN) instanceof StatementResult.Rows rows
+    checkAllowed(portal.getQuery());
+    return portal.getResult() instanceof StatementResult.Rows rows
         ? Optional.of(rows.columns())
         : Optional.empty();
   }
@@ -192,16 +190,30 @@ public final class Session implements AutoCloseable {
   public StatementResult startPortal(Portal portal, Successor successor) {
     ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
     checkAllowed(portal.getQuery());
+    portal.activate();
     StatementResult result = portal.getResult();
     if (result == null) {
       StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
-      result = runTraced(parsed, portal.getParameters(), trace, successor);
-      portal.setResult(result, () -> node.pausedResults().addResult(trace));
-      if (result instanceof StatementResult.Rows rows) {
-        portal.getQuery().checkResultTypes(rows.columns());
+      result = runTraced(portal, trace, successor);
+      portal.setResult(result, trace.isCommitted(), () -> node.pausedResults().addResult(trace));
+      if (result instanceof StatementResult.Rows rows && rows.copyFormatters() == null) {
+        portal.checkResultColumns(rows.columns());
       }
     }
     return result;
+  }
+
+  /** Call when a message or a statement has succeeded: its portals outlive a later failure. */
+  public void recordSuccess() {
+    objects.deactivatePortals(false);
+  }
+
+  /**
+   * Call when input has arrived, which the client may have sent after any commit so far. Pipelined
+   * statements then look for schema and privilege changes again.
+   */
+  public void recordNewInput() {
+    dataRunner.expireBatchCatalog();
   }
 
   /** Commits the implicit transaction, if there is one. */
@@ -225,7 +237,7 @@ public final class Session implements AutoCloseable {
 
   private void commitImplicitTransaction() {
     if (dataRunner.isInBatch()) {
-      var _ = callInCommand("", () -> runCommand("INSERT", dataRunner::flushBatch));
+      var _ = callInCommand("", () -> runCommand("INSERT", () -> dataRunner.flushBatch(null)));
     }
     if (getTransactionStatus() == TransactionStatus.IDLE) {
       OptionalLong version = transactions.commit();
@@ -247,6 +259,7 @@ public final class Session implements AutoCloseable {
   public void handleFailure(SqlException failure) {
     activity.failRunningTrace(failure);
     dataRunner.discardBatch(failure);
+    objects.deactivatePortals(true);
     objects.closePortal("");
     transactions.fail();
     publishIdleStatus();
@@ -276,19 +289,12 @@ public final class Session implements AutoCloseable {
         getSettings().getValue(Setting.APPLICATION_NAME));
   }
 
-  private StatementResult runTraced(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      StatementTrace trace,
-      Successor successor) {
+  private StatementResult runTraced(Portal portal, StatementTrace trace, Successor successor) {
+    ParsedStatement parsed = requireNonNull(portal.getQuery().getParsed());
     StatementResult result;
     try {
       transactions.startStatement(SessionActivity.toMicroseconds(trace.getStartTime()));
-      if (!(parsed.statement() instanceof Statement.Insert)) {
-        dataRunner.flushBatch();
-      }
-      result =
-          callInCommand(parsed.sql(), () -> runStatement(parsed, parameters, trace, successor));
+      result = callInCommand(parsed.sql(), () -> runStatement(portal, trace, successor));
     } catch (RuntimeException | VirtualMachineError failure) {
       throw failTrace(trace, failure);
     }
@@ -316,14 +322,15 @@ public final class Session implements AutoCloseable {
     return exception;
   }
 
-  private StatementResult runStatement(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      StatementTrace trace,
-      Successor successor) {
-
+  private StatementResult runStatement(Portal portal, StatementTrace trace, Successor successor) {
+    if (!(requireNonNull(portal.getQuery().getParsed()).statement() instanceof Statement.Insert)) {
+      dataRunner.flushBatch(trace);
+    }
+    ParsedStatement parsed = preparedRunner.getExecutableStatement(portal.getQuery());
+    List<Constant> parameters = portal.getParameters();
     return switch (parsed.statement()) {
-      case Statement.Bindable _ -> dataRunner.runBindable(parsed, parameters, trace, successor);
+      case Statement.Bindable _ ->
+          dataRunner.runBindable(parsed, parameters, trace, successor, portal::checkResultColumns);
       case Statement.Explain explain ->
           dataRunner.runRead(trace, context -> explainStatement(explain, parameters, context));
       case Statement.Begin begin -> controlRunner.beginBlock(begin);
@@ -352,7 +359,8 @@ public final class Session implements AutoCloseable {
               preparedRunner.getBindableStatement(execute),
               preparedRunner.evaluateArguments(execute),
               trace,
-              successor);
+              successor,
+              portal::checkResultColumns);
       case Statement.Deallocate deallocate -> preparedRunner.deallocateStatement(deallocate.name());
       case Statement.DeclareCursor declare ->
           runCommand(
@@ -425,7 +433,11 @@ public final class Session implements AutoCloseable {
   <T> T withBinder(Function<Binder, T> action) {
     transactions.checkNotFailed();
     transactions.startStatement(SessionActivity.toMicroseconds(Instant.now()));
-    return dataRunner.withBinder(action);
+    return withBinder(dataRunner.createEvaluationContext(Instant.now()), action);
+  }
+
+  <T> T withBinder(EvaluationContext evaluation, Function<Binder, T> action) {
+    return dataRunner.withBinder(evaluation, action);
   }
 
   private void discardState(String target) {

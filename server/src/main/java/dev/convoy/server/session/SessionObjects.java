@@ -100,6 +100,10 @@ public final class SessionObjects {
     return Set.copyOf(portals.values());
   }
 
+  void deactivatePortals(boolean isFailure) {
+    portals.values().forEach(portal -> portal.deactivate(isFailure));
+  }
+
   void closePortalsExcept(Set<Portal> keptPortals) {
     portals.keySet().stream()
         .filter(name -> !keptPortals.contains(portals.get(name)))

@@ -12,6 +12,7 @@ import dev.convoy.server.copy.NotNullConstraint;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.TimeRanges;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
@@ -69,6 +70,7 @@ public record RowWriter(StatementContext context) {
               if (returningColumns.length > 0) {
                 // The rows are sent only after the write has succeeded.
                 returning.add(batch.selectColumns(returningColumns).copy());
+                TimeRanges.checkRows(returning.getLast());
                 if (returningBytes.addAndGet(returning.getLast().getRetainedBytes())
                     > MAX_RETURNING_BYTES) {
                   throw new SqlException(
@@ -156,6 +158,7 @@ public record RowWriter(StatementContext context) {
 
   private static void checkRows(TableDescriptor table, Batch rows) {
     NotNullConstraint.checkRows(table, rows);
+    TimeRanges.checkRows(rows);
     if (rows.getRetainedBytes() <= MAX_ROW_BYTES) {
       return;
     }

@@ -1,0 +1,62 @@
+package dev.convoy.server.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.convoy.cluster.Cluster;
+import dev.convoy.plan.catalog.IndexDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.server.activity.Canceller;
+import dev.convoy.server.settings.Settings;
+import dev.convoy.server.statement.ClientChannel;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+final class IndexBuildWaiterTest implements ClientChannel {
+  private static final TableDescriptor STORAGE =
+      new TableDescriptor(
+          2, "", "by_lane", List.of(), TableDistribution.SHARDED, 0, List.of(), List.of());
+  private static final IndexDescriptor INDEX =
+      new IndexDescriptor(1, STORAGE, List.of(0), 1, null, List.of(), false);
+
+  private final List<String> notices = new ArrayList<>();
+
+  /** The metadata group is unavailable, so the index can be neither awaited nor dropped. */
+  @ParameterizedTest
+  @EnumSource(names = {"CANNOT_CONNECT_NOW", "ADMIN_SHUTDOWN", "QUERY_CANCELED"})
+  void reportsNoErrorForAnIndexThatIsStored(SqlState state) {
+    Canceller canceller = new Canceller();
+    canceller.startCommand(0);
+    if (state != SqlState.CANNOT_CONNECT_NOW) {
+      canceller.cancel(new SqlException(state, "cancelled"));
+    }
+    Cluster cluster =
+        Reflection.newProxy(
+            Cluster.class,
+            (_, method, _) -> {
+              if (method.getName().equals("awaitIndex") && canceller.getReason() != null) {
+                return false;
+              }
+              throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "no majority");
+            });
+    new IndexBuildWaiter(cluster, canceller, INDEX)
+        .awaitAfterCommit(new TransactionState(cluster, Settings.DEFAULTS, null, null), this);
+    assertThat(notices).singleElement().asString().contains("\"by_lane\" is created");
+  }
+
+  @Override
+  public void sendNotice(SqlState state, String message) {
+    notices.add(message);
+  }
+
+  @Override
+  public InputStream openCopyInput(int columnCount, boolean isBinary) {
+    throw new UnsupportedOperationException();
+  }
+}
