@@ -1,4 +1,5 @@
 package dev.convoy.distributed.exchange;
+import dev.convoy.types.vector.FlatVector;
 
 import static java.util.Objects.requireNonNull;
 
@@ -130,7 +131,10 @@ final class ExchangeSender {
     }
   }
 
-  /** Rows are frequent by their hash, so that both inputs of a join agree even on a collision. */
+  /**
+   * Rows are frequent by their hash, so that both inputs of a join agree even on a collision. NULL
+   * is recognized by itself, because it may be a frequent value of only one input.
+   */
   private void sendPartitioned(
       BatchSource input,
       List<Column> keys,
@@ -138,9 +142,10 @@ final class ExchangeSender {
       boolean replicatesFrequent,
       int[] receivers) {
     long[] frequentHashes =
-        frequentValues.stream()
+        frequentValues.stream().filter(value -> value.value() != null)
             .mapToLong(value -> VectorHasher.hashValue(value.type(), value.value()))
             .toArray();
+    boolean isNullFrequent = frequentHashes.length < frequentValues.size();
     int frequentPartition = receivers.length;
     int ownPosition =
         fragment.exchange().source().equals(fragment.target())
@@ -166,6 +171,12 @@ final class ExchangeSender {
       for (long frequentHash : frequentHashes) {
         for (int row = 0; row < batch.getRowCount(); row++) {
           partitions[row] = hashes[row] == frequentHash ? destination : partitions[row];
+        }
+      }
+      if (isNullFrequent) {
+        FlatVector key = batch.getVector(keyIndexes[0]).flatten();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          partitions[row] = key.isNull(row) ? destination : partitions[row];
         }
       }
       partitioner.partitionRows(partitions, batch.getRowCount());
