@@ -187,6 +187,13 @@ public final class NodeExchanges {
     return peers;
   }
 
+  /** Drops the rows that {@code exchange} delivers to one local worker, if it runs at all. */
+  public void discardRows(Exchange exchange, int receiverIndex) {
+    inboxes
+        .getOrDefault(new ReceiverKey(exchange.exchangeId(), receiverIndex), List.of())
+        .forEach(Inbox::discardChunks);
+  }
+
   /** Drops everything that is not yet read, which resumes all paused senders. */
   public void discardAll() {
     inboxes.values().forEach(list -> list.forEach(Inbox::discardChunks));

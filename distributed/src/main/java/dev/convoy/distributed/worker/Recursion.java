@@ -58,6 +58,7 @@ final class Recursion implements BatchSource {
   public void close() {
     rows.close();
     invariantSpools.values().forEach(Spool::close);
+    enclosing.discardExchanges(union);
   }
 
   private PlanNode getProducer(int spoolId) {

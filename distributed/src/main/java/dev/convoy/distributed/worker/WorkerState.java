@@ -305,7 +305,23 @@ final class WorkerState {
             : null;
     return summarized == null
         ? createAggregate(aggregate, null, context)
-        : Concatenation.defer(() -> createAggregate(aggregate, summarized, context), () -> {});
+        : Concatenation.defer(() -> createAggregate(aggregate, summarized, context), () -> discardExchanges(aggregate));
+  }
+
+  /**
+   * Drops this worker's rows of the exchanges that {@code plan} reads, whose senders would stay
+   * paused. An operator that creates its inputs late must call this when it is closed. A spool's
+   * producer has its own task, and an iteration leaves the exchanges to later ones.
+   */
+  void discardExchanges(PlanNode plan) {
+    if (iteration != null) {
+      return;
+    }
+    switch (plan) {
+      case Exchange exchange -> node.exchanges().discardRows(exchange, workerIndex);
+      case With with -> discardExchanges(with.body());
+      default -> plan.getInputs().forEach(this::discardExchanges);
+    }
   }
 
   private BatchSource createAggregate(
