@@ -111,6 +111,9 @@ final class PushAggregateBelowJoin implements ExplorationRule {
 
     private @Nullable PlanNode pushThroughProject(
         Project project, Set<Column> used, List<Assignment> arguments) {
+      if (!arguments.stream().allMatch(item -> Expressions.isSmall(item.expression()))) {
+        return null;
+      }
       Map<Column, Expression> definitions = new HashMap<>();
       project.assignments().forEach(item -> definitions.put(item.column(), item.expression()));
       List<Assignment> inlined =

@@ -98,6 +98,7 @@ final class SubqueryNormalizer {
     if (testsExistence
         && apply.right() instanceof Project project
         && NodeExpressions.getExpressions(project).stream().allMatch(Predicates::isPure)
+        && NodeExpressions.getExpressions(apply).stream().allMatch(Expressions::isSmall)
         && readsOuterColumn(project)) {
       Map<Column, Expression> definitions = Plans.getDefinitions(project);
       return simplifyApply(

@@ -1,4 +1,5 @@
 package dev.convoy.plan.expression;
+import dev.convoy.types.Cancellation;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -58,6 +59,7 @@ public final class Expressions {
 
   public static Expression substitute(
       Expression expression, Map<Column, ? extends Expression> replacements) {
+    Cancellation.checkCancellation();
     return rewrite(
         expression,
         node ->
