@@ -43,7 +43,7 @@ final class AggregateByRangeJoin implements ExplorationRule {
                 oriented ->
                     Stream.ofNullable(
                         RangeAggregation.createPlan(
-                            aggregate, assignments, oriented, memo.context.ids())))
+                            aggregate, assignments, oriented, memo.context.ids(), memo.context.evaluation())))
             .forEach(alternatives::add);
       }
     }

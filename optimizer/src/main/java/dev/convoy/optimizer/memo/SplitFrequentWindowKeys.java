@@ -49,7 +49,7 @@ final class SplitFrequentWindowKeys implements ExplorationRule {
     SpooledInput spool = new SpooledInput(window.input(), memo);
     return List.of(
         spool.defineFor(
-            new WindowBuckets(window, isLarge, width, memo.context.ids())
+            new WindowBuckets(window, isLarge, width, memo.context.ids(), memo.context.evaluation())
                 .createWindow(spool.readOriginal(), spool::readCopy, spool::getCopy)));
   }
 

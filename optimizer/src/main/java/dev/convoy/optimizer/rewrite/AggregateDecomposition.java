@@ -37,8 +37,8 @@ public final class AggregateDecomposition {
   }
 
   /** Returns {@code aggregate}, or a projection over an aggregate of sums and counts. */
-  public static PlanNode decomposeAggregate(Aggregate aggregate, IdAllocator ids) {
-    return new AggregateDecomposition(new RewriteContext(ids, EvaluationContext.DEFAULT))
+  public static PlanNode decomposeAggregate(Aggregate aggregate, IdAllocator ids, EvaluationContext evaluation) {
+    return new AggregateDecomposition(new RewriteContext(ids, evaluation))
         .decompose(aggregate);
   }
 

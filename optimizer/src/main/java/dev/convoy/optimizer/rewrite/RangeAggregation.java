@@ -40,13 +40,13 @@ public final class RangeAggregation {
    * join}, or null if it has none.
    */
   public static @Nullable PlanNode createPlan(
-      Aggregate aggregate, List<Assignment> assignments, Join join, IdAllocator ids) {
+      Aggregate aggregate, List<Assignment> assignments, Join join, IdAllocator ids, EvaluationContext evaluation) {
     // The limits of the range come from a second evaluation of the left input.
     if (Plans.containsMatch(
         join, node -> node instanceof Choice || !Determinism.isDeterministic(node))) {
       return null;
     }
-    RewriteContext context = new RewriteContext(ids, EvaluationContext.DEFAULT);
+    RewriteContext context = new RewriteContext(ids, evaluation);
     Set<Column> rightColumns = context.properties.getOutputColumns(join.right());
     RangeCorrelation range =
         RangeCorrelation.find(new Filter(join.right(), join.condition()), Constant.TRUE, context)

@@ -35,18 +35,20 @@ import org.jspecify.annotations.Nullable;
 public final class RangeJoinUnion {
   private final RangeSelfJoins.Shape shape;
   private final IdAllocator ids;
+  private final EvaluationContext evaluation;
   // The value of each column of the union in each branch. A missing one is NULL.
   private final Map<Column, Expression> rightValues = new LinkedHashMap<>();
   private final Map<Column, Expression> leftValues = new LinkedHashMap<>();
 
-  private RangeJoinUnion(RangeSelfJoins.Shape shape, IdAllocator ids) {
+  private RangeJoinUnion(RangeSelfJoins.Shape shape, IdAllocator ids, EvaluationContext evaluation) {
     this.shape = shape;
     this.ids = ids;
+    this.evaluation = evaluation;
   }
 
   /** Returns a plan for {@code columns} of {@code node}, or null if it is not such a join. */
   public static @Nullable PlanNode uniteInputs(
-      PlanNode node, Set<Column> columns, IdAllocator ids) {
+      PlanNode node, Set<Column> columns, IdAllocator ids, EvaluationContext evaluation) {
     RangeSelfJoins.Shape shape = RangeSelfJoins.findShape(node, columns);
     if (shape == null
         || shape.keys().isEmpty()
@@ -73,7 +75,7 @@ public final class RangeJoinUnion {
             && hasDistinctColumns
             && TimeSlices.isSliceable(position.type())
             && anchor.column().type().equals(position.type())
-        ? new RangeJoinUnion(shape, ids).createJoin(anchor.column(), length, columns)
+        ? new RangeJoinUnion(shape, ids, evaluation).createJoin(anchor.column(), length, columns)
         : null;
   }
 
@@ -138,7 +140,7 @@ public final class RangeJoinUnion {
     return new RangeSelfJoin.Bound(
         bound.column().equals(anchor)
             ? position
-            : new RewriteContext(ids, EvaluationContext.DEFAULT)
+            : new RewriteContext(ids, evaluation)
                 .createCall(
                     "+",
                     position,

@@ -48,11 +48,11 @@ public final class WindowBuckets {
    * {@code isLarge} reads only partition keys. {@code width} is in stored units of the first sort
    * key.
    */
-  public WindowBuckets(Window window, Expression isLarge, long width, IdAllocator ids) {
+  public WindowBuckets(Window window, Expression isLarge, long width, IdAllocator ids, EvaluationContext evaluation) {
     this.window = window;
     this.isLarge = isLarge;
     this.width = width;
-    context = new RewriteContext(ids, EvaluationContext.DEFAULT);
+    context = new RewriteContext(ids, evaluation);
   }
 
   public static boolean isSplittable(Window window) {
