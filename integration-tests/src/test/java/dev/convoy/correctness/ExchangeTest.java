@@ -1,9 +1,11 @@
 package dev.convoy.correctness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.convoy.testing.TestCluster;
 
 /** Exchanges deliver each row to its matches, and never wait for a reader that has closed. */
 class ExchangeTest {

@@ -54,6 +54,7 @@ final class SqlLogicTest {
             "regular_expressions",
             "binding",
             "recursion",
+            "rewrite_semantics",
             "subquery_edge_cases")
         .flatMap(
             name ->

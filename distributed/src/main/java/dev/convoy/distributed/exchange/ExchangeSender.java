@@ -1,5 +1,4 @@
 package dev.convoy.distributed.exchange;
-import dev.convoy.types.vector.FlatVector;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +17,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.EncodedBatchBuilder;
+import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.RowPartitioner;
 import dev.convoy.types.vector.ShardFunction;
 import dev.convoy.types.vector.VectorHasher;
@@ -142,7 +142,8 @@ final class ExchangeSender {
       boolean replicatesFrequent,
       int[] receivers) {
     long[] frequentHashes =
-        frequentValues.stream().filter(value -> value.value() != null)
+        frequentValues.stream()
+            .filter(value -> value.value() != null)
             .mapToLong(value -> VectorHasher.hashValue(value.type(), value.value()))
             .toArray();
     boolean isNullFrequent = frequentHashes.length < frequentValues.size();

@@ -305,7 +305,9 @@ final class WorkerState {
             : null;
     return summarized == null
         ? createAggregate(aggregate, null, context)
-        : Concatenation.defer(() -> createAggregate(aggregate, summarized, context), () -> discardExchanges(aggregate));
+        : Concatenation.defer(
+            () -> createAggregate(aggregate, summarized, context),
+            () -> discardExchanges(aggregate));
   }
 
   /**

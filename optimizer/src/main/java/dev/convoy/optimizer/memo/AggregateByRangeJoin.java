@@ -43,7 +43,11 @@ final class AggregateByRangeJoin implements ExplorationRule {
                 oriented ->
                     Stream.ofNullable(
                         RangeAggregation.createPlan(
-                            aggregate, assignments, oriented, memo.context.ids(), memo.context.evaluation())))
+                            aggregate,
+                            assignments,
+                            oriented,
+                            memo.context.ids(),
+                            memo.context.evaluation())))
             .forEach(alternatives::add);
       }
     }

@@ -28,7 +28,10 @@ final class MergeRangeJoinInputs implements ExplorationRule {
     if (merged == null && hasIndexes(expression.getInputs().getLast(), memo)) {
       merged =
           RangeJoinUnion.uniteInputs(
-              expression, memo.getEstimate(expression).columns().keySet(), memo.context.ids(), memo.context.evaluation());
+              expression,
+              memo.getEstimate(expression).columns().keySet(),
+              memo.context.ids(),
+              memo.context.evaluation());
     }
     return merged == null ? List.of() : List.of(merged);
   }

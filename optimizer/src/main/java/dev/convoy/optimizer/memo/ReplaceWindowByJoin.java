@@ -65,7 +65,8 @@ final class ReplaceWindowByJoin implements ExplorationRule {
         AggregateDecomposition.decomposeAggregate(
             (Aggregate)
                 spool.readCopy(new Aggregate(window.input(), window.partitionKeys(), calls, false)),
-            memo.context.ids(), memo.context.evaluation());
+            memo.context.ids(),
+            memo.context.evaluation());
     return List.of(
         spool.defineFor(
             new Join(

@@ -52,7 +52,8 @@ final class SplitFrequentRangeKeys implements ExplorationRule {
     SpooledInput spool = new SpooledInput(join.right(), memo);
     return List.of(
         spool.defineFor(
-            new RangeBuckets(join, key, frequentValues, memo.context.ids(), memo.context.evaluation())
+            new RangeBuckets(
+                    join, key, frequentValues, memo.context.ids(), memo.context.evaluation())
                 .createJoin(maxWidth, spool.readOriginal(), spool::readCopy, spool::getCopy)));
   }
 }

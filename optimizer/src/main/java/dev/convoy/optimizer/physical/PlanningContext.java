@@ -8,4 +8,8 @@ import dev.convoy.types.time.EvaluationContext;
 
 /** What the planners and rules of one query share. */
 public record PlanningContext(
-    CostModel model, IdAllocator ids, PlanProperties properties, ExpressionFactory expressions, EvaluationContext evaluation) {}
+    CostModel model,
+    IdAllocator ids,
+    PlanProperties properties,
+    ExpressionFactory expressions,
+    EvaluationContext evaluation) {}

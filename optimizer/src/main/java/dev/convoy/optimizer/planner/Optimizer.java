@@ -147,7 +147,8 @@ public final class Optimizer {
   private MemoSearch createSearch(CostModel model) {
     return new MemoSearch(
         plan,
-        new PlanningContext(model, ids, new PlanProperties(), new ExpressionFactory(context), context),
+        new PlanningContext(
+            model, ids, new PlanProperties(), new ExpressionFactory(context), context),
         new CardinalityEstimator(catalog, corrections, model.getWorkerCount()),
         indexes,
         settings);

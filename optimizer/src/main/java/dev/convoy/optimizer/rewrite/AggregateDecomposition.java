@@ -37,9 +37,9 @@ public final class AggregateDecomposition {
   }
 
   /** Returns {@code aggregate}, or a projection over an aggregate of sums and counts. */
-  public static PlanNode decomposeAggregate(Aggregate aggregate, IdAllocator ids, EvaluationContext evaluation) {
-    return new AggregateDecomposition(new RewriteContext(ids, evaluation))
-        .decompose(aggregate);
+  public static PlanNode decomposeAggregate(
+      Aggregate aggregate, IdAllocator ids, EvaluationContext evaluation) {
+    return new AggregateDecomposition(new RewriteContext(ids, evaluation)).decompose(aggregate);
   }
 
   PlanNode decompose(Aggregate aggregate) {

@@ -72,7 +72,7 @@ final class CorrelationSplitting {
   PlanNode split(Apply apply, Aggregate aggregate) {
     if (!context.properties.isCorrelated(aggregate)
         || hasFailingProjection(aggregate)
-        || !RangeJoins.isRepeatable(aggregate)) {
+        || !RangeJoins.isRepeatable(aggregate.input())) {
       return apply;
     }
     return splitByFilter(apply, aggregate)

@@ -59,7 +59,7 @@ final class CountThreshold {
                     found ->
                         found.dimensions().size() == 1
                             && found.dimensions().getFirst().size() == 1);
-        if (threshold > 0 && range.isPresent() && RangeJoins.isRepeatable(aggregate)) {
+        if (threshold > 0 && range.isPresent() && RangeJoins.isRepeatable(aggregate.input())) {
           conjuncts.remove(conjunct);
           PlanNode left =
               filterByThreshold(apply.left(), range.get(), threshold, keepsReached(operator));

@@ -15,11 +15,13 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.PlanProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Rewrites two idioms over a join as the subqueries that they stand for, which need not enumerate
@@ -46,7 +48,27 @@ final class JoinsToSubqueries {
   private boolean canBecomeSubquery(PlanNode inner, Join join) {
     return Predicates.isPure(join.condition())
         && !properties.canFail(inner)
-        && RangeJoins.isRepeatable(inner);
+        && (RangeJoins.isRepeatable(inner) || canStore(inner));
+  }
+
+  private boolean canStore(PlanNode inner) {
+    return !properties.isCorrelated(inner)
+        && !properties.isVolatile(inner)
+        && !Plans.containsMatch(
+            inner, node -> node instanceof WorkTableScan || node instanceof Apply);
+  }
+
+  /**
+   * Passes the rows of {@code inner} to {@code converter}. All outer rows of a join see one
+   * evaluation of them, so they are stored unless they are repeatable.
+   */
+  private Optional<PlanNode> convertWithRepeatableRows(
+      PlanNode inner, Function<PlanNode, Optional<PlanNode>> converter) {
+    if (RangeJoins.isRepeatable(inner)) {
+      return converter.apply(inner);
+    }
+    StoredPlan stored = StoredPlan.create(inner, context);
+    return converter.apply(stored.reader()).map(stored::defineFor);
   }
 
   /** {@code LEFT JOIN r ... WHERE r.c IS NULL} is NOT EXISTS if c is not NULL in any match. */
@@ -61,14 +83,22 @@ final class JoinsToSubqueries {
                         && properties.getNonNullColumns(matches).contains(column))) {
       return Optional.empty();
     }
-    return Optional.of(
-        new Filter(
-            Plans.appendColumns(
-                new Apply(JoinKind.ANTI, join.left(), matches, Constant.TRUE, null, Constant.TRUE),
-                matches.getOutputColumns().stream()
-                    .map(column -> new Assignment(column, Predicates.createNull(column.type())))
-                    .toList()),
-            predicate));
+    List<Assignment> nulls =
+        matches.getOutputColumns().stream()
+            .map(column -> new Assignment(column, Predicates.createNull(column.type())))
+            .toList();
+    return convertWithRepeatableRows(
+            join.right(),
+            rows ->
+                Optional.of(
+                    new Apply(
+                        JoinKind.ANTI,
+                        join.left(),
+                        Plans.createFilter(rows, List.of(join.condition())),
+                        Constant.TRUE,
+                        null,
+                        Constant.TRUE)))
+        .map(unmatched -> new Filter(Plans.appendColumns(unmatched, nulls), predicate));
   }
 
   /**
@@ -108,6 +138,16 @@ final class JoinsToSubqueries {
             .anyMatch(key -> context.readsOutput(definitions.getOrDefault(key, key), inner))) {
       return Optional.empty();
     }
+    return convertWithRepeatableRows(
+        inner, rows -> createLimitedSubquery(top, definitions, join, outer, rows));
+  }
+
+  private Optional<PlanNode> createLimitedSubquery(
+      TopNPerKey top,
+      Map<Column, Expression> definitions,
+      Join join,
+      PlanNode outer,
+      PlanNode inner) {
     Projection matches =
         context.createProjection(Plans.createFilter(inner, List.of(join.condition())));
     List<SortKey> order = new ArrayList<>();

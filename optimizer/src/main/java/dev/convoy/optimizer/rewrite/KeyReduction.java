@@ -44,7 +44,8 @@ final class KeyReduction {
       case Project project -> {
         Map<Column, Expression> definitions = Plans.getDefinitions(project);
         List<Comparison> inlined =
-            keys.stream().filter(key -> Expressions.isSmall(key.left()))
+            keys.stream()
+                .filter(key -> Expressions.isSmall(key.left()))
                 .map(
                     key ->
                         new Comparison(

@@ -23,7 +23,10 @@ public final class LogicalRewriter {
     RewriteContext context = new RewriteContext(ids, evaluation);
     Canonicalizer canonicalizer = new Canonicalizer(context);
     PlanNode plan =
-        canonicalizer.rewrite(TimeDifferenceSpeculation.rewrite(boundPlan, context), true);
+        canonicalizer.rewrite(
+            RepeatedAggregates.shareAggregates(
+                TimeDifferenceSpeculation.rewrite(boundPlan, context), context),
+            true);
     List<Assignment> results =
         boundPlan.getOutputColumns().stream()
             .map(column -> new Assignment(column, canonicalizer.getSource(column)))
@@ -37,6 +40,10 @@ public final class LogicalRewriter {
     }
     plan = applyRule(plan, new SpoolRestriction(context)::rewrite, required, context);
     plan = applyRule(plan, new ZeroCounts(plan, required, context)::rewrite, required, context);
+    PlanNode spooled = AggregateSpooling.rewrite(plan, context);
+    if (!Plans.isSameNode(spooled, plan)) {
+      plan = normalize(spooled, required, context);
+    }
     plan = rewriteLookups(plan, required, context);
     if (Plans.containsMatch(plan, Apply.class::isInstance)) {
       plan = normalize(new SubqueryNormalizer(context).rewrite(plan), required, context);

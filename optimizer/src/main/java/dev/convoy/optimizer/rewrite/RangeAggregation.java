@@ -40,7 +40,11 @@ public final class RangeAggregation {
    * join}, or null if it has none.
    */
   public static @Nullable PlanNode createPlan(
-      Aggregate aggregate, List<Assignment> assignments, Join join, IdAllocator ids, EvaluationContext evaluation) {
+      Aggregate aggregate,
+      List<Assignment> assignments,
+      Join join,
+      IdAllocator ids,
+      EvaluationContext evaluation) {
     // The limits of the range come from a second evaluation of the left input.
     if (Plans.containsMatch(
         join, node -> node instanceof Choice || !Determinism.isDeterministic(node))) {

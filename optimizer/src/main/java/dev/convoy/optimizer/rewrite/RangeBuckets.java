@@ -52,7 +52,11 @@ public final class RangeBuckets {
   public record Origin(PlanNode node, Column column, long offset) {}
 
   public RangeBuckets(
-      RangeGroupJoin join, JoinKey key, List<Constant> frequentValues, IdAllocator ids, EvaluationContext evaluation) {
+      RangeGroupJoin join,
+      JoinKey key,
+      List<Constant> frequentValues,
+      IdAllocator ids,
+      EvaluationContext evaluation) {
     this.join = join;
     this.key = key;
     this.frequentValues = frequentValues;

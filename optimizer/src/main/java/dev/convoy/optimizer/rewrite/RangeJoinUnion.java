@@ -40,7 +40,8 @@ public final class RangeJoinUnion {
   private final Map<Column, Expression> rightValues = new LinkedHashMap<>();
   private final Map<Column, Expression> leftValues = new LinkedHashMap<>();
 
-  private RangeJoinUnion(RangeSelfJoins.Shape shape, IdAllocator ids, EvaluationContext evaluation) {
+  private RangeJoinUnion(
+      RangeSelfJoins.Shape shape, IdAllocator ids, EvaluationContext evaluation) {
     this.shape = shape;
     this.ids = ids;
     this.evaluation = evaluation;

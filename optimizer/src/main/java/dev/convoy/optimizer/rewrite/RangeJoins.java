@@ -20,11 +20,12 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.UnionAll;
-import dev.convoy.plan.node.Window;
+import dev.convoy.plan.property.Determinism;
 import dev.convoy.types.ImmutableLists;
 import java.util.List;
 import java.util.Optional;
@@ -165,11 +166,11 @@ final class RangeJoins {
     return !Plans.containsMatch(
         plan,
         node ->
-            node instanceof Limit
-                || node instanceof TopNPerKey
-                || node instanceof Window
-                || node instanceof Apply
-                || NodeExpressions.getExpressions(node).stream().anyMatch(Expressions::isVolatile));
+            node instanceof RecursiveUnion union
+                ? union.isDistinct()
+                    && !union.columns().stream()
+                        .allMatch(column -> column.type().isEqualityIdentity())
+                : node instanceof Apply || !Determinism.isDeterministic(node));
   }
 
   Inputs createInputs(PlanNode left, RangeCorrelation correlation) {

@@ -32,8 +32,8 @@ import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Derives the plan that confirms an error. The optimizer speculates that some rare errors do not
@@ -44,7 +44,7 @@ import java.util.Set;
  *   <li>the overflow of the inner operand of a correlation;
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
  *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
- *   <li>any error of a WITH query that only subqueries read.
+ *   <li>any error of a WITH query that only subqueries read, or of {@link RepeatedAggregates}.
  * </ul>
  *
  * <p>A strict plan is an equivalent bound plan in which the optimizer recognizes none of these.
@@ -55,27 +55,39 @@ public final class StrictPlans {
 
   private final RewriteContext context;
   private final Set<Integer> failingSpoolIds = new HashSet<>();
+  private final boolean copiesUnrepeatablePlans;
   private int copyCount;
 
-  private StrictPlans(RewriteContext context) {
+  private StrictPlans(RewriteContext context, boolean copiesUnrepeatablePlans) {
     this.context = context;
+    this.copiesUnrepeatablePlans = copiesUnrepeatablePlans;
   }
 
   /**
-   * Returns the strict form of {@code boundPlan}, unless no speculation can have raised {@code
-   * state}.
+   * Returns the strict forms of {@code boundPlan}, each to be run if the previous one fails; none
+   * if no speculation can have raised {@code state}. Only the last one evaluates a stored plan that
+   * is not repeatable once per reader: its error is then the only speculated one left, so two
+   * copies that read the same rows do not both succeed.
    */
-  public static Optional<PlanNode> findPlan(
+  public static List<PlanNode> listPlans(
       PlanNode boundPlan, SqlState state, IdAllocator ids, EvaluationContext evaluation) {
-    if (state != SqlState.CARDINALITY_VIOLATION && !state.getCode().startsWith("22")) {
-      return Optional.empty();
+    if (!isDataError(state)) {
+      return List.of();
     }
-    StrictPlans plans = new StrictPlans(new RewriteContext(ids, evaluation));
-    PlanNode plan = plans.moveSpoolsToReaders(boundPlan);
+    RewriteContext context = new RewriteContext(ids, evaluation);
+    StrictPlans plans = new StrictPlans(context, false);
+    PlanNode shared = plans.moveSpoolsToReaders(boundPlan);
     if (state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW) {
-      plan = Plans.rewriteBottomUp(plan, plans::exposeOverflows);
+      shared = Plans.rewriteBottomUp(shared, plans::exposeOverflows);
     }
-    return plan.equals(boundPlan) ? Optional.empty() : Optional.of(plan);
+    PlanNode copied =
+        RepeatedAggregates.separateFailingAggregates(
+            new StrictPlans(context, true).moveSpoolsToReaders(shared), context);
+    return Stream.of(boundPlan, shared, copied).distinct().skip(1).toList();
+  }
+
+  public static boolean isDataError(SqlState state) {
+    return state == SqlState.CARDINALITY_VIOLATION || state.getCode().startsWith("22");
   }
 
   /**
@@ -99,13 +111,14 @@ public final class StrictPlans {
       return node;
     }
     int readerCount = Plans.countScans(with.body(), with.spoolId());
-    copyCount += readerCount;
-    if (copyCount > MAX_COPY_COUNT
+    if (copyCount + readerCount > MAX_COPY_COUNT
         || context.properties.isVolatile(with.producer())
-        || (readerCount > 1
+        || (!copiesUnrepeatablePlans
+            && readerCount > 1
             && Plans.containsMatch(with.producer(), part -> !Determinism.isDeterministic(part)))) {
       return node;
     }
+    copyCount += readerCount;
     return Plans.rewriteBottomUp(
         with.body(),
         part -> {

@@ -48,7 +48,12 @@ public final class WindowBuckets {
    * {@code isLarge} reads only partition keys. {@code width} is in stored units of the first sort
    * key.
    */
-  public WindowBuckets(Window window, Expression isLarge, long width, IdAllocator ids, EvaluationContext evaluation) {
+  public WindowBuckets(
+      Window window,
+      Expression isLarge,
+      long width,
+      IdAllocator ids,
+      EvaluationContext evaluation) {
     this.window = window;
     this.isLarge = isLarge;
     this.width = width;

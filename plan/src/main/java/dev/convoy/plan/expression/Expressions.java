@@ -1,6 +1,6 @@
 package dev.convoy.plan.expression;
-import dev.convoy.types.Cancellation;
 
+import dev.convoy.types.Cancellation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

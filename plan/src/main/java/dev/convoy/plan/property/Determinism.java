@@ -69,6 +69,19 @@ public final class Determinism {
   }
 
   /**
+   * Returns whether two evaluations of {@code call} on the same rows can give unequal values, and
+   * not only two representations of one value.
+   */
+  public static boolean canDiffer(AggregateCall call) {
+    return switch (call.name()) {
+      case "min", "max", "mode", "percentile_cont", "percentile_disc" -> false;
+      case "any_value" -> true;
+      case "array_agg", "string_agg" -> call.order().isEmpty();
+      default -> call.output().type().getPhysicalType() == PhysicalType.DOUBLE;
+    };
+  }
+
+  /**
    * Which of 1.0 and 1.00 is the minimum, like the rounding of a floating-point sum, depends on the
    * order of the rows.
    */

@@ -36,20 +36,35 @@ final class StrictRetry implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
-    if (canRetry) {
-      canRetry = false;
+    if (!canRetry) {
+      return source.readBatch();
+    }
+    canRetry = false;
+    try {
+      return source.readBatch();
+    } catch (SqlException failure) {
+      return readStrictPlans(failure);
+    }
+  }
+
+  /** Returns the first batch of the first strict plan that raises no data error. */
+  private @Nullable Batch readStrictPlans(SqlException firstFailure) {
+    BoundQuery bound = query.get();
+    SqlException failure = firstFailure;
+    for (PlanNode plan :
+        StrictPlans.listPlans(bound.plan(), failure.getState(), bound.ids(), evaluation)) {
+      source.close();
+      source = openQuery.apply(new BoundQuery(plan, bound.columnNames(), bound.ids()));
       try {
         return source.readBatch();
-      } catch (SqlException failure) {
-        BoundQuery bound = query.get();
-        PlanNode strictPlan =
-            StrictPlans.findPlan(bound.plan(), failure.getState(), bound.ids(), evaluation)
-                .orElseThrow(() -> failure);
-        source.close();
-        source = openQuery.apply(new BoundQuery(strictPlan, bound.columnNames(), bound.ids()));
+      } catch (SqlException nextFailure) {
+        if (!StrictPlans.isDataError(nextFailure.getState())) {
+          throw nextFailure;
+        }
+        failure = nextFailure;
       }
     }
-    return source.readBatch();
+    throw failure;
   }
 
   @Override

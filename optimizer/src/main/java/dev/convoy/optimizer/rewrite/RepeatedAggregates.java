@@ -1,0 +1,113 @@
+package dev.convoy.optimizer.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.PlanCopier;
+import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.With;
+import dev.convoy.plan.node.WorkTableScan;
+import dev.convoy.plan.property.Determinism;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Evaluates equal aggregations of a bound plan once if their results {@linkplain
+ * Determinism#canDiffer can differ}, as for a view with a floating-point sum that a query names
+ * twice. The filters of the readers then no longer protect the input from errors, which a strict
+ * plan resolves.
+ */
+final class RepeatedAggregates {
+  private final RewriteContext context;
+
+  /** The form with canonical column ids of each aggregation that may be shared. */
+  private final IdentityHashMap<PlanNode, PlanNode> canonicalForms = new IdentityHashMap<>();
+
+  private final Map<PlanNode, Integer> occurrenceCounts = new HashMap<>();
+
+  /** By canonical form. Each follows those that it reads. */
+  private final Map<PlanNode, StoredPlan> storedPlans = new LinkedHashMap<>();
+
+  private RepeatedAggregates(PlanNode plan, RewriteContext context) {
+    this.context = context;
+    countOccurrences(plan);
+  }
+
+  static PlanNode shareAggregates(PlanNode plan, RewriteContext context) {
+    RepeatedAggregates repeated = new RepeatedAggregates(plan, context);
+    PlanNode result = repeated.replaceByReaders(plan);
+    for (StoredPlan stored : List.copyOf(repeated.storedPlans.values()).reversed()) {
+      result = stored.defineFor(result);
+    }
+    return result;
+  }
+
+  /** Returns an equivalent plan in which no aggregation that can fail equals another one. */
+  static PlanNode separateFailingAggregates(PlanNode plan, RewriteContext context) {
+    return new RepeatedAggregates(plan, context).addDistinctTags(plan);
+  }
+
+  private void countOccurrences(PlanNode node) {
+    if (node instanceof Aggregate aggregate
+        && aggregate.aggregates().stream().anyMatch(Determinism::canDiffer)
+        && !context.properties.isCorrelated(node)
+        && !context.properties.isVolatile(node)
+        && isSelfContained(node, Set.of())) {
+      PlanNode canonical = PlanCopier.copy(node, new IdAllocator()).plan();
+      canonicalForms.put(node, canonical);
+      occurrenceCounts.merge(canonical, 1, Integer::sum);
+    }
+    node.getInputs().forEach(this::countOccurrences);
+  }
+
+  private static boolean isSelfContained(PlanNode node, Set<Integer> spoolIds) {
+    return switch (node) {
+      case WorkTableScan _ -> false;
+      case SpoolScan scan -> spoolIds.contains(scan.spoolId());
+      case With with -> {
+        Set<Integer> visibleIds = new HashSet<>(spoolIds);
+        visibleIds.add(with.spoolId());
+        yield isSelfContained(with.producer(), spoolIds)
+            && isSelfContained(with.body(), visibleIds);
+      }
+      default -> node.getInputs().stream().allMatch(input -> isSelfContained(input, spoolIds));
+    };
+  }
+
+  private boolean isRepeated(PlanNode node) {
+    return canonicalForms.containsKey(node)
+        && occurrenceCounts.getOrDefault(canonicalForms.get(node), 0) > 1;
+  }
+
+  private PlanNode replaceByReaders(PlanNode node) {
+    if (!isRepeated(node)) {
+      return Plans.mapInputs(node, this::replaceByReaders);
+    }
+    PlanNode canonical = requireNonNull(canonicalForms.get(node));
+    StoredPlan stored = storedPlans.get(canonical);
+    if (stored == null) {
+      stored = StoredPlan.create(Plans.mapInputs(node, this::replaceByReaders), context);
+      storedPlans.put(canonical, stored);
+    }
+    return new SpoolScan(
+        stored.reader().spoolId(), node.getOutputColumns(), stored.reader().producerColumns());
+  }
+
+  /** The tag is an unread input column, which pruning removes. */
+  private PlanNode addDistinctTags(PlanNode original) {
+    PlanNode node = Plans.mapInputs(original, this::addDistinctTags);
+    if (!isRepeated(original) || !context.properties.canFail(original)) {
+      return node;
+    }
+    Projection input = context.createProjection(node.getInputs().getFirst());
+    input.addColumn("tag", Predicates.createBigint(context.ids.allocateId()));
+    return Plans.replaceFirstInput(node, input.build());
+  }
+}
