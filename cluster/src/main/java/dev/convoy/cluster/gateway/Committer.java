@@ -8,9 +8,11 @@ import dev.convoy.cluster.metadata.MetadataClient;
 import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +26,19 @@ final class Committer {
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_TIMEOUT = Duration.ofDays(365);
   private static final int MAX_BATCH_WEIGHT = 2048;
+  private static final int SCHEMA_BYTES_PER_WEIGHT = 2048;
+  private static final int MAX_SCHEMA_BYTES = 64 << 20;
 
   private final MetadataClient metadata;
   private final GatewayLease lease;
-  private final Batcher<CommitRequest, MetadataReply> batcher =
+  private final Batcher<WeightedRequest, MetadataReply> batcher =
       new Batcher<>(
-          this::sendBatch, request -> 1 + request.participants().size(), MAX_BATCH_WEIGHT);
+          batch -> sendBatch(batch.stream().map(WeightedRequest::request).toList()),
+          WeightedRequest::weight,
+          MAX_BATCH_WEIGHT);
   private final AtomicLong lastBatchNumber = new AtomicLong();
+
+  private record WeightedRequest(CommitRequest request, int weight) {}
 
   Committer(MetadataClient metadata, GatewayLease lease) {
     this.metadata = metadata;
@@ -44,7 +52,7 @@ final class Committer {
    */
   long commit(CommitRequest request) {
     TransactionId transaction = request.transaction();
-    CompletableFuture<MetadataReply> reply = batcher.submit(request);
+    CompletableFuture<MetadataReply> reply = batcher.submit(weighRequest(request));
     return switch (awaitReply(reply, transaction)) {
       case MetadataReply.Committed(long version) -> {
         lease.finishTransaction(transaction);
@@ -58,6 +66,22 @@ final class Committer {
             "the transaction was aborted, because its node was out of contact with the cluster");
       }
     };
+  }
+
+  /** Throws 54000 for a request whose log entry would be too large for the members to exchange. */
+  private static WeightedRequest weighRequest(CommitRequest request) {
+    long byteCount = 0;
+    for (SchemaChange change : request.schemaChanges()) {
+      byteCount += RecordCodec.encode(change).length;
+      if (byteCount > MAX_SCHEMA_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the schema changes of one transaction, with the definitions that they replace, exceed the limit of %d MiB"
+                .formatted(MAX_SCHEMA_BYTES >> 20));
+      }
+    }
+    return new WeightedRequest(
+        request, 1 + request.participants().size() + (int) (byteCount / SCHEMA_BYTES_PER_WEIGHT));
   }
 
   private MetadataReply awaitReply(

@@ -1,6 +1,7 @@
 package dev.convoy.cluster.metadata;
 
 import dev.convoy.cluster.metadata.MetadataCommand.CommitBatch;
+import dev.convoy.cluster.schema.SchemaChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,9 @@ final class CommitPacer {
   }
 
   CompletableFuture<MetadataReply> submit(CommitBatch batch, int nodeCount) {
-    if (nodeCount < MIN_NODE_COUNT) {
+    // Schema changes can be large, so a group of them could exceed the size of an entry.
+    if (nodeCount < MIN_NODE_COUNT
+        || batch.requests().stream().anyMatch(CommitPacer::hasDefinitions)) {
       return log.apply(batch);
     }
     synchronized (this) {
@@ -48,6 +51,11 @@ final class CommitPacer {
     }
     startInterval(INTERVAL_PER_NODE.multipliedBy(Math.min(nodeCount, MAX_COUNTED_NODES)));
     return log.apply(batch);
+  }
+
+  private static boolean hasDefinitions(CommitRequest request) {
+    return !request.schemaChanges().stream()
+        .allMatch(SchemaChange.RequireCopying.class::isInstance);
   }
 
   private void startInterval(Duration interval) {

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +143,15 @@ final class LogFile {
     int recordIndex = (int) (index - firstIndex);
     return requireBody(
         ByteBuffer.wrap(readRange(offsets[recordIndex], offsets[recordIndex + 1])), 0);
+  }
+
+  /** Returns the indexes of the records whose body exceeds {@code maxBytes}, ascending. */
+  synchronized LongStream listLargeRecords(int maxBytes) {
+    return LongStream.of(
+        IntStream.range(0, recordCount)
+            .filter(record -> offsets[record + 1] - offsets[record] - HEADER_BYTES > maxBytes)
+            .mapToLong(record -> firstIndex + record)
+            .toArray());
   }
 
   private byte[] readRange(int start, int end) throws IOException {

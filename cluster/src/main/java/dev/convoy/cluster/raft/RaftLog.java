@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,10 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftLog implements LogStorage {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
+
+  /** No release has sent a larger entry to a peer. */
+  static final int MAX_SENDABLE_BYTES = 256 << 20;
+
   private static final int MAX_FILE_BYTES = 8 << 20;
 
   private static final String JRAFT_TERM_READER = "getTermFromLogStorage";
@@ -113,6 +119,43 @@ final class RaftLog implements LogStorage {
 
   Optional<ConfigurationEntry> findLastConfiguration() {
     return Optional.ofNullable(configurations.lastEntry()).map(Map.Entry::getValue);
+  }
+
+  /**
+   * Removes the first entry above {@code maxBytes} that only a peer's acknowledgement could have
+   * committed, and all later ones. Earlier releases logged such entries, which no peer can receive.
+   *
+   * @param snapshot the position and configuration of the snapshot
+   */
+  void removeUnsendableEntries(int maxBytes, int localNodeId, ConfigurationEntry snapshot)
+      throws IOException {
+    OptionalLong firstUnsendable =
+        files.values().stream()
+            .flatMapToLong(file -> file.listLargeRecords(maxBytes))
+            .filter(index -> index > snapshot.getId().getIndex())
+            .filter(
+                index ->
+                    listConfigurationsFrom(index, snapshot)
+                        .map(PeerIds::toVoters)
+                        .noneMatch(voters -> voters.hasQuorum(id -> id == localNodeId)))
+            .findFirst();
+    if (firstUnsendable.isPresent()) {
+      long index = firstUnsendable.getAsLong();
+      LOG.warn(
+          "Dropping the uncommitted entries from {} on in {}: the first exceeds {} bytes",
+          index,
+          directory,
+          maxBytes);
+      removeAfter(index - 1);
+    }
+  }
+
+  private Stream<ConfigurationEntry> listConfigurationsFrom(
+      long index, ConfigurationEntry snapshot) {
+    Long startIndex = configurations.floorKey(index);
+    return startIndex == null
+        ? Stream.concat(Stream.of(snapshot), configurations.values().stream())
+        : configurations.tailMap(startIndex).values().stream();
   }
 
   void append(List<LogEntry> entries) throws IOException {

@@ -59,6 +59,8 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     log = new RaftLog(directory.resolve("log"), hasPeers);
     try {
       alignLogWithSnapshot();
+      log.removeUnsendableEntries(
+          RaftLog.MAX_SENDABLE_BYTES, options.getHost().getLocalNodeId(), snapshotConfiguration);
     } catch (IOException e) {
       log.close();
       throw e;

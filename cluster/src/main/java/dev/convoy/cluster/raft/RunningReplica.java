@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequests;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class RunningReplica<S extends ReplicatedState> {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+
+  /** A local request passes no limit of the transport, but its entry must reach the peers. */
+  private static final int MAX_COMMAND_BYTES = RaftLog.MAX_SENDABLE_BYTES - (1 << 20);
+
   private static final long APPLY_TIMEOUT_MILLIS = 200;
   private static final long CAPACITY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long CAPACITY_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -164,6 +169,13 @@ public final class RunningReplica<S extends ReplicatedState> {
   public <R> CompletableFuture<R> propose(byte[] command, Class<R> replyType) {
     if (!node.isLeader(false)) {
       return fail("does not lead");
+    }
+    if (command.length > MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "an entry of %d bytes for %s exceeds the limit of %d"
+                  .formatted(command.length, node.getGroupId(), MAX_COMMAND_BYTES)));
     }
     CompletableFuture<Object> reply = new CompletableFuture<>();
     try {
