@@ -45,7 +45,7 @@ public final class Node implements AutoCloseable {
     Path directory = configuration.cluster().dataDirectory();
     sqlListener = new SqlListener(new InetSocketAddress(address, ports.sqlPort()));
     transport =
-        Transport.start(
+        Transport.bind(
             new TransportConfiguration(
                 nodeId,
                 configuration.clusterName(),

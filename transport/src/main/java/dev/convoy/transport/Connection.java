@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     ByteBuf encodeHello(Connection connection);
 
     void handleClose(Connection connection);
+
+    /** Called on any thread. */
+    ProcessTable getProcessTable();
   }
 
   static final int UNKNOWN_PEER = Integer.MIN_VALUE;
@@ -45,11 +49,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
       new ConcurrentHashMap<>();
   private volatile int peerId;
   private volatile TrafficClass trafficClass;
-  private volatile long peerInstanceId;
+  private volatile ProcessId peerProcess = new ProcessId(0, 0);
   private volatile boolean isHandshakeComplete;
   private List<ByteBuf> queue = new ArrayList<>();
   private long unwrittenBytes;
   private boolean isFlushRequested;
+  private boolean isWriting;
+  private ProcessTable sentTable = ProcessTable.EMPTY;
   private CompletableFuture<Void> writability = new CompletableFuture<>();
   private @Nullable Channel channel;
   private @Nullable SqlException failure;
@@ -69,8 +75,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return trafficClass;
   }
 
-  long getPeerInstanceId() {
-    return peerInstanceId;
+  ProcessId getPeerProcess() {
+    return peerProcess;
   }
 
   boolean isOutbound() {
@@ -81,11 +87,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return isHandshakeComplete;
   }
 
+  void setPeer(int nodeId, ProcessId process) {
+    peerId = nodeId;
+    peerProcess = process;
+  }
+
   void acceptHello(Frame.Hello hello) {
-    peerId = hello.senderId();
     trafficClass = hello.trafficClass();
-    peerInstanceId = hello.senderInstanceId();
     isHandshakeComplete = true;
+  }
+
+  /** Sends the queued frames, after this end's greeting if that is due. Call on the event loop. */
+  void startWriting() {
+    synchronized (this) {
+      enqueueTableChanges(0);
+      if (!isOutbound) {
+        enqueue(0, listener.encodeHello(this));
+      }
+      isWriting = true;
+    }
     flushQueue();
   }
 
@@ -105,9 +125,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (failure != null) {
       return CompletableFuture.failedFuture(failure);
     }
-    queue.add(frame);
-    unwrittenBytes += frame.readableBytes();
-    if (isHandshakeComplete && !isFlushRequested && !tryDeferFlush()) {
+    if (isWriting) {
+      enqueueTableChanges(queue.size());
+    }
+    enqueue(queue.size(), frame);
+    if (isWriting && !isFlushRequested && !tryDeferFlush()) {
       isFlushRequested = true;
       requireNonNull(channel).eventLoop().execute(this::flushQueue);
     }
@@ -115,6 +137,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
       writability = new CompletableFuture<>();
     }
     return writability;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An unchanged table keeps its instance.
+  private void enqueueTableChanges(int index) {
+    ProcessTable table = listener.getProcessTable();
+    if (table != sentTable) {
+      enqueue(index, Frame.encode(Frame.Kind.PROCESSES, 0, 0, table.subtract(sentTable)));
+      sentTable = table;
+    }
+  }
+
+  private void enqueue(int index, ByteBuf frame) {
+    queue.add(index, frame);
+    unwrittenBytes += frame.readableBytes();
+  }
+
+  /** Runs {@code answerListener} if the peer answers a ping that is sent now. */
+  void ping(Runnable answerListener) {
+    // The ids of requests are positive.
+    long requestId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+    var _ =
+        writeRequest(requestId, Frame.encode(Frame.Kind.PING, 0, requestId, null))
+            .thenRun(answerListener);
+  }
+
+  /** Sends {@code refusal} in place of all queued frames, and closes the connection. */
+  void refuse(Frame.Refusal refusal) {
+    var _ = getChannel().writeAndFlush(Frame.encode(Frame.Kind.REFUSAL, 0, 0, refusal));
+    close("its greeting was refused: " + refusal.verdict());
   }
 
   CompletableFuture<ByteReader> writeRequest(long requestId, ByteBuf frame) {

@@ -2,6 +2,7 @@ package dev.convoy.transport;
 
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.io.RecordCodec;
@@ -22,22 +23,30 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
     FAILURE,
     MESSAGE,
     PING,
-    PONG
+    PONG,
+    /** Ends a handshake. */
+    REFUSAL,
+    /** The changes of the sender's {@link ProcessTable}. */
+    PROCESSES
   }
 
   /**
-   * The first frame in each direction of a connection. {@code senderInstanceId} changes when the
-   * sender restarts.
+   * The first frame in each direction of a connection. {@code origin} has the sender's cluster and
+   * process; earlier protocol versions lack it, and sent an id in {@code reserved}.
    */
   record Hello(
       int protocolVersion,
       String clusterName,
       int senderId,
-      long senderInstanceId,
+      long reserved,
       int receiverId,
-      TrafficClass trafficClass) {
-    static final int PROTOCOL_VERSION = 2;
+      TrafficClass trafficClass,
+      @Appended @Nullable ProcessTable origin) {
+    static final int PROTOCOL_VERSION = 3;
   }
+
+  /** The payload of a REFUSAL. */
+  record Refusal(Admission.Verdict verdict, ProcessTable evidence) {}
 
   /** The payload of a FAILURE. */
   record Failure(SqlState state, String message) {}

@@ -8,7 +8,6 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.RecordCodec;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   private final TrafficCounters totals = new TrafficCounters();
   private final AtomicLong nextRequestId = new AtomicLong();
   private final Set<Deadline> deadlines = ConcurrentHashMap.newKeySet();
-  private final long instanceId = new SecureRandom().nextLong();
+  private final Admission admission;
   private final Sockets sockets;
   private int connectionScanDelayTicks;
 
@@ -50,6 +49,7 @@ final class NettyTransport implements Transport, Connection.Listener {
   NettyTransport(TransportConfiguration configuration) {
     this.configuration = configuration;
     handlers = new HandlerRegistry(configuration.nodeId());
+    admission = new Admission(configuration.nodeId());
     sockets =
         new Sockets(
             configuration,
@@ -59,8 +59,10 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   /** Also expires requests: a timer per request would wake a thread twice for each. */
   private void tick() {
-    peers.forEach(this::checkLiveness);
-    openMissingConnection();
+    if (!admission.isFenced()) {
+      peers.forEach(this::checkLiveness);
+      openMissingConnection();
+    }
     long now = System.nanoTime();
     for (Deadline deadline : deadlines) {
       if (now - deadline.nanos() >= 0) {
@@ -94,6 +96,16 @@ final class NettyTransport implements Transport, Connection.Listener {
   @Override
   public InetSocketAddress getListenAddress() {
     return sockets.getListenAddress();
+  }
+
+  @Override
+  public Admission getAdmission() {
+    return admission;
+  }
+
+  @Override
+  public ProcessTable getProcessTable() {
+    return admission.getTable();
   }
 
   @Override
@@ -233,22 +245,39 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   @Override
   public void handleFrame(Connection connection, Frame frame) {
-    if (!connection.isHandshakeComplete()) {
+    if (frame.kind() == Frame.Kind.REFUSAL) {
+      Frame.Refusal refusal = RecordCodec.read(frame.payload(), Frame.Refusal.class);
+      admission.handleRefusal(connection, refusal);
+      connection.close("it refused this node's greeting: " + refusal.verdict());
+    } else if (!connection.isHandshakeComplete()) {
       acceptHello(connection, frame);
+    } else if (admission.acceptFrame(connection)) {
+      dispatchFrame(connection, frame);
+    } else {
+      connection.close("one of the two processes was replaced");
     }
+  }
+
+  private void markHeard(Connection connection, boolean isAnswer) {
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null) {
-      peer.markHeard(
-          switch (frame.kind()) {
-            case HELLO -> connection.isOutbound();
-            case PONG, RESPONSE, FAILURE -> true;
-            case PING, REQUEST, MESSAGE -> false;
-          });
+      peer.markHeard(isAnswer);
     }
+  }
+
+  private void dispatchFrame(Connection connection, Frame frame) {
+    markHeard(
+        connection,
+        switch (frame.kind()) {
+          case PONG, RESPONSE, FAILURE -> true;
+          case HELLO, REFUSAL, PROCESSES, PING, REQUEST, MESSAGE -> false;
+        });
     switch (frame.kind()) {
-      case HELLO, PONG -> {}
+      case HELLO, REFUSAL -> {}
+      case PROCESSES ->
+          admission.mergeChanges(connection, RecordCodec.read(frame.payload(), ProcessTable.class));
       case PING -> {
-        var _ = connection.write(Frame.encode(Frame.Kind.PONG, 0, 0, null));
+        var _ = connection.write(Frame.encode(Frame.Kind.PONG, 0, frame.requestId(), null));
       }
       case MESSAGE -> {
         CompletableFuture<?> handled =
@@ -266,12 +295,13 @@ final class NettyTransport implements Transport, Connection.Listener {
                     failure -> encodeFailure(frame.requestId(), SqlException.from(failure)))
                 .thenCompose(connection::write);
       }
-      case RESPONSE, FAILURE -> completeRequest(connection, frame);
+      case PONG, RESPONSE, FAILURE -> completeRequest(connection, frame);
     }
   }
 
   @Override
   public void handleClose(Connection connection) {
+    admission.removeConnection(connection);
     Peer peer = peers.get(connection.getPeerId());
     if (peer != null && connection.isOutbound() && !connection.isHandshakeComplete()) {
       peer.markRefused();
@@ -326,9 +356,10 @@ final class NettyTransport implements Transport, Connection.Listener {
             Frame.Hello.PROTOCOL_VERSION,
             configuration.clusterName(),
             getLocalNodeId(),
-            instanceId,
+            0,
             connection.getPeerId(),
-            connection.getTrafficClass()));
+            connection.getTrafficClass(),
+            admission.describeLocalProcess()));
   }
 
   private void acceptHello(Connection connection, Frame frame) {
@@ -344,30 +375,34 @@ final class NettyTransport implements Transport, Connection.Listener {
               + " refuses "
               + hello);
     }
+    Admission.Verdict verdict =
+        admission.admit(connection, hello.senderId(), requireNonNull(hello.origin()));
+    if (verdict != Admission.Verdict.ADMITTED) {
+      connection.refuse(admission.describeRefusal(verdict, hello.senderId()));
+      return;
+    }
     connection.acceptHello(hello);
-    // The peer sends nothing more before it has this reply, so the connection can change loops
+    // The peer sends nothing more before it has the reply, so the connection can change loops
     // safely.
-    Runnable reply =
-        () -> {
-          var _ = connection.write(encodeHello(connection));
-        };
     if (!connection.isOutbound() && hello.trafficClass() == TrafficClass.CONTROL) {
-      sockets.moveToControlLoop(connection.getChannel(), reply);
-    } else if (!connection.isOutbound()) {
-      reply.run();
+      sockets.moveToControlLoop(connection.getChannel(), connection::startWriting);
+    } else {
+      connection.startWriting();
     }
     Peer peer = peers.get(hello.senderId());
-    if (peer != null) {
-      peer.closeStaleConnections(hello.senderInstanceId());
-      if (hello.trafficClass() == TrafficClass.INTERACTIVE) {
-        peer.adoptConnection(connection);
-      }
+    if (peer != null && hello.trafficClass() == TrafficClass.INTERACTIVE) {
+      peer.adoptConnection(connection);
+    }
+    markHeard(connection, connection.isOutbound());
+    if (connection.isClosed()) {
+      // Another thread has closed it before it was admitted.
+      admission.removeConnection(connection);
     }
   }
 
   private static void completeRequest(Connection connection, Frame frame) {
     CompletableFuture<ByteReader> response = connection.findRequest(frame.requestId());
-    if (response != null && frame.kind() == Frame.Kind.RESPONSE) {
+    if (response != null && frame.kind() != Frame.Kind.FAILURE) {
       response.complete(frame.payload());
     } else if (response != null) {
       Frame.Failure failure = RecordCodec.read(frame.payload(), Frame.Failure.class);
@@ -388,10 +423,11 @@ final class NettyTransport implements Transport, Connection.Listener {
 
   private <Q> CompletableFuture<?> sendRequest(
       int nodeId, Endpoint<Q, ?> endpoint, Q request, @Nullable TrafficCounters counters) {
-    if (nodeId == getLocalNodeId()) {
-      return handlers.dispatch(nodeId, endpoint.name().hashCode(), request).copy();
-    }
     try {
+      admission.requireUnfenced();
+      if (nodeId == getLocalNodeId()) {
+        return handlers.dispatch(nodeId, endpoint.name().hashCode(), request).copy();
+      }
       long requestId = nextRequestId.incrementAndGet();
       ByteBuf frame =
           Frame.encode(Frame.Kind.REQUEST, endpoint.name().hashCode(), requestId, request);
@@ -425,7 +461,11 @@ final class NettyTransport implements Transport, Connection.Listener {
           SqlState.CONNECTION_FAILURE, "the address of node " + nodeId + " is unknown");
     }
     if (!peer.isReachable()) {
-      throw Connection.createFailure(nodeId, "it is unreachable");
+      throw Connection.createFailure(
+          nodeId,
+          admission.getForeignClusterId(nodeId) == 0
+              ? "it is unreachable"
+              : "the process at its address belongs to another cluster");
     }
     return peer.getConnection(endpoint.trafficClass());
   }

@@ -81,15 +81,6 @@ final class Peer {
     }
   }
 
-  /** Closes the connections to an earlier process, which a machine that lost power leaves open. */
-  void closeStaleConnections(long instanceId) {
-    getConnections().stream()
-        .filter(
-            connection ->
-                connection.isHandshakeComplete() && connection.getPeerInstanceId() != instanceId)
-        .forEach(connection -> connection.close("the node restarted"));
-  }
-
   private synchronized boolean isOpen(TrafficClass trafficClass) {
     Connection connection = connections.get(trafficClass);
     return connection != null && !connection.isClosed();

@@ -13,15 +13,25 @@ import org.jspecify.annotations.Nullable;
  * caller's thread), and must not block. Messages to the local node are not encoded. Futures fail
  * with a {@link SqlException}: the handler's, or 08006 if the peer is unreachable, has no such
  * handler yet, or exceeds the timeout; in that case the request may or may not have been handled.
+ * The requests of a process that {@link Admission} has fenced fail with 57P01.
  */
 public interface Transport extends AutoCloseable {
-  /** The size limit of one encoded message. */
-  int MAX_MESSAGE_BYTES = 256 << 20;
+  /** The size limit of one encoded message. It has room for a batch that ends with 256 MiB. */
+  int MAX_MESSAGE_BYTES = 264 << 20;
 
-  /** Binds the listen address. */
-  static Transport start(TransportConfiguration configuration) {
+  /** Binds the listen address. Peers are refused until {@link Admission#open}. */
+  static Transport bind(TransportConfiguration configuration) {
     return new NettyTransport(configuration);
   }
+
+  /** Binds the listen address and admits peers, for a process without stored state. */
+  static Transport start(TransportConfiguration configuration) {
+    Transport transport = bind(configuration);
+    transport.getAdmission().open(ProcessTable.EMPTY);
+    return transport;
+  }
+
+  Admission getAdmission();
 
   int getLocalNodeId();
 

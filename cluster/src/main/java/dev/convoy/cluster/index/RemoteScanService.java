@@ -2,6 +2,7 @@ package dev.convoy.cluster.index;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.convoy.cluster.raft.Futures;
@@ -24,13 +25,15 @@ import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Runs {@link RemoteScan}s on the leaders of their shards, and returns their rows in pages. */
+/** Runs {@link RemoteScan}s on replicas of their shards, and returns their rows in pages. */
 public final class RemoteScanService {
   private static final Endpoint<PageRequest, Page> READ =
       new Endpoint<>("index.read", TrafficClass.BULK, PageRequest.class, Page.class);
@@ -46,9 +49,12 @@ public final class RemoteScanService {
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
+  private final SecureRandom cursorIds = new SecureRandom();
+  private final int localNodeId;
   private final LeaderClient leaders;
   private final ShardService shards;
   private final NodeResources resources;
+  private volatile int pageBytes = PAGE_BYTES;
 
   /** The scans between two pages. The reader of a page owns its cursor, which is then not here. */
   private final Cache<PageId, Cursor> cursors =
@@ -62,19 +68,28 @@ public final class RemoteScanService {
               })
           .build();
 
+  /**
+   * The replica that opens a cursor chooses its id. A repeated request for the first page thus gets
+   * another cursor, whose pages can end at other rows and never follow those of the first.
+   */
   record PageId(long cursorId, int pageNumber) {
     PageId getNext() {
       return new PageId(cursorId, pageNumber + 1);
     }
   }
 
-  record PageRequest(RemoteScan scan, PageId pageId) {}
+  /** {@code pageId} is null for the first page. */
+  record PageRequest(RemoteScan scan, @Nullable PageId pageId) {}
 
-  /** {@code batches} holds {@code batchCount} encoded batches. */
-  record Page(byte[] batches, int batchCount, boolean isLast) {}
+  /**
+   * {@code batches} holds {@code batchCount} encoded batches. {@code nextId} is null in the last
+   * page.
+   */
+  record Page(byte[] batches, int batchCount, int nodeId, @Nullable PageId nextId) {}
 
   public RemoteScanService(
       Transport transport, LeaderClient leaders, ShardService shards, NodeResources resources) {
+    localNodeId = transport.getLocalNodeId();
     this.leaders = leaders;
     this.shards = shards;
     this.resources = resources;
@@ -94,6 +109,11 @@ public final class RemoteScanService {
     return new Reader(scan);
   }
 
+  @VisibleForTesting
+  public void setPageBytes(int byteCount) {
+    pageBytes = byteCount;
+  }
+
   /** Closes the cursors that their readers have abandoned. Call every few seconds. */
   public void expireCursors() {
     cursors.cleanUp();
@@ -102,26 +122,29 @@ public final class RemoteScanService {
   /** The client of one scan. */
   public final class Reader {
     private final RemoteScan scan;
-    private PageId pageId = new PageId(ThreadLocalRandom.current().nextLong(), 0);
     private CompletableFuture<Page> nextPage;
 
     private Reader(RemoteScan scan) {
       this.scan = scan;
-      nextPage = requestPage(new PageRequest(scan, pageId));
+      nextPage = leaders.callQueued(scan.shardId(), LEADER_TIMEOUT, createRequest(scan, null));
     }
 
     /**
-     * Passes all rows to {@code consumer}, which owns them. Throws 40001 if the leader changes
-     * meanwhile.
+     * Passes all rows to {@code consumer}, which owns them. Throws 40001 if the replica that has
+     * the cursor fails meanwhile.
      */
     public void readRows(Consumer<Batch> consumer) {
       for (boolean hasNext = true; hasNext; ) {
         Page page = Futures.await(nextPage);
         Cancellation.checkCancellation();
-        hasNext = !page.isLast();
+        hasNext = page.nextId() != null;
         if (hasNext) {
-          pageId = pageId.getNext();
-          nextPage = requestPage(new PageRequest(scan, pageId));
+          nextPage =
+              leaders.callQueued(
+                  scan.shardId(),
+                  page.nodeId(),
+                  LEADER_TIMEOUT,
+                  createRequest(scan, page.nextId()));
         }
         ByteReader input = new ByteReader(page.batches());
         for (int i = 0; i < page.batchCount(); i++) {
@@ -131,39 +154,36 @@ public final class RemoteScanService {
     }
   }
 
-  private CompletableFuture<Page> requestPage(PageRequest request) {
-    long[] rowIds = request.scan().rowIds();
+  private static Function<LeaderClient.Attempt, CompletableFuture<Page>> createRequest(
+      RemoteScan scan, @Nullable PageId pageId) {
+    long[] rowIds = scan.rowIds();
     Endpoint<PageRequest, Page> endpoint =
         rowIds != null && rowIds.length <= MAX_LOOKUP_ROW_COUNT ? LOOK_UP : READ;
-    return leaders.callQueued(
-        request.scan().shardId(),
-        LEADER_TIMEOUT,
-        attempt -> attempt.send(endpoint, request, PAGE_TIMEOUT));
+    return attempt -> attempt.send(endpoint, new PageRequest(scan, pageId), PAGE_TIMEOUT);
   }
 
   private Page servePage(PageRequest request) {
-    Cursor cursor =
-        request.pageId().pageNumber() == 0
-            ? new Cursor(request.scan())
-            : cursors.asMap().remove(request.pageId());
+    PageId pageId = request.pageId();
+    Cursor cursor = pageId == null ? new Cursor(request.scan()) : cursors.asMap().remove(pageId);
     if (cursor == null) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "a scan of shard " + request.scan().shardId() + " for an index was interrupted");
     }
+    PageId nextId = pageId == null ? new PageId(cursorIds.nextLong(), 1) : pageId.getNext();
     boolean isFinished = true;
     try {
       if (request.scan().isCopyOfVersion()) {
         shards.requireBuildSpace();
       }
-      Page page = cursor.task.callWithCheckpoints(cursor::readPage);
-      isFinished = page.isLast();
+      Page page = cursor.task.callWithCheckpoints(() -> cursor.readPage(nextId));
+      isFinished = page.nextId() == null;
       return page;
     } finally {
       if (isFinished) {
         cursor.close();
       } else {
-        cursors.put(request.pageId().getNext(), cursor);
+        cursors.put(nextId, cursor);
       }
     }
   }
@@ -192,20 +212,20 @@ public final class RemoteScanService {
       source = reader.scan(request, task::checkpoint);
     }
 
-    Page readPage() {
+    Page readPage(PageId nextId) {
       ByteWriter output = new ByteWriter();
       int batchCount = 0;
       task.acquirePermit();
       try {
         long maxCpuNanos = task.getCpuNanos() + MAX_PAGE_CPU_NANOS;
-        for (; output.getSize() < PAGE_BYTES && task.getCpuNanos() < maxCpuNanos; batchCount++) {
+        for (; output.getSize() < pageBytes && task.getCpuNanos() < maxCpuNanos; batchCount++) {
           Batch batch = source.readBatch();
           if (batch == null) {
-            return new Page(output.toByteArray(), batchCount, true);
+            return new Page(output.toByteArray(), batchCount, localNodeId, null);
           }
           BatchCodec.write(batch.selectColumns(outputIndexes), output);
         }
-        return new Page(output.toByteArray(), batchCount, false);
+        return new Page(output.toByteArray(), batchCount, localNodeId, nextId);
       } finally {
         task.releasePermit();
       }

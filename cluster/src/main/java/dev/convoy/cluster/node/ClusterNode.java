@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import com.google.common.annotations.VisibleForTesting;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.ClusterConfig;
 import dev.convoy.cluster.ClusterStatus;
@@ -89,15 +90,16 @@ public final class ClusterNode implements Cluster {
       throws IOException {
     int nodeId = config.localNode().nodeId();
     Topology seed = InitialPlacement.createSeedTopology(config.initialNodes());
-    directory = new NodeDirectory(config.dataDirectory(), nodeId);
+    directory =
+        new NodeDirectory(config.dataDirectory(), nodeId, transport.getAdmission()::getTable);
+    Witness.Evidence evidence = directory.readEvidence();
+    transport.getAdmission().open(directory.readProcesses(evidence.knowledge().clusterId()));
     topology =
         new TopologyCache(transport, directory.readTopology().orElse(seed), config.initialNodes());
     leaders =
         new LeaderClient(
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
-    witness =
-        new Witness(
-            new SecureRandom().nextLong(1, Long.MAX_VALUE), directory.readEvidence(), topology);
+    witness = new Witness(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
     metadata = new MetadataClient(leaders, nodeId, witness);
     peers = new PeerDirectory(transport, witness, directory, metadata);
     shards = new ShardClient(leaders);
@@ -195,6 +197,7 @@ public final class ClusterNode implements Cluster {
         "heartbeat",
         TICK,
         () -> {
+          transport.getAdmission().setClusterId(witness.getKnowledge().clusterId());
           leaders.tick();
           heartbeats.tick(this::describeHealth);
         });
@@ -274,6 +277,11 @@ public final class ClusterNode implements Cluster {
    */
   public CompletableFuture<TableReader> openShard(int shardId, byte[] token) {
     return shardService.openShardAsync(shardId, RecordCodec.decode(token, ReadToken.class));
+  }
+
+  @VisibleForTesting
+  RemoteScanService getScans() {
+    return scans;
   }
 
   /** Calls {@code listener} at least once a second with each node that is recovering or silent. */

@@ -3,6 +3,7 @@ package dev.convoy.cluster.node;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
+import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -12,8 +13,10 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
 final class NodeDirectory implements AutoCloseable {
@@ -21,13 +24,17 @@ final class NodeDirectory implements AutoCloseable {
 
   private final Path directory;
   private final FileChannel lockChannel;
+  private final Supplier<ProcessTable> admittedProcesses;
+  private volatile ProcessTable savedProcesses = ProcessTable.EMPTY;
   private volatile long savedTopologyVersion;
   private volatile Witness.Evidence savedEvidence = Witness.Evidence.NONE;
 
   private record Identity(int formatVersion, int nodeId) {}
 
-  NodeDirectory(Path directory, int nodeId) throws IOException {
+  NodeDirectory(Path directory, int nodeId, Supplier<ProcessTable> admittedProcesses)
+      throws IOException {
     this.directory = directory;
+    this.admittedProcesses = admittedProcesses;
     DurableFiles.createDirectory(directory);
     lockChannel =
         FileChannel.open(
@@ -77,25 +84,41 @@ final class NodeDirectory implements AutoCloseable {
         .orElse(Witness.Evidence.NONE);
   }
 
+  /** Returns the processes that this node has admitted, in the cluster {@code clusterId}. */
+  ProcessTable readProcesses(long clusterId) throws IOException {
+    return new ProcessTable(
+        clusterId,
+        DurableFiles.readFile(directory.resolve("processes"))
+            .map(bytes -> RecordCodec.decode(bytes, ProcessTable.class).processes())
+            .orElse(Map.of()));
+  }
+
   boolean hasSavedIncarnation(int peerId, long incarnation) {
     return savedEvidence.incarnations().getOrDefault(peerId, List.of()).contains(incarnation);
   }
 
   boolean hasSavedEvidence(Witness witness) {
-    return savedEvidence.equals(witness.captureEvidence());
+    return savedEvidence.equals(witness.captureEvidence())
+        && savedProcesses.equals(admittedProcesses.get());
   }
 
   long getSavedTopologyVersion() {
     return savedTopologyVersion;
   }
 
-  /** Saves the evidence and the topology of {@code witness}, if they have changed. */
+  /** Saves the admitted processes, and the evidence and topology of {@code witness}, if changed. */
   synchronized void saveEvidence(Witness witness) {
     Topology topology = witness.getTopology();
     Witness.Evidence evidence = witness.captureEvidence();
     try {
       if (!lockChannel.isOpen()) {
         throw new IOException("the node has stopped");
+      }
+      // First, so that a saved incarnation implies that its predecessor stays refused.
+      ProcessTable processes = admittedProcesses.get();
+      if (!processes.equals(savedProcesses)) {
+        DurableFiles.writeFile(directory.resolve("processes"), RecordCodec.encode(processes));
+        savedProcesses = processes;
       }
       if (!evidence.equals(savedEvidence)) {
         DurableFiles.writeFile(directory.resolve("evidence"), RecordCodec.encode(evidence));

@@ -70,8 +70,8 @@ public final class LeaderClient {
               .filter(id -> id != transport.getLocalNodeId() && transport.isReachable(id))
               .toList();
       if (relayIds.isEmpty()) {
-        return CompletableFuture.failedFuture(
-            Futures.createUnavailable("node " + nodeId + " is unreachable"));
+        // Fails at once, with the cause.
+        return transport.call(nodeId, endpoint, request, timeout);
       }
       return relay.call(
           relayIds.get(ThreadLocalRandom.current().nextInt(relayIds.size())),
@@ -143,6 +143,15 @@ public final class LeaderClient {
     return new Call<>(groupId, timeout, true, requests).start();
   }
 
+  /** As {@link #callQueued(int, Duration, Function)}, but tries {@code firstNodeId} first. */
+  public <R> CompletableFuture<R> callQueued(
+      int groupId,
+      int firstNodeId,
+      Duration timeout,
+      Function<Attempt, CompletableFuture<R>> requests) {
+    return new Call<>(groupId, timeout, true, requests).startAt(firstNodeId);
+  }
+
   /**
    * Probes the nodes whose reply is overdue, so that a paused one fails within a second. Call
    * often.
@@ -208,7 +217,11 @@ public final class LeaderClient {
     }
 
     CompletableFuture<R> start() {
-      sendTo(leaderIds.getOrDefault(groupId, candidateIds.apply(groupId).getFirst()));
+      return startAt(leaderIds.getOrDefault(groupId, candidateIds.apply(groupId).getFirst()));
+    }
+
+    CompletableFuture<R> startAt(int nodeId) {
+      sendTo(nodeId);
       return result;
     }
 
@@ -245,6 +258,12 @@ public final class LeaderClient {
       return nodeIds.get((nodeIds.indexOf(previousId) + 1) % nodeIds.size());
     }
 
+    private boolean isGroupOfOtherCluster() {
+      List<Integer> nodeIds = candidateIds.apply(groupId);
+      return Voters.isMajority(
+          nodeIds, id -> transport.getAdmission().getForeignClusterId(id) != 0);
+    }
+
     private void retryAfter(int failedNodeId, long attemptNanos, SqlException failure) {
       if (isQueued
           && attemptNanos > BUSY_ATTEMPT_NANOS
@@ -260,6 +279,12 @@ public final class LeaderClient {
       } else if (isClosed) {
         result.completeExceptionally(
             new SqlException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down"));
+      } else if (System.nanoTime() - deadlineNanos >= 0 && isGroupOfOtherCluster()) {
+        result.completeExceptionally(
+            new SqlException(
+                SqlState.DATA_CORRUPTED,
+                "the data directories of node %d and of the nodes at its peers' addresses belong to different clusters"
+                    .formatted(transport.getLocalNodeId())));
       } else if (System.nanoTime() - deadlineNanos >= 0) {
         String group = groupId < 0 ? "the metadata group" : "shard " + groupId;
         result.completeExceptionally(

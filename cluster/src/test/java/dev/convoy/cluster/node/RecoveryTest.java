@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.transport.ProcessTable;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -437,8 +438,8 @@ final class RecoveryTest {
 
   @Test
   void refusesDataDirectoryOfAnotherNode() throws IOException {
-    new NodeDirectory(directory, 1).close();
-    assertThatThrownBy(() -> new NodeDirectory(directory, 2))
+    new NodeDirectory(directory, 1, () -> ProcessTable.EMPTY).close();
+    assertThatThrownBy(() -> new NodeDirectory(directory, 2, () -> ProcessTable.EMPTY))
         .hasMessage("it belongs to node 1, not to node 2");
   }
 

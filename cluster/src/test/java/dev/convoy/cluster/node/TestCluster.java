@@ -47,6 +47,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 
@@ -68,6 +69,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
 
   private final Set<Integer> isolatedIds = new HashSet<>();
+  private UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
 
   private record Member(Transport transport, ClusterNode node, NodeResources resources) {}
 
@@ -117,29 +119,53 @@ final class TestCluster implements AutoCloseable {
   /** Starts stopped nodes, or new nodes that join. */
   void start(int... nodeIds) {
     for (int nodeId : nodeIds) {
-      NodeDescriptor node = describeNode(nodeId);
-      Transport transport =
-          Transport.start(
-              new TransportConfiguration(
-                  nodeId,
-                  directory.toString(),
-                  new InetSocketAddress(node.host(), node.port()),
-                  null));
-      ClusterConfig config =
-          new ClusterConfig(
-              node,
-              getDirectory(nodeId),
-              initialNodes.stream().map(this::hideIfIsolated).toList(),
-              shardCount,
-              replicaCount,
-              ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
-              replacementDelay,
-              MAX_LOG_BYTES);
-      NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
-      members.put(
-          nodeId,
-          new Member(transport, ClusterNode.start(config, transport, resources), resources));
+      startProcess(nodeId, describeNode(nodeId));
     }
+  }
+
+  /**
+   * Starts another process as {@code nodeId}, with the port and directory of {@code processId}. The
+   * other methods know it by that id.
+   */
+  void startSecondProcess(int nodeId, int processId) {
+    NodeDescriptor first = describeNode(nodeId);
+    startProcess(
+        processId,
+        new NodeDescriptor(nodeId, first.host(), ports.getPort(processId), first.roles()));
+  }
+
+  /** Applies {@code decorator} to the transport of every node that starts from now on. */
+  void decorateTransports(UnaryOperator<Transport> decorator) {
+    transportDecorator = decorator;
+  }
+
+  Transport getTransport(int nodeId) {
+    return members.get(nodeId).transport();
+  }
+
+  private void startProcess(int processId, NodeDescriptor node) {
+    Transport transport =
+        transportDecorator.apply(
+            Transport.bind(
+                new TransportConfiguration(
+                    node.nodeId(),
+                    directory.toString(),
+                    new InetSocketAddress(node.host(), node.port()),
+                    null)));
+    ClusterConfig config =
+        new ClusterConfig(
+            node,
+            getDirectory(processId),
+            initialNodes.stream().map(this::hideIfIsolated).toList(),
+            shardCount,
+            replicaCount,
+            ClusterConfig.DEFAULT_ELECTION_TIMEOUT,
+            replacementDelay,
+            MAX_LOG_BYTES);
+    NodeResources resources = new NodeResources(2, 64 << 20, directory, 0);
+    members.put(
+        processId,
+        new Member(transport, ClusterNode.start(config, transport, resources), resources));
   }
 
   /** No node listens on the first port of the range. */

@@ -1,5 +1,6 @@
 package dev.convoy.distributed.coordinator;
 
+import dev.convoy.transport.Admission;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.MessageStream;
 import dev.convoy.transport.TrafficCounters;
@@ -108,6 +109,11 @@ final class InMemoryNetwork {
       }
       deliveryCount.decrementAndGet();
       return reply;
+    }
+
+    @Override
+    public Admission getAdmission() {
+      throw new UnsupportedOperationException("the in-memory network has no handshake");
     }
 
     @Override
