@@ -1,11 +1,11 @@
 package dev.convoy.cluster;
 
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Batch;
-import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -94,16 +94,34 @@ public interface Transaction extends AutoCloseable {
   void setProperty(String key, @Nullable String value);
 
   /**
-   * Makes the commit fail with 40001 if another transaction changes the entry {@code key} after the
-   * current statement's snapshot.
+   * Makes the commit fail with 40001 unless the entry {@code key} still has the value that it has
+   * in {@link #readLatestSchema}.
    */
   void requireUnchangedProperty(String key);
 
+  /** Adds 1 to the entry {@code key}. Concurrent increments do not conflict. */
+  void incrementProperty(String key);
+
+  /** Makes the commit fail with 40001 unless a table or view has {@code name}. */
+  void requireRelation(Schema.Name name);
+
   /**
-   * Returns the key-value area with this transaction's changes. At every isolation level, it has
-   * the commits that precede the current statement.
+   * Makes the commit fail with 40001 unless the table or view {@code name} has the columns or the
+   * query that it has in the current statement's snapshot.
    */
-  Map<String, String> readLatestProperties();
+  void requireUnchangedDefinition(Schema.Name name);
+
+  /**
+   * Makes the commit fail with 40001 unless the views that read {@code relationName} are those of
+   * the current statement's snapshot.
+   */
+  void requireUnchangedDependents(String relationName);
+
+  /**
+   * Returns the schema with this transaction's changes. At every isolation level, it has the
+   * commits that precede the current statement, and the same ones throughout that statement.
+   */
+  Schema readLatestSchema();
 
   /** Flushes the earlier writes and returns a savepoint id. Savepoints need no release. */
   int createSavepoint();

@@ -18,7 +18,6 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +47,22 @@ final class GatewayTransaction implements Transaction {
   private final Map<Long, IndexedTableWriter> writers = new ConcurrentHashMap<>();
 
   private final Map<Long, CommitRequest.TableChange> tableChanges = new TreeMap<>();
+
+  /** The name of each committed table that has had a writer, by id. */
+  private final Map<Long, String> writtenTableNames = new ConcurrentHashMap<>();
+
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
   private final Set<Long> reservedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private @Nullable ClusterView view;
+
+  /** The newest committed schema, once the current statement has read it. */
+  private @Nullable Schema latestSchema;
+
+  /** The last committed schema that passed {@link #checkPreconditions}. */
+  private @Nullable Schema checkedSchema;
+
   private ViewReader.@Nullable PinnedView repeatableView;
   private volatile @Nullable Participants participants;
   private int statementNumber = 1;
@@ -86,12 +96,44 @@ final class GatewayTransaction implements Transaction {
     ViewReader.PinnedView pinned =
         repeatableView == null ? views.readPinned() : views.pin(repeatableView.view());
     view = pinned.view();
+    latestSchema = null;
     try {
+      if (repeatableView == null) {
+        checkPreconditions(pinned.view().catalog().schema());
+      }
       return new ViewSnapshot(gateway, pinned, describeOwnWrites(pinned.view()));
     } catch (SqlException e) {
       pinned.pin().close();
       throw e;
     }
+  }
+
+  /**
+   * Throws 40001 if {@code committedSchema} contradicts what the schema changes have read, or if a
+   * READ COMMITTED statement would read it without the earlier writes, because their table is gone.
+   */
+  private void checkPreconditions(Schema committedSchema) {
+    if (!committedSchema.equals(checkedSchema)) {
+      var _ = committedSchema.applyChanges(schemaChanges);
+      if (repeatableView == null) {
+        writtenTableNames.forEach(
+            (tableId, name) -> {
+              if (tableChanges.containsKey(tableId)
+                  && committedSchema.findTable(tableId).isEmpty()) {
+                throw Schema.createConcurrentChangeFailure(name);
+              }
+            });
+      }
+      checkedSchema = committedSchema;
+    }
+  }
+
+  /**
+   * Returns the schema changes without their preconditions, which are about the newest state and
+   * need not hold in a snapshot.
+   */
+  private List<SchemaChange> listEffects() {
+    return schemaChanges.stream().filter(change -> !change.isPrecondition()).toList();
   }
 
   private ViewSnapshot.@Nullable OwnWrites describeOwnWrites(ClusterView statementView) {
@@ -105,7 +147,7 @@ final class GatewayTransaction implements Transaction {
             listPreparedShardIds(),
             shardId -> current.createReadToken(statementView, shardId, statementNumber)),
         Set.copyOf(tableChanges.keySet()),
-        List.copyOf(schemaChanges),
+        listEffects(),
         maintainedIndexes.listUnusableIds(
             statementView.catalog().schema(), gateway.getLatestSchema()));
   }
@@ -160,6 +202,9 @@ final class GatewayTransaction implements Transaction {
         tableId -> {
           List<IndexState> indexes = getSchema().listIndexes(tableId);
           maintainedIndexes.recordWrite(tableId, indexes);
+          if (getView().catalog().schema().findTable(tableId).isPresent()) {
+            writtenTableNames.put(tableId, table.name());
+          }
           return new IndexedTableWriter(
               createWriteContext(), table, indexes, maintainedIndexes::containsIndex);
         });
@@ -338,25 +383,62 @@ final class GatewayTransaction implements Transaction {
 
   @Override
   public void requireUnchangedProperty(String key) {
-    changeSchema(new SchemaChange.RequireProperty(key, getSchema().properties().get(key)));
+    addPrecondition(
+        new SchemaChange.RequireProperty(key, readLatestSchema().properties().get(key)));
   }
 
   @Override
-  public Map<String, String> readLatestProperties() {
-    ClusterView latest = repeatableView == null ? getView() : Futures.await(gateway.readView());
-    return Collections.unmodifiableMap(
-        latest.catalog().schema().applyChanges(schemaChanges).properties());
+  public void incrementProperty(String key) {
+    changeSchema(new SchemaChange.IncrementProperty(key));
+  }
+
+  @Override
+  public void requireRelation(Schema.Name name) {
+    checkAndAddPrecondition(new SchemaChange.RequireRelation(name, null));
+  }
+
+  @Override
+  public void requireUnchangedDefinition(Schema.Name name) {
+    checkAndAddPrecondition(
+        new SchemaChange.RequireRelation(
+            name, getSchema().findDefinitionDigest(name).orElseThrow()));
+  }
+
+  @Override
+  public void requireUnchangedDependents(String relationName) {
+    checkAndAddPrecondition(
+        new SchemaChange.RequireDependents(
+            relationName, getSchema().listDependentNames(relationName)));
+  }
+
+  @Override
+  public Schema readLatestSchema() {
+    if (latestSchema == null) {
+      latestSchema = repeatableView == null ? getView().catalog().schema() : gateway.readSchema();
+    }
+    checkPreconditions(latestSchema);
+    return latestSchema.applyChanges(listEffects());
+  }
+
+  private void checkAndAddPrecondition(SchemaChange precondition) {
+    var _ = readLatestSchema().applyChanges(List.of(precondition));
+    addPrecondition(precondition);
+  }
+
+  private void addPrecondition(SchemaChange precondition) {
+    getParticipants().checkFailure();
+    schemaChanges.add(precondition);
   }
 
   void changeSchema(SchemaChange change) {
     getParticipants().checkFailure();
-    List<SchemaChange> changes = Stream.concat(schemaChanges.stream(), Stream.of(change)).toList();
+    List<SchemaChange> changes = Stream.concat(listEffects().stream(), Stream.of(change)).toList();
     var _ = getView().catalog().schema().applyChanges(CatalogLimit.appendCheck(changes));
     schemaChanges.add(change);
   }
 
   private Schema getSchema() {
-    return getView().catalog().schema().applyChanges(schemaChanges);
+    return getView().catalog().schema().applyChanges(listEffects());
   }
 
   private ClusterView getView() {

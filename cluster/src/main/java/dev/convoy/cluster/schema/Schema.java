@@ -1,10 +1,14 @@
 package dev.convoy.cluster.schema;
 
+import com.google.common.hash.Hashing;
+import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.RecordCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +45,16 @@ public record Schema(
     }
   }
 
+  private record TableSignature(
+      List<String> columnNames, List<SqlType> columnTypes, List<Integer> primaryKey) {
+    static TableSignature of(TableDescriptor table) {
+      return new TableSignature(
+          table.columns().stream().map(ColumnDescriptor::name).toList(),
+          table.getColumnTypes(),
+          table.primaryKey());
+    }
+  }
+
   /** Returns the table, or the storage of an index, that has the id. */
   public Optional<TableDescriptor> findTable(long tableId) {
     return findIndex(tableId)
@@ -70,6 +84,30 @@ public record Schema(
     return indexes.values().stream()
         .filter(index -> index.descriptor().tableId() == tableId)
         .toList();
+  }
+
+  public boolean containsRelation(Name name) {
+    return tables.containsKey(name) || views.containsKey(name);
+  }
+
+  /** Returns the sorted names of the views whose dependencies include {@code relationName}. */
+  public List<String> listDependentNames(String relationName) {
+    return views.values().stream()
+        .filter(view -> view.dependencies().contains(relationName))
+        .map(ViewDescriptor::name)
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns a digest of the parts of a table or view on which the meaning of a query depends. The
+   * commit log replays the comparison, so the computation must never change.
+   */
+  public Optional<String> findDefinitionDigest(Name name) {
+    return Optional.ofNullable(tables.get(name))
+        .<Record>map(TableSignature::of)
+        .or(() -> Optional.ofNullable(views.get(name)))
+        .map(definition -> Hashing.sha256().hashBytes(RecordCodec.encode(definition)).toString());
   }
 
   public Schema withProperties(Map<String, String> newProperties) {
@@ -143,6 +181,16 @@ public record Schema(
               "could not serialize access due to a concurrent change of \"" + key + "\"");
         }
       }
+      case SchemaChange.IncrementProperty(String key) ->
+          properties.merge(key, "1", (count, _) -> Long.toString(Long.parseLong(count) + 1));
+      case SchemaChange.RequireRelation(Name name, String digest) ->
+          requireUnchanged(
+              digest == null
+                  ? containsRelation(name)
+                  : findDefinitionDigest(name).equals(Optional.of(digest)),
+              name.name());
+      case SchemaChange.RequireDependents(String name, List<String> viewNames) ->
+          requireUnchanged(listDependentNames(name).equals(viewNames), name);
       case SchemaChange.CreateIndex(TableDescriptor table, IndexDescriptor index) -> {
         requireUnchanged(table.equals(tables.get(Name.of(table))), table.name());
         requireUnused(new Name(table.schema(), index.storage().name()));
@@ -271,13 +319,14 @@ public record Schema(
   }
 
   private void requireUnused(Name name) {
-    if (tables.containsKey(name) || views.containsKey(name) || findIndex(name.name()).isPresent()) {
+    if (containsRelation(name) || findIndex(name.name()).isPresent()) {
       throw new SqlException(
           SqlState.DUPLICATE_TABLE, "relation \"" + name.name() + "\" already exists");
     }
   }
 
-  private static SqlException createConcurrentChangeFailure(String name) {
+  /** Returns the 40001 for the relation {@code name}. */
+  public static SqlException createConcurrentChangeFailure(String name) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access due to a concurrent change of relation \"" + name + "\"");

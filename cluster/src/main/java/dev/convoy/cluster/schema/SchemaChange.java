@@ -8,6 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of DDL. A gateway applies it to its snapshot, and the commit log applies it again. */
 public sealed interface SchemaChange {
+  /** Returns whether this step only compares the schema with what a statement has read. */
+  default boolean isPrecondition() {
+    return this instanceof RequireProperty
+        || this instanceof RequireRelation
+        || this instanceof RequireDependents;
+  }
+
   record CreateTable(TableDescriptor table) implements SchemaChange {}
 
   /** Fails if a commit above {@code maxVersion} has changed the table's rows. */
@@ -64,4 +71,17 @@ public sealed interface SchemaChange {
    * Fails unless the property {@code key} has {@code value}, where null means that it is absent.
    */
   record RequireProperty(String key, @Nullable String value) implements SchemaChange {}
+
+  /** Adds 1 to the property {@code key}, which counts as 0 if it is absent. */
+  record IncrementProperty(String key) implements SchemaChange {}
+
+  /**
+   * Fails unless a table or view has {@code name} and, unless it is null, the {@link
+   * Schema#findDefinitionDigest digest} {@code definitionDigest}.
+   */
+  record RequireRelation(Schema.Name name, @Nullable String definitionDigest)
+      implements SchemaChange {}
+
+  /** Fails unless {@code viewNames} are the {@link Schema#listDependentNames dependents}. */
+  record RequireDependents(String relationName, List<String> viewNames) implements SchemaChange {}
 }

@@ -9,7 +9,6 @@ import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
-import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Scan;
@@ -17,13 +16,9 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds ALTER TABLE by applying its changes to a draft of the table's definition. */
 final class AlterTableBinder {
@@ -32,15 +27,16 @@ final class AlterTableBinder {
 
   private final BindingContext context;
   private final DefinitionBinder definitions;
+  private final StoredViews storedViews;
   private final TableDescriptor table;
   private final Scan scan;
   private final List<ColumnDescriptor> columns;
 
   /**
-   * For each of {@code columns}, the column of {@code scan} that supplies it, or null for a new
-   * one.
+   * For each of {@code columns}, its value in the existing rows: a column of {@code scan}, or the
+   * default with which it is added.
    */
-  private final List<@Nullable Column> sources;
+  private final List<Expression> sources;
 
   private ColumnHistory history;
   private String name;
@@ -52,6 +48,7 @@ final class AlterTableBinder {
     this.context = context;
     this.table = table;
     definitions = new DefinitionBinder(context);
+    storedViews = new StoredViews(context);
     scan = FromBinder.createScan(context, table, false);
     columns = new ArrayList<>(table.columns());
     sources = new ArrayList<>(scan.columns());
@@ -90,19 +87,12 @@ final class AlterTableBinder {
               history.equals(table.getHistory()) ? table.history() : history),
           null);
     }
-    TargetTable target = new TargetTable(context, draft);
-    List<Expression> values =
-        IntStream.range(0, columns.size())
-            .mapToObj(
-                index ->
-                    Objects.<Expression>requireNonNullElseGet(
-                        sources.get(index), () -> target.bindDefault(index)))
-            .toList();
     return new BoundStatement.AlterTable(
         table,
         draft,
         Binder.createQuery(
-            context, new Relation(scan, FromBinder.getColumnNames(draft), values, List.of())));
+            context,
+            new Relation(scan, FromBinder.getColumnNames(draft), List.copyOf(sources), List.of())));
   }
 
   /**
@@ -121,12 +111,10 @@ final class AlterTableBinder {
     switch (change) {
       case TableChange.AddColumn(ColumnDefinition column, boolean ifNotExists) -> {
         if (!ifNotExists || findIndex(column.name()) < 0) {
-          rejectDependentViews(
-              "adding a column",
-              view ->
-                  view.querySql().matches("(?is).*(?<!\\(\\s{0,8})\\*.*|.*\\b(natural|table)\\b.*")
-                      || mentionsName(view, column.name()));
           addColumn(DefinitionBinder.bindColumn(column));
+          TableDescriptor draft = createDraftWithAddedColumns();
+          rejectDependentViews(
+              "adding a column", view -> storedViews.isAffectedByLastColumn(view, draft));
         }
       }
       case TableChange.DropColumn(String columnName, boolean ifExists) -> {
@@ -191,10 +179,14 @@ final class AlterTableBinder {
   }
 
   private void addColumn(ColumnDescriptor column) {
+    if (findIndex(column.name()) >= 0) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "column \"" + column.name() + "\" of relation \"" + name + "\" already exists");
+    }
     columns.add(column);
-    sources.add(null);
-    if (context.factory.foldConstants(TargetTable.bindDefault(context, column))
-            instanceof Constant initial
+    sources.add(TargetTable.bindDefault(context, column));
+    if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
       history = history.addColumn(column.type(), initial.value());
       rewritesRows |= history.estimateAddedBytes(history.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
@@ -218,10 +210,17 @@ final class AlterTableBinder {
     sources.remove(index);
   }
 
-  private static boolean mentionsName(ViewDescriptor view, String columnName) {
-    return Pattern.compile("(?i)(?<![\\w.])" + Pattern.quote(columnName) + "(?!\\w)")
-        .matcher(view.querySql())
-        .find();
+  /** Only for binding views, which allow no other change of the columns. */
+  private TableDescriptor createDraftWithAddedColumns() {
+    return new TableDescriptor(
+        table.tableId(),
+        table.schema(),
+        table.name(),
+        List.copyOf(columns),
+        table.distribution(),
+        table.shardKey(),
+        table.primaryKey(),
+        table.sortKey());
   }
 
   /**
@@ -229,7 +228,7 @@ final class AlterTableBinder {
    * mean.
    */
   private void rejectDependentViews(String action, Predicate<ViewDescriptor> isAffected) {
-    for (ViewDescriptor view : definitions.findDependentViews(Set.of(table.name()))) {
+    for (ViewDescriptor view : storedViews.findDependentViews(Set.of(table.name()))) {
       if (view.schema().equals(table.schema()) && isAffected.test(view)) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,

@@ -10,6 +10,7 @@ import dev.convoy.plan.evaluation.ExpressionFactory;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.Scan;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -21,6 +22,7 @@ import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +67,15 @@ final class BindingContext {
 
   /** The user tables and views that the statement reads, directly or through views. */
   final Set<String> dependencies = new LinkedHashSet<>();
+
+  /** Those of {@link #dependencies} that the statement's own text names. */
+  final Set<String> directDependencies = new LinkedHashSet<>();
+
+  /** The scans of the tables that FROM clauses name. */
+  final List<Scan> scans = new ArrayList<>();
+
+  /** The columns that a name, a {@code *}, a join's USING list or a join's column alias denotes. */
+  final Set<Column> usedColumns = new HashSet<>();
 
   /**
    * The result column name of each bound scalar subquery, which its syntax does not show if it
@@ -126,13 +137,18 @@ final class BindingContext {
     return findInSearchPath(name, catalog::findView);
   }
 
+  /** A relation of either kind hides those of its name in the later schemas. */
   private <T> Optional<T> findInSearchPath(
       QualifiedName name, BiFunction<String, String, Optional<T>> lookup) {
     List<String> searchPath = enclosingView == null ? SEARCH_PATH : VIEW_SEARCH_PATH;
     List<String> schemas = name.schema() == null ? searchPath : List.of(name.schema());
     return schemas.stream()
-        .flatMap(schema -> lookup.apply(schema, name.name()).stream())
-        .findFirst();
+        .filter(
+            schema ->
+                catalog.findView(schema, name.name()).isPresent()
+                    || catalog.findTable(schema, name.name()).isPresent())
+        .findFirst()
+        .flatMap(schema -> lookup.apply(schema, name.name()));
   }
 
   /** Returns the stored table that a write or schema change names. */

@@ -14,7 +14,6 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,15 +75,7 @@ final class DefinitionBinder {
             .renameColumns(create.name().name(), create.columnNames())
             .removeOrder()
             .projectValues(context);
-    DeclaredModifiers modifiers = new DeclaredModifiers(context, relation.plan());
-    List<Expression> values =
-        relation.getColumns().stream()
-            .map(
-                column ->
-                    modifiers.isDeclared(column)
-                        ? column
-                        : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
-            .toList();
+    List<Expression> values = coerceToDeclaredTypes(context, relation);
     List<ColumnDescriptor> columns =
         IntStream.range(0, values.size())
             .mapToObj(
@@ -96,6 +87,18 @@ final class DefinitionBinder {
         createNamedTable(create.name(), columns, List.of(), create.options()),
         create.ifNotExists(),
         create.withData() ? Binder.createQuery(context, relation.withValues(values)) : null);
+  }
+
+  /** Returns the columns of a projected relation without the modifiers that the binder derived. */
+  static List<Expression> coerceToDeclaredTypes(BindingContext context, Relation relation) {
+    DeclaredModifiers modifiers = new DeclaredModifiers(context, relation.plan());
+    return relation.getColumns().stream()
+        .map(
+            column ->
+                modifiers.isDeclared(column)
+                    ? column
+                    : context.coerce(column, TypeCoercion.removeModifiers(column.type())))
+        .toList();
   }
 
   private TableDescriptor createNamedTable(
@@ -112,7 +115,7 @@ final class DefinitionBinder {
         .withSchema(context.catalog.resolveSchema(QualifiedName.TEMPORARY_SCHEMA));
   }
 
-  private static String getNewName(QualifiedName name) {
+  static String getNewName(QualifiedName name) {
     if (name.schema() != null && !name.schema().equals(BindingContext.USER_SCHEMA)) {
       throw new SqlException(
           SqlState.INVALID_SCHEMA_NAME,
@@ -251,40 +254,7 @@ final class DefinitionBinder {
   }
 
   BoundStatement bindCreateView(Statement.CreateView create) {
-    String name = getNewName(create.name());
-    List<String> columnNames =
-        QueryBinder.bindQuery(Scope.createRoot(context), create.query())
-            .renameColumns(name, create.columnNames())
-            .names();
-    rejectDuplicateNames(columnNames);
-    Optional<ViewDescriptor> oldView =
-        create.orReplace()
-            ? context.catalog.findView(BindingContext.USER_SCHEMA, name)
-            : Optional.empty();
-    if (oldView.isPresent()) {
-      if (Collections.indexOfSubList(columnNames, oldView.get().columnNames()) != 0) {
-        throw new SqlException(
-            SqlState.INVALID_TABLE_DEFINITION,
-            "cannot drop or rename columns of view \"" + name + "\"");
-      }
-      if (context.dependencies.contains(name)) {
-        throw SqlException.createUnsupported("a view that reads itself");
-      }
-      if (columnNames.size() > oldView.get().columnNames().size()
-          && !findDependentViews(Set.of(name)).isEmpty()) {
-        throw SqlException.createUnsupported(
-            "adding columns to view \"" + name + "\" while other views read it");
-      }
-    }
-    return new BoundStatement.CreateView(
-        new ViewDescriptor(
-            BindingContext.USER_SCHEMA,
-            name,
-            columnNames,
-            context.timeLiterals.makeAbsolute(
-                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
-            List.copyOf(context.dependencies)),
-        create.orReplace());
+    return new ViewBinder(context).bindCreateView(create);
   }
 
   BoundStatement bindDrop(Statement.Drop drop) {
@@ -317,7 +287,7 @@ final class DefinitionBinder {
         names.add(name.name());
       }
     }
-    for (ViewDescriptor view : findDependentViews(names)) {
+    for (ViewDescriptor view : new StoredViews(context).findDependentViews(names)) {
       if (!drop.isCascade()) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -337,20 +307,5 @@ final class DefinitionBinder {
         List.copyOf(views),
         "DROP " + kind.toUpperCase(Locale.ROOT),
         List.copyOf(notices));
-  }
-
-  /** Returns the other views that read one of the named relations, directly or through views. */
-  List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
-    Set<String> names = new HashSet<>(relationNames);
-    List<ViewDescriptor> dependents = new ArrayList<>();
-    for (int knownCount = -1; knownCount < dependents.size(); ) {
-      knownCount = dependents.size();
-      for (ViewDescriptor view : context.catalog.getViews()) {
-        if (!Collections.disjoint(view.dependencies(), names) && names.add(view.name())) {
-          dependents.add(view);
-        }
-      }
-    }
-    return dependents;
   }
 }

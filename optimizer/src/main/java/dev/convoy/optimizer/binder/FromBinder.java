@@ -184,6 +184,7 @@ final class FromBinder {
     }
     addDependency(table.get().schema(), name.name());
     Scan scan = createScan(context, table.get(), false);
+    context.scans.add(scan);
     scope
         .block()
         .grouping
@@ -207,6 +208,9 @@ final class FromBinder {
     context.readListener.handleRead(schema, name, context.enclosingView);
     if (schema.equals(BindingContext.USER_SCHEMA)) {
       context.dependencies.add(name);
+      if (context.enclosingView == null) {
+        context.directDependencies.add(name);
+      }
     }
   }
 
@@ -231,12 +235,7 @@ final class FromBinder {
 
   private Relation expandView(ViewDescriptor view) {
     addDependency(view.schema(), view.name());
-    ViewDescriptor outerView = context.enclosingView;
-    context.enclosingView = view;
-    Relation relation =
-        context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
-    context.enclosingView = outerView;
-    return relation.renameColumns(view.name(), view.columnNames());
+    return ViewBinder.bindStoredView(context, view);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, Scope functionScope) {
@@ -304,6 +303,9 @@ final class FromBinder {
             join.alias().name(),
             fields.stream().map(Namespace.Field::name).toList(),
             join.alias().columnNames());
+    fields.stream()
+        .limit(join.alias().columnNames().size())
+        .forEach(field -> context.usedColumns.add(field.column()));
     return new Source(
         source.plan(),
         Namespace.createTable(
@@ -334,6 +336,7 @@ final class FromBinder {
     for (String name : names) {
       Column leftColumn = getUsingColumn(left, name, "left");
       Column rightColumn = getUsingColumn(right, name, "right");
+      context.usedColumns.addAll(List.of(leftColumn, rightColumn));
       List<Expression> unified =
           context.factory.unify("JOIN/USING", List.of(leftColumn, rightColumn));
       equalities.add(

@@ -54,11 +54,12 @@ record Scope(
   Column resolveColumn(List<String> parts) {
     String name = parts.getLast();
     if (parts.size() > 1) {
-      Column column = Namespace.findColumn(resolveTable(parts.subList(0, parts.size() - 1)), name);
+      Column column = Namespace.findColumn(getFields(parts.subList(0, parts.size() - 1)), name);
       if (column == null) {
         throw new SqlException(
             SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
       }
+      context.usedColumns.add(column);
       return column;
     }
     Column column = findColumn(name);
@@ -74,6 +75,7 @@ record Scope(
     Column column = Namespace.findColumn(namespace.fields(), name);
     if (column != null) {
       context.recordReference(column, block);
+      context.usedColumns.add(column);
       return column;
     }
     return parent == null ? null : parent.findColumn(name);
@@ -81,6 +83,12 @@ record Scope(
 
   /** Returns the fields of {@code qualifier.*}, or of {@code *} for an empty qualifier. */
   List<Namespace.Field> resolveTable(List<String> qualifier) {
+    List<Namespace.Field> fields = getFields(qualifier);
+    fields.forEach(field -> context.usedColumns.add(field.column()));
+    return fields;
+  }
+
+  private List<Namespace.Field> getFields(List<String> qualifier) {
     List<Namespace.Field> fields =
         qualifier.isEmpty() ? recordOwner(namespace.fields()) : findTable(qualifier.getLast());
     if (fields == null) {

@@ -3,6 +3,7 @@ package dev.convoy.server.security;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
@@ -10,33 +11,44 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a role may do in one statement. Roles are those of the newest state, at every
- * isolation level. A relation's list must allow the access both there and in the statement's
- * snapshot, in which its name may belong to another relation.
+ * isolation level. A relation's list must allow the access both in the statement's snapshot and in
+ * the newest state, where the relation may have another name, and must still exist.
  */
 public final class Authorizer {
-  private final Supplier<AccessCatalog> latest;
-  private final Snapshot snapshot;
+  private final Supplier<Schema> latest;
+
+  /** The state in which the statement resolves names, or null for the newest one. */
+  private final @Nullable Snapshot snapshot;
+
   private final Role role;
   private final Set<String> inheritedNames;
 
-  private Authorizer(Supplier<AccessCatalog> latest, Snapshot snapshot, Role role) {
+  private Authorizer(Supplier<Schema> latest, @Nullable Snapshot snapshot, Role role) {
     this.latest = latest;
     this.snapshot = snapshot;
     this.role = role;
-    inheritedNames = role.isSuperuser() ? Set.of() : latest.get().listInheritedNames(role.name());
+    inheritedNames =
+        role.isSuperuser() ? Set.of() : getCatalog(latest).listInheritedNames(role.name());
   }
 
   /** Raises 28000 if {@code loginRole} has been dropped. */
   public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
-    Supplier<AccessCatalog> latest = Suppliers.memoize(new AccessStore(transaction)::readCatalog);
+    Supplier<Schema> latest = Suppliers.memoize(transaction::readLatestSchema);
     // Nothing can take the administrator's privileges away.
     return new Authorizer(
         latest,
         snapshot,
-        loginRole.isAdministrator() ? loginRole : latest.get().getSessionRole(loginRole));
+        loginRole.isAdministrator() ? loginRole : getCatalog(latest).getSessionRole(loginRole));
+  }
+
+  /** Returns the authorizer for a statement that resolves its names in the newest state. */
+  public Authorizer forLatestState() {
+    return new Authorizer(latest, null, role);
   }
 
   public String getRoleName() {
@@ -47,13 +59,19 @@ public final class Authorizer {
     return role.isSuperuser();
   }
 
-  /** Returns the authorizer for the relations that the definition of a view names. */
-  public Authorizer forViewOwner(String viewName) {
-    String ownerName = getLists(Securable.ofRelation(viewName)).getFirst().ownerName();
-    return new Authorizer(
-        latest,
-        snapshot,
-        latest.get().findRole(ownerName).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)));
+  /**
+   * Returns the authorizers for the relations that the definition of a view names: that of its
+   * owner in the snapshot, and that of its newest owner if that is another role.
+   */
+  public List<Authorizer> forViewOwners(String viewName) {
+    return getLists(Securable.ofRelation(viewName)).stream()
+        .map(AccessControlList::ownerName)
+        .distinct()
+        .map(
+            name ->
+                getCatalog(latest).findRole(name).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)))
+        .map(owner -> new Authorizer(latest, snapshot, owner))
+        .toList();
   }
 
   public boolean isMemberOf(String roleName) {
@@ -61,33 +79,39 @@ public final class Authorizer {
   }
 
   public boolean hasPrivilege(Securable object, Privilege privilege) {
-    return role.isSuperuser()
-        || Arrays.stream(PredefinedRole.values())
-            .anyMatch(
-                group ->
-                    isMemberOf(group.getRoleName())
-                        && group.getPrivileges(object.kind()).contains(privilege))
-        || getLists(object).stream().allMatch(list -> list.allowsAccess(inheritedNames, privilege));
+    return hasGlobalPrivilege(object.kind(), privilege)
+        || (isGranted(object, privilege) && findLatestObject(object).isPresent());
   }
 
-  /** Raises 42501 unless the role has {@code privilege}. */
+  /**
+   * Raises 42501 unless the role has {@code privilege}, and 40001 if it had it on a relation that
+   * has been dropped since the snapshot.
+   */
   public void checkPrivilege(Securable object, Privilege privilege) {
-    if (!hasPrivilege(object, privilege)) {
+    if (hasGlobalPrivilege(object.kind(), privilege)) {
+      return;
+    }
+    if (!isGranted(object, privilege)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for %s: role \"%s\" lacks the privilege %s"
               .formatted(describeObject(object), role.name(), privilege));
     }
+    checkNotDropped(object);
   }
 
-  /** Raises 42501 unless the role may act as the owner of {@code object}. */
+  /** As {@link #checkPrivilege}, for acting as the owner of {@code object}. */
   public void checkOwner(Securable object) {
-    boolean ownsAll =
-        object.kind() == Securable.Kind.RELATION && isMemberOf(PredefinedRole.OWNER.getRoleName());
-    if (!ownsAll && !getLists(object).stream().allMatch(list -> isMemberOf(list.ownerName()))) {
+    if (role.isSuperuser()
+        || (object.kind() == Securable.Kind.RELATION
+            && isMemberOf(PredefinedRole.OWNER.getRoleName()))) {
+      return;
+    }
+    if (!getLists(object).stream().allMatch(list -> isMemberOf(list.ownerName()))) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "must be owner of " + describeObject(object));
     }
+    checkNotDropped(object);
   }
 
   /**
@@ -100,15 +124,47 @@ public final class Authorizer {
     }
   }
 
-  /** Returns the list in the snapshot, followed by the newest one if that differs. */
+  private boolean hasGlobalPrivilege(Securable.Kind kind, Privilege privilege) {
+    return role.isSuperuser()
+        || Arrays.stream(PredefinedRole.values())
+            .anyMatch(
+                group ->
+                    isMemberOf(group.getRoleName())
+                        && group.getPrivileges(kind).contains(privilege));
+  }
+
+  private boolean isGranted(Securable object, Privilege privilege) {
+    return getLists(object).stream().allMatch(list -> list.allowsAccess(inheritedNames, privilege));
+  }
+
+  /** The list of a dropped relation is gone, and with it the revocations since the snapshot. */
+  private void checkNotDropped(Securable object) {
+    if (findLatestObject(object).isEmpty()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: %s has been dropped since the transaction began"
+              .formatted(describeObject(object)));
+    }
+  }
+
+  /** Returns {@code object} under its name in the newest state, unless it has been dropped. */
+  private Optional<Securable> findLatestObject(Securable object) {
+    return snapshot == null || object.kind() != Securable.Kind.RELATION
+        ? Optional.of(object)
+        : RelationIdentity.read(snapshot, object.name()).findRelation(latest.get(), object.name());
+  }
+
+  /** Returns the distinct lists of {@code object} in the snapshot and in the newest state. */
   private List<AccessControlList> getLists(Securable object) {
-    String key = AccessCatalog.getKey(object);
-    Optional<String> property = snapshot.findProperty(key);
-    AccessControlList list = AccessCatalog.decodeList(object, property);
-    String newest = latest.get().properties().get(key);
-    return newest == null || newest.equals(property.orElse(""))
-        ? List.of(list)
-        : List.of(list, latest.get().getList(object));
+    return Stream.concat(
+            Stream.ofNullable(snapshot)
+                .map(state -> state.findProperty(AccessCatalog.getKey(object))),
+            findLatestObject(object).stream()
+                .map(AccessCatalog::getKey)
+                .map(key -> Optional.ofNullable(latest.get().properties().get(key))))
+        .distinct()
+        .map(property -> AccessCatalog.decodeList(object, property))
+        .toList();
   }
 
   private String describeObject(Securable object) {
@@ -116,7 +172,13 @@ public final class Authorizer {
       return object.toString();
     }
     boolean isView =
-        snapshot.getCatalog().findView(Securable.SCHEMA.name(), object.name()).isPresent();
+        snapshot == null
+            ? latest.get().views().containsKey(object.getRelationName())
+            : snapshot.getCatalog().findView(Securable.SCHEMA.name(), object.name()).isPresent();
     return (isView ? "view " : "table ") + object.name();
+  }
+
+  private static AccessCatalog getCatalog(Supplier<Schema> schema) {
+    return new AccessCatalog(schema.get().properties());
   }
 }

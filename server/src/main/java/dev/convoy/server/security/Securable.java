@@ -1,5 +1,6 @@
 package dev.convoy.server.security;
 
+import dev.convoy.cluster.schema.Schema;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
@@ -52,6 +53,11 @@ public record Securable(Kind kind, String name) {
             catalog.getViews().stream().map(ViewDescriptor::name))
         .map(Securable::ofRelation)
         .toList();
+  }
+
+  /** Returns the key of this relation in a schema. */
+  public Schema.Name getRelationName() {
+    return new Schema.Name(SCHEMA.name, name);
   }
 
   /** Raises 3D000 unless {@code name} is that of the only database. */

@@ -12,10 +12,11 @@ public record AccessControlRunner(StatementContext context) {
     AccessStore store = new AccessStore(context.transaction());
     String userName = context.authorizer().getRoleName();
     // The change must not commit after its author has lost the right to make it.
-    store.requireUnchangedRole(userName);
+    store.requireUnchangedMemberships(userName);
     RoleNames names = new RoleNames(store, userName);
     RoleWriter roles = new RoleWriter(context, store, names);
-    PrivilegeWriter privileges = new PrivilegeWriter(context, store, names);
+    PrivilegeWriter privileges =
+        new PrivilegeWriter(context, context.authorizer().forLatestState(), store, names);
     return switch (statement) {
       case Statement.CreateRole create -> runCommand("CREATE ROLE", () -> roles.createRole(create));
       case Statement.AlterRole alter -> runCommand("ALTER ROLE", () -> roles.alterRole(alter));

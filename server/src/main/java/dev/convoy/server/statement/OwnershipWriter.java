@@ -25,7 +25,7 @@ public record OwnershipWriter(StatementContext context) {
                       .map(TableDescriptor::name),
                   drop.views().stream().map(ViewDescriptor::name))
               .map(Securable::ofRelation)
-              .forEach(getStore()::removeList);
+              .forEach(getStore()::removeRelation);
       case BoundStatement.AlterTable alter when isPermanent(alter.oldTable()) ->
           recordName(alter.oldTable().name(), alter.newTable().name());
       default -> {}
@@ -37,27 +37,20 @@ public record OwnershipWriter(StatementContext context) {
   }
 
   private void recordCreation(String name) {
-    Securable relation = Securable.ofRelation(name);
     Catalog previous = context.snapshot().getCatalog();
     String schema = Securable.SCHEMA.name();
-    if (previous.findView(schema, name).isPresent()) {
-      getStore().requireUnchangedList(relation);
-    } else if (previous.findTable(schema, name).isEmpty()) {
+    if (previous.findView(schema, name).isEmpty() && previous.findTable(schema, name).isEmpty()) {
       getStore()
-          .putList(
-              relation,
-              getStore()
-                  .readCatalog()
-                  .getList(Securable.ofFutureRelations(context.authorizer().getRoleName())));
+          .addRelation(
+              Securable.ofRelation(name),
+              context.node().cluster().allocateUniqueId(),
+              context.authorizer().getRoleName());
     }
   }
 
   private void recordName(String oldName, String newName) {
     if (!oldName.equals(newName)) {
-      Securable oldRelation = Securable.ofRelation(oldName);
-      getStore()
-          .putList(Securable.ofRelation(newName), getStore().readCatalog().getList(oldRelation));
-      getStore().removeList(oldRelation);
+      getStore().renameRelation(Securable.ofRelation(oldName), newName);
     }
   }
 

@@ -40,8 +40,8 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
         checkRelation(name, Privilege.SELECT);
       } else {
         authorizer
-            .forViewOwner(enclosingView.name())
-            .checkPrivilege(Securable.ofRelation(name), Privilege.SELECT);
+            .forViewOwners(enclosingView.name())
+            .forEach(owner -> owner.checkPrivilege(Securable.ofRelation(name), Privilege.SELECT));
       }
     }
   }

@@ -10,27 +10,38 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.AccessStore;
+import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Securable;
+import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs the statements that change owners and privileges. */
-record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames names) {
+/**
+ * Runs the statements that change owners and privileges. At every isolation level, they resolve
+ * names in the newest state.
+ */
+record PrivilegeWriter(
+    StatementContext context, Authorizer authorizer, AccessStore store, RoleNames names) {
   void grantPrivileges(Statement.Grant grant) {
     List<String> granteeNames = grant.grantees().stream().map(names::getGranteeName).toList();
+    if (grant.target() instanceof GrantTarget.AllRelations) {
+      if (grant.isRevoke()) {
+        granteeNames.forEach(store::requireNoNewReference);
+      } else {
+        store.requireNoNewRelation();
+      }
+    }
     AccessCatalog catalog = store.readCatalog();
     for (Securable object : listObjects(grant.target())) {
       context.session().getCanceller().checkCancellation();
       Set<Privilege> privileges = getPrivileges(grant.privileges(), object);
-      context.authorizer().checkOwner(object);
+      authorizer.checkOwner(object);
       AccessControlList list = catalog.getList(object);
       for (String granteeName : granteeNames) {
         list = list.withChange(granteeName, privileges, grant.isRevoke());
@@ -45,7 +56,7 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
       return;
     }
     Securable relation = getRelation(alter.relation());
-    context.authorizer().checkOwner(relation);
+    authorizer.checkOwner(relation);
     changeOwner(List.of(relation), alter.owner());
   }
 
@@ -59,13 +70,15 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
     for (String role : drop.roles()) {
       String roleName = getOwnRoleName(role);
       AccessCatalog catalog = store.readCatalog();
-      for (Securable object : catalog.listObjects(context.snapshot().getCatalog())) {
+      for (Securable object : catalog.listObjects(store.readRelations())) {
         if (catalog.getList(object).grants().containsKey(roleName)) {
-          context.authorizer().checkOwner(object);
+          authorizer.checkOwner(object);
           store.putList(object, catalog.getList(object).withoutGrantee(roleName));
         }
       }
     }
+    // The drop also applies to the snapshot, so that must have the same relations.
+    owned.forEach(relation -> store.requireSameRelation(relation, context.snapshot()));
     BoundStatement.Drop bound = bindDrop(owned, drop.isCascade());
     var _ = new SchemaWriter(context).dropRelations(bound);
     new OwnershipWriter(context).recordChange(bound);
@@ -74,20 +87,20 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
   private BoundStatement.Drop bindDrop(List<Securable> relations, boolean isCascade) {
     Set<String> relationNames = relations.stream().map(Securable::name).collect(Collectors.toSet());
     Catalog catalog = context.snapshot().getCatalog();
-    List<ViewDescriptor> views = new ArrayList<>();
-    for (ViewDescriptor view : catalog.getViews()) {
-      boolean isOwned = relationNames.contains(view.name());
-      if (isOwned || !Collections.disjoint(view.dependencies(), relationNames)) {
-        if (!isOwned && !isCascade) {
-          throw new SqlException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "view "
-                  + view.name()
-                  + " of another role depends on the objects; use CASCADE to drop it too");
-        }
-        views.add(view);
-      }
+    List<ViewDescriptor> dependents =
+        context.getSystemContext().getStoredViews().findDependentViews(relationNames);
+    if (!dependents.isEmpty() && !isCascade) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "view "
+              + dependents.getFirst().name()
+              + " of another role depends on the objects; use CASCADE to drop it too");
     }
+    List<ViewDescriptor> views =
+        Stream.concat(
+                catalog.getViews().stream().filter(view -> relationNames.contains(view.name())),
+                dependents.stream())
+            .toList();
     List<TableDescriptor> tables =
         relations.stream()
             .flatMap(
@@ -98,7 +111,7 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
 
   private void changeOwner(List<Securable> relations, String owner) {
     String ownerName = getOwnRoleName(owner);
-    store.requireUnchangedRole(ownerName);
+
     AccessCatalog catalog = store.readCatalog();
     relations.forEach(
         relation -> store.putList(relation, catalog.getList(relation).withOwner(ownerName)));
@@ -106,8 +119,9 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
 
   private List<Securable> listOwnedRelations(List<String> roles) {
     List<String> roleNames = roles.stream().map(this::getOwnRoleName).toList();
+    roleNames.forEach(store::requireNoNewReference);
     AccessCatalog catalog = store.readCatalog();
-    return Securable.listRelations(context.snapshot().getCatalog()).stream()
+    return Securable.listRelations(store.readRelations()).stream()
         .filter(relation -> roleNames.contains(catalog.getList(relation).ownerName()))
         .toList();
   }
@@ -115,10 +129,11 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
   /** Raises 42501 unless the current user has the privileges of the role {@code name}. */
   private String getOwnRoleName(String name) {
     String roleName = names.getRole(name).name();
-    if (!context.authorizer().isMemberOf(roleName)) {
+    if (!authorizer.isMemberOf(roleName)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "must be member of role \"" + roleName + "\"");
     }
+    store.requireUnchangedRole(roleName);
     return roleName;
   }
 
@@ -128,7 +143,7 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
           relations.stream().map(this::getRelation).toList();
       case GrantTarget.AllRelations(List<String> schemas) -> {
         schemas.forEach(PrivilegeWriter::checkSchemaName);
-        yield Securable.listRelations(context.snapshot().getCatalog());
+        yield Securable.listRelations(store.readRelations());
       }
       case GrantTarget.FutureRelations(List<String> owners, List<String> schemas) -> {
         schemas.forEach(PrivilegeWriter::checkSchemaName);
@@ -156,7 +171,8 @@ record PrivilegeWriter(StatementContext context, AccessStore store, RoleNames na
   }
 
   private Optional<String> findSchema(QualifiedName name) {
-    Catalog catalog = context.getCatalog();
+    Catalog catalog =
+        new SystemCatalog(store.readRelations(), context.session().getTemporarySchema());
     return (name.schema() == null
             ? Stream.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", Securable.SCHEMA.name())
             : Stream.of(name.schema()))

@@ -29,7 +29,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists or is reserved");
     }
-    // A transaction that overlapped a DROP ROLE may have left references to the name.
+    // In an earlier release, a transaction that overlapped a DROP ROLE could leave references.
     removeReferences(name);
     store.putRole(
         applyOptions(
@@ -165,7 +165,9 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
             SqlState.INVALID_GRANT_OPERATION,
             "role \"%s\" is a member of role \"%s\"".formatted(groupName, memberName));
       }
-      member.groupNames.add(names.getGroupName(groupName));
+      String resolvedName = names.getGroupName(groupName);
+      store.requireUnchangedMemberships(resolvedName);
+      member.groupNames.add(resolvedName);
     }
   }
 
@@ -180,7 +182,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
   }
 
   private List<Securable> listDependentObjects(AccessCatalog catalog, String name) {
-    return catalog.listObjects(context.snapshot().getCatalog()).stream()
+    return catalog.listObjects(store.readRelations()).stream()
         .filter(object -> !object.equals(Securable.ofFutureRelations(name)))
         .filter(
             object -> {

@@ -7,12 +7,16 @@ import dev.convoy.optimizer.binder.IndexBinder;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Runs the statements that change tables and views. */
 public record SchemaWriter(StatementContext context) {
   public StatementResult createTable(BoundStatement.CreateTable create) {
     TableDescriptor table = create.table();
-    if (create.ifNotExists() && isNameInUse(table)) {
+    if (create.ifNotExists() && isNameInUse(table.schema(), table.name())) {
       return skipStatement(
           new BoundStatement.Skipped(
               "CREATE TABLE", "relation \"" + table.name() + "\" already exists, skipping"));
@@ -26,7 +30,17 @@ public record SchemaWriter(StatementContext context) {
   }
 
   public StatementResult createView(BoundStatement.CreateView create) {
-    context.transaction().createView(create.view(), create.orReplace());
+    ViewDescriptor view = create.view();
+    SchemaPreconditions preconditions = new SchemaPreconditions(context);
+    boolean isReplacement =
+        create.orReplace() && context.getCatalog().findView(view.schema(), view.name()).isPresent();
+    if (isReplacement) {
+      preconditions.prepareChange(Set.of(view.name()));
+    } else if (create.orReplace() && !isNameInUse(view.schema(), view.name())) {
+      preconditions.prepareCreation(view.name());
+    }
+    preconditions.prepareRead(view.dependencies());
+    context.transaction().createView(view, isReplacement);
     return new StatementResult.Command("CREATE VIEW");
   }
 
@@ -43,6 +57,9 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult dropRelations(BoundStatement.Drop drop) {
     drop.notices().forEach(context::sendNotice);
+    Set<String> names = new HashSet<>(SchemaPreconditions.getPermanentNames(drop.tables()));
+    drop.views().forEach(view -> names.add(view.name()));
+    new SchemaPreconditions(context).prepareChange(names);
     drop.views().forEach(context.transaction()::dropView);
     drop.tables().forEach(context.transaction()::dropTable);
     return new StatementResult.Command(drop.commandTag());
@@ -55,6 +72,8 @@ public record SchemaWriter(StatementContext context) {
 
   public StatementResult alterTable(BoundStatement.AlterTable alter) {
     Transaction transaction = context.transaction();
+    new SchemaPreconditions(context)
+        .prepareChange(SchemaPreconditions.getPermanentNames(List.of(alter.oldTable())));
     BoundQuery rows = alter.rows();
     if (rows == null) {
       dropIndexesOfDroppedColumns(alter.oldTable(), alter.newTable());
@@ -94,9 +113,9 @@ public record SchemaWriter(StatementContext context) {
     return new StatementResult.Command(skipped.commandTag());
   }
 
-  private boolean isNameInUse(TableDescriptor table) {
+  private boolean isNameInUse(String schema, String name) {
     Catalog catalog = context.getCatalog();
-    return catalog.findTable(table.schema(), table.name()).isPresent()
-        || catalog.findView(table.schema(), table.name()).isPresent();
+    return catalog.findTable(schema, name).isPresent()
+        || catalog.findView(schema, name).isPresent();
   }
 }

@@ -2,9 +2,6 @@ package dev.convoy.server.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.convoy.optimizer.binder.Binder;
-import dev.convoy.parser.SqlParser;
-import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
@@ -13,7 +10,6 @@ import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.security.Securable;
 import dev.convoy.types.SqlType;
-import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -162,18 +158,11 @@ record CatalogRelation(
     return oid;
   }
 
+  /** An invalid view has no columns, so that it does not fail the queries about other relations. */
   private static List<ColumnDescriptor> bindViewColumns(
       ViewDescriptor view, SystemContext context) {
-    Binder binder =
-        new Binder(
-            context.getCatalog(),
-            EvaluationContext.DEFAULT,
-            new SystemFunctions(context.session(), context.settings()));
-    List<SqlType> types =
-        binder
-            .describe(new Statement.Select(SqlParser.parseQuery(view.querySql())), List.of())
-            .columnTypes();
-    return IntStream.range(0, view.columnNames().size())
+    List<SqlType> types = context.getStoredViews().findColumnTypes(view).orElse(List.of());
+    return IntStream.range(0, types.size())
         .mapToObj(
             index ->
                 new ColumnDescriptor(view.columnNames().get(index), types.get(index), true, null))

@@ -6,9 +6,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /** The statement that creates a table, a view or a role. */
 record Definition(int creationOrder, String kind, String name, String sql) {
@@ -35,9 +33,7 @@ record Definition(int creationOrder, String kind, String name, String sql) {
                 SchemaFormatter.formatCreateIndex(table, index)));
       }
     }
-    Set<ViewDescriptor> views = new LinkedHashSet<>();
-    catalog.getViews().forEach(view -> addAfterDependencies(view, catalog, views));
-    for (ViewDescriptor view : views) {
+    for (ViewDescriptor view : context.getStoredViews().listInCreationOrder()) {
       definitions.add(
           new Definition(
               definitions.size(), "view", view.name(), SchemaFormatter.formatCreateView(view)));
@@ -50,18 +46,5 @@ record Definition(int creationOrder, String kind, String name, String sql) {
                   definitions.add(new Definition(definitions.size(), kind, name, sql)));
     }
     return definitions;
-  }
-
-  private static void addAfterDependencies(
-      ViewDescriptor view, Catalog catalog, Set<ViewDescriptor> views) {
-    if (!views.contains(view)) {
-      view.dependencies()
-          .forEach(
-              name ->
-                  catalog
-                      .findView(view.schema(), name)
-                      .ifPresent(dependency -> addAfterDependencies(dependency, catalog, views)));
-      views.add(view);
-    }
   }
 }

@@ -3,6 +3,7 @@ package dev.convoy.server.system;
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.optimizer.OptimizerSettings;
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.SessionActivity;
@@ -33,6 +34,10 @@ public record SystemContext(
 
   Catalog getCatalog() {
     return new SystemCatalog(snapshot.getCatalog(), session.getTemporarySchema());
+  }
+
+  public StoredViews getStoredViews() {
+    return new StoredViews(getCatalog(), new SystemFunctions(session, settings));
   }
 
   AccessCatalog getAccessCatalog() {

@@ -1,0 +1,216 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Statements of an open transaction beside schema, privilege and role changes. Has its own cluster,
+ * because some statements affect all tables. Anna may create tables.
+ */
+class SchemaRaceTest {
+  private static final String BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+
+  private static TestCluster cluster;
+
+  private SqlClient administrator;
+  private SqlClient otherAdministrator;
+  private SqlClient anna;
+  private SqlClient otherAnna;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createRoles() throws SQLException {
+    administrator = cluster.connectAs(1, "convoy");
+    otherAdministrator = cluster.connectAs(1, "convoy");
+    administrator.execute(
+        """
+        CREATE ROLE authors; GRANT CREATE ON SCHEMA public TO authors; CREATE USER anna IN ROLE authors; CREATE USER ben;
+        CREATE TABLE salaries (id integer PRIMARY KEY, amount integer); INSERT INTO salaries VALUES (1, 10)""");
+    anna = cluster.connectAs(1, "anna");
+    otherAnna = cluster.connectAs(1, "anna");
+  }
+
+  @AfterEach
+  void dropRoles() throws SQLException {
+    for (SqlClient client : List.of(anna, otherAnna, administrator, otherAdministrator)) {
+      client.close();
+    }
+    try (SqlClient client = cluster.connectAs(1, "convoy")) {
+      client.execute(
+          "DROP OWNED BY anna, authors, convoy CASCADE; DROP ROLE IF EXISTS anna, ben, authors");
+    }
+  }
+
+  @Test
+  void refusesAGrantOnAViewThatIsDroppedSinceTheSnapshot() throws SQLException {
+    anna.execute("CREATE VIEW report AS SELECT 1");
+    otherAnna.execute(BEGIN_SNAPSHOT);
+    anna.execute("DROP VIEW report");
+    otherAnna.assertFails("42P01", "GRANT SELECT ON report TO anna");
+  }
+
+  @Test
+  void reassignsOnlyTheTableThatTheRoleOwned() throws SQLException {
+    otherAnna.execute(BEGIN_SNAPSHOT);
+    administrator.execute("DROP TABLE salaries");
+    anna.execute("CREATE TABLE salaries (id integer)");
+    otherAnna.execute("REASSIGN OWNED BY anna TO anna");
+    anna.execute("DROP TABLE salaries");
+    administrator.execute("CREATE TABLE salaries (id integer)");
+    anna.assertFails("42501", "TABLE salaries");
+    otherAnna.assertFails("40001", "COMMIT");
+    anna.assertFails("42501", "TABLE salaries");
+  }
+
+  @Test
+  void dropsOnlyTheTableThatTheRoleOwned() throws SQLException {
+    otherAnna.execute(BEGIN_SNAPSHOT);
+    administrator.execute("ALTER TABLE salaries RENAME TO old_salaries");
+    anna.execute("CREATE TABLE salaries (id integer)");
+    otherAnna.assertFails("40001", "DROP OWNED BY anna");
+  }
+
+  @Test
+  void failsAGrantWhoseTableLosesItsName() throws SQLException {
+    otherAdministrator.execute("BEGIN; GRANT SELECT ON salaries TO anna");
+    administrator.execute(
+        "ALTER TABLE salaries RENAME TO old_salaries; CREATE TABLE salaries (id integer)");
+    otherAdministrator.assertFails("40001", "COMMIT");
+    anna.assertFails("42501", "TABLE salaries");
+  }
+
+  @Test
+  void commitsAGrantBesideChangesThatKeepTheTable() throws SQLException {
+    otherAdministrator.execute("BEGIN; GRANT SELECT ON salaries TO anna");
+    administrator.execute(
+        "TRUNCATE salaries; ALTER TABLE salaries ALTER amount SET NOT NULL, ADD note text; CREATE TABLE other (id integer)");
+    otherAdministrator.execute("COMMIT");
+    assertThat(anna.queryRows("TABLE salaries")).isEmpty();
+  }
+
+  @Test
+  void revokesOnTablesThatAreNewerThanTheSnapshot() throws SQLException {
+    for (String sql :
+        List.of("REVOKE ALL ON ALL TABLES IN SCHEMA public FROM anna", "DROP OWNED BY anna")) {
+      otherAdministrator.execute(BEGIN_SNAPSHOT);
+      administrator.execute("CREATE TABLE rates (id integer); GRANT SELECT ON rates TO anna");
+      otherAdministrator.execute(sql + "; TABLE salaries; COMMIT");
+      anna.assertFails("42501", "TABLE rates");
+      administrator.execute("DROP TABLE rates");
+    }
+  }
+
+  @Test
+  void keepsARoleWithAPrivilegeThatIsNewerThanTheSnapshot() throws SQLException {
+    otherAdministrator.execute(BEGIN_SNAPSHOT);
+    administrator.execute("CREATE TABLE rates (id integer); GRANT SELECT ON rates TO ben");
+    otherAdministrator.assertFails("2BP01", "DROP ROLE ben");
+  }
+
+  @Test
+  void detectsAConcurrentGrantAfterItsOwnGrant() throws SQLException {
+    otherAdministrator.execute(
+        "BEGIN; GRANT SELECT ON salaries TO ben; DROP OWNED BY ben; DROP ROLE ben");
+    administrator.execute("CREATE TABLE rates (id integer); GRANT SELECT ON rates TO ben");
+    otherAdministrator.assertFails("40001", "COMMIT");
+  }
+
+  @Test
+  void followsATableThroughARenameToItsNewestPrivileges() throws SQLException {
+    administrator.execute("GRANT ALL ON salaries TO anna");
+    anna.execute(BEGIN_SNAPSHOT);
+    administrator.execute("ALTER TABLE salaries RENAME TO old_salaries; TRUNCATE old_salaries");
+    assertThat(anna.queryValue("TABLE salaries")).isEqualTo("1|10");
+    administrator.execute(
+        "REVOKE ALL ON old_salaries FROM anna; CREATE TABLE salaries (id integer); GRANT ALL ON salaries TO anna");
+    anna.assertFails("42501", "TABLE salaries");
+  }
+
+  @Test
+  void deniesATableThatIsDroppedSinceTheSnapshot() throws SQLException {
+    administrator.execute("GRANT ALL ON salaries TO anna");
+    anna.execute(BEGIN_SNAPSHOT);
+    otherAdministrator.execute(BEGIN_SNAPSHOT);
+    administrator.execute("REVOKE ALL ON salaries FROM anna");
+    administrator.execute("DROP TABLE salaries");
+    anna.assertFails("40001", "TABLE salaries");
+    assertThat(otherAdministrator.queryValue("TABLE salaries")).isEqualTo("1|10");
+  }
+
+  @Test
+  void readsAViewOnlyIfItsNewestOwnerMay() throws SQLException {
+    administrator.execute("CREATE VIEW report AS TABLE salaries; GRANT SELECT ON report TO anna");
+    anna.execute(BEGIN_SNAPSHOT);
+    administrator.execute("ALTER TABLE report OWNER TO ben");
+    anna.assertFails("42501", "TABLE report");
+  }
+
+  @Test
+  void failsTheSecondOfAViewAndAChangeOfItsTable() throws SQLException {
+    String createView = "CREATE VIEW report AS TABLE rates";
+    for (String change :
+        List.of(
+            "ALTER TABLE rates ADD secret integer",
+            "ALTER TABLE rates DROP price, ADD discount integer",
+            "ALTER TABLE rates RENAME TO old_rates; CREATE TABLE rates (id integer, price integer)",
+            "DROP TABLE rates")) {
+      for (List<String> order : List.of(List.of(createView, change), List.of(change, createView))) {
+        administrator.execute(
+            "DROP TABLE IF EXISTS rates, old_rates CASCADE; CREATE TABLE rates (id integer, price integer)");
+        otherAdministrator.execute("BEGIN; " + order.getFirst());
+        administrator.execute(order.getLast());
+        otherAdministrator.assertFails("40001", "COMMIT");
+      }
+    }
+  }
+
+  @Test
+  void failsTheReadOfAnUncommittedViewWhoseTableHasChanged() throws SQLException {
+    otherAdministrator.execute("BEGIN; CREATE VIEW report AS TABLE salaries");
+    administrator.execute("ALTER TABLE salaries DROP amount, ADD bonus integer");
+    otherAdministrator.assertFails("40001", "TABLE report");
+  }
+
+  @Test
+  void failsAStatementThatWouldMissTheWritesOfItsTransaction() throws SQLException {
+    for (String change :
+        List.of(
+            "ALTER TABLE salaries ALTER amount SET NOT NULL",
+            "TRUNCATE salaries",
+            "DROP TABLE salaries; CREATE TABLE salaries (id integer, amount integer)")) {
+      otherAdministrator.execute("BEGIN; SAVEPOINT start; INSERT INTO salaries VALUES (2, 20)");
+      administrator.execute(change);
+      otherAdministrator.assertFails("40001", "TABLE salaries");
+      otherAdministrator.execute("ROLLBACK TO start; TABLE salaries; COMMIT");
+    }
+  }
+
+  @Test
+  void continuesAfterATransactionReplacesATableThatItHasWritten() throws SQLException {
+    otherAdministrator.execute(
+        """
+        BEGIN; INSERT INTO salaries VALUES (2, 20); ALTER TABLE salaries ALTER amount SET NOT NULL;
+        INSERT INTO salaries VALUES (3, 30)""");
+    administrator.execute("CREATE TABLE other (id integer)");
+    assertThat(otherAdministrator.queryValue("SELECT sum(amount) FROM salaries")).isEqualTo("60");
+    otherAdministrator.execute("COMMIT");
+  }
+}

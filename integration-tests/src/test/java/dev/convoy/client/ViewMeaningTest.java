@@ -1,0 +1,134 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Schema changes below views. Each test runs in a transaction that is rolled back. */
+class ViewMeaningTest {
+  private SqlClient client;
+
+  @BeforeEach
+  void createTables() throws SQLException {
+    client = TestCluster.getShared().connectAs(1, "convoy");
+    client.execute(
+        """
+        BEGIN;
+        CREATE TABLE meaning_lanes AS SELECT 1 AS id, 10 AS distance;
+        CREATE TABLE meaning_rates AS SELECT 1 AS id, 20 AS price;
+        SAVEPOINT tables""");
+  }
+
+  @AfterEach
+  void closeClient() throws SQLException {
+    client.close();
+  }
+
+  @Test
+  void refusesAColumnThatWouldChangeAView() throws SQLException {
+    for (String query :
+        List.of(
+            "SELECT c FROM (meaning_lanes JOIN meaning_rates USING (id)) AS j (a, b, c)",
+            "SELECT count(*) FROM meaning_lanes l JOIN meaning_lanes r ON l IS NOT NULL",
+            "SELECT (SELECT price FROM meaning_lanes) AS p FROM meaning_rates",
+            "SELECT price FROM meaning_lanes, meaning_rates",
+            "SELECT distance FROM meaning_lanes NATURAL JOIN meaning_rates",
+            "SELECT * FROM meaning_lanes")) {
+      client.execute("CREATE VIEW meaning_view AS " + query);
+      client.assertFails("0A000", "ALTER TABLE meaning_lanes ADD price integer DEFAULT 99");
+      client.execute("ROLLBACK TO tables");
+    }
+  }
+
+  @Test
+  void addsAColumnThatNoViewWouldUse() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS
+          SELECT l.distance * r.price AS price FROM meaning_lanes l NATURAL JOIN (TABLE meaning_rates) r;
+        ALTER TABLE meaning_lanes ADD toll integer DEFAULT 99""");
+    assertThat(client.queryValue("TABLE meaning_view")).isEqualTo("200");
+  }
+
+  @Test
+  void refusesAnotherTypeForAColumnOfAView() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_view AS SELECT 7 AS amount, 1.5 AS factor, 'a'::varchar(3) AS code;
+        CREATE OR REPLACE VIEW meaning_view AS SELECT 8 AS amount, 22.75 * 2 AS factor, 'b'::varchar(3) AS code;
+        SAVEPOINT view""");
+    for (String columns :
+        List.of(
+            "7.0 AS amount, 1.5 AS factor, 'a'::varchar(3) AS code",
+            "7 AS amount, 1.5 AS factor, 'a'::varchar(4) AS code")) {
+      client.assertFails("42P16", "CREATE OR REPLACE VIEW meaning_view AS SELECT " + columns);
+      client.execute("ROLLBACK TO view");
+    }
+  }
+
+  @Test
+  void refusesAReplacementThatMakesAnotherViewTooDeep() throws SQLException {
+    client.execute("CREATE VIEW meaning_0 AS SELECT 1 AS id");
+    client.execute(
+        "CREATE VIEW meaning_1 AS "
+            + "SELECT id FROM (".repeat(59)
+            + "TABLE meaning_0"
+            + ") s".repeat(59));
+    client.assertFails(
+        "54001",
+        "CREATE OR REPLACE VIEW meaning_0 AS "
+            + "SELECT id FROM (".repeat(50)
+            + "SELECT 1 AS id"
+            + ") s".repeat(50));
+  }
+
+  @Test
+  void followsTheDependenciesThatAReplacementHasChanged() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_0 AS SELECT id FROM meaning_lanes; CREATE VIEW meaning_1 AS TABLE meaning_0;
+        CREATE VIEW meaning_2 AS TABLE meaning_1;
+        CREATE OR REPLACE VIEW meaning_1 AS SELECT id FROM meaning_rates;
+        CREATE OR REPLACE VIEW meaning_0 AS TABLE meaning_2;
+        DROP TABLE meaning_lanes CASCADE""");
+    assertThat(
+            client.queryRows(
+                "SELECT name FROM convoy.definitions WHERE name ~ '^meaning_' AND kind = 'view' ORDER BY creation_order"))
+        .containsExactly("meaning_1", "meaning_2", "meaning_0");
+  }
+
+  @Test
+  void dropsTheViewsThatReachAnOwnedTableThroughAReplacedView() throws SQLException {
+    client.execute(
+        """
+        CREATE ROLE meaning_owner; ALTER TABLE meaning_rates OWNER TO meaning_owner;
+        CREATE VIEW meaning_0 AS SELECT 1 AS id; CREATE VIEW meaning_1 AS TABLE meaning_0;
+        CREATE OR REPLACE VIEW meaning_0 AS SELECT id FROM meaning_rates;
+        DROP OWNED BY meaning_owner CASCADE""");
+    assertThat(client.queryRows("SELECT viewname FROM pg_views WHERE viewname ~ '^meaning_'"))
+        .isEmpty();
+  }
+
+  @Test
+  void describesAViewWithoutTheTemporaryTablesOfTheSession() throws SQLException {
+    client.execute(
+        "CREATE VIEW meaning_view AS SELECT price FROM meaning_rates; CREATE TEMP TABLE meaning_rates (note text)");
+    assertThat(
+            client.queryValue(
+                "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'meaning_view'"))
+        .isEqualTo("price|integer");
+  }
+
+  @Test
+  void prefersACatalogViewToATableOfItsName() throws SQLException {
+    client.execute("CREATE TABLE pg_user AS SELECT 'nobody' AS usename");
+    assertThat(client.queryRows("SELECT usename FROM pg_user")).contains("convoy");
+    assertThat(client.queryRows("SELECT usename FROM public.pg_user")).containsExactly("nobody");
+  }
+}

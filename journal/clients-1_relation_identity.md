@@ -1,0 +1,43 @@
+# Privileges followed a name, and not a relation
+
+Ids: clients-1, clients-8, leads-2, leads-6, leads-7, suspicions-6, suspicions-7. Found by independent testers (models).
+
+## How it showed
+
+- A role with `CREATE` ran `GRANT` on a dropped view in a `REPEATABLE READ` transaction. Its next view of that name became the superuser's, and read every table.
+- `REASSIGN OWNED` in an old snapshot took over the superuser's rebuilt table.
+- An uncommitted `GRANT` or `REVOKE` applied to another table that took the name.
+- Under `REPEATABLE READ`, `REVOKE ... ON ALL TABLES`, `DROP OWNED` and `DROP ROLE` missed newer tables, and a new role of the same name inherited them.
+- A rename or a drop undid a `REVOKE` for open `REPEATABLE READ` transactions.
+
+## Cause
+
+Lists are stored by relation name. Statements took names from the snapshot and lists from the newest state, and the commit compared each written
+list by value with the snapshot's. Nothing said whether a name still denoted the same relation. The table id does not: `TRUNCATE` and rewrites change it, and views have none.
+
+## Fix
+
+- Each relation has an identity, the property `identity/NAME`, which moves with a rename. A relation of an earlier release has no such property, and its name serves as its identity; so nothing is migrated.
+- Role and privilege statements resolve names and read lists in the newest state alone, which is read once per statement. The commit compares with that state, and with the identity.
+- `Authorizer` finds the newest list through the identity. If the relation is gone, so are the revocations, and a role that depends on the list gets 40001.
+  A view must be readable by its owner in the snapshot and by its newest owner.
+- A statement that searches all lists for a role must notice a list that starts to name the role before its commit. Each new mention of a role
+  increments the property `references/ROLE`, and such statements require that count. Increments commute, so concurrent grants do not conflict.
+  `GRANT ... ON ALL TABLES` likewise requires the count of created relations.
+
+## Tests
+
+`SchemaRaceTest` has a test for each case.
+
+## Cost
+
+- Three new kinds of `SchemaChange` in the metadata log (`IncrementProperty`, `RequireRelation`, `RequireDependents`), which earlier releases cannot read. No old entry changes its result.
+- A `REPEATABLE READ` transaction of a role that is no superuser, and in no predefined group, gets 40001 for a table that was dropped after its snapshot.
+- More pairs of concurrent statements conflict: for example an open `CREATE TABLE` and a change of its owner's role or default privileges.
+
+## Rejected without building
+
+- One revision number for the whole catalog, with the gateway checking arbitrary predicates again after each conflict. It has no false conflicts,
+  but a role that creates views in a loop could delay a `REVOKE` on another node without bound.
+- A unique value instead of a counter for `references/ROLE`. A transaction's own write would hide a concurrent one from its later precondition
+  (`detectsAConcurrentGrantAfterItsOwnGrant`).

@@ -1,0 +1,169 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.plan.catalog.Catalog;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Answers questions about the views of a catalog, by binding their text. An earlier release may
+ * have left a view that is invalid, which means that its text no longer binds.
+ */
+public final class StoredViews {
+  /** The SQLSTATE classes of errors that do not depend on a view's definition. */
+  private static final Set<String> TRANSIENT_ERROR_CLASSES = Set.of("08", "40", "53", "57");
+
+  private final Catalog catalog;
+  private final SqlFunctionProvider functions;
+
+  public StoredViews(Catalog catalog, SqlFunctionProvider functions) {
+    this.catalog = catalog;
+    this.functions = functions;
+  }
+
+  StoredViews(BindingContext context) {
+    this(context.catalog, context.functions);
+  }
+
+  /** Returns the types of the columns of {@code view}, or nothing if it is invalid. */
+  public Optional<List<SqlType>> findColumnTypes(ViewDescriptor view) {
+    return tryBinding(() -> getTypes(bindView(createContext(catalog), view).values()));
+  }
+
+  /** Returns the other views that read one of the named relations, directly or through views. */
+  public List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
+    Set<String> names = new HashSet<>(relationNames);
+    List<ViewDescriptor> dependents = new ArrayList<>();
+    for (int knownCount = -1; knownCount < dependents.size(); ) {
+      knownCount = dependents.size();
+      for (ViewDescriptor view : catalog.getViews()) {
+        if (!names.contains(view.name())
+            && !Collections.disjoint(view.dependencies(), names)
+            && !Collections.disjoint(listDependencies(view), names)) {
+          names.add(view.name());
+          dependents.add(view);
+        }
+      }
+    }
+    return dependents;
+  }
+
+  /** Returns all views, each after those that it reads, unless it is part of a cycle. */
+  public List<ViewDescriptor> listInCreationOrder() {
+    Set<String> visitedNames = new HashSet<>();
+    List<ViewDescriptor> views = new ArrayList<>();
+    catalog.getViews().forEach(view -> addAfterDependencies(view, visitedNames, views));
+    return views;
+  }
+
+  /** As {@link #bindDeclaredTypes}, but returns nothing if {@code view} is invalid. */
+  Optional<List<SqlType>> findDeclaredTypes(ViewDescriptor view) {
+    return tryBinding(() -> bindDeclaredTypes(view));
+  }
+
+  /** Returns the types of the columns of {@code view}, with the modifiers that PostgreSQL has. */
+  List<SqlType> bindDeclaredTypes(ViewDescriptor view) {
+    BindingContext context = createContext(catalog);
+    return getTypes(DefinitionBinder.coerceToDeclaredTypes(context, bindView(context, view)));
+  }
+
+  /** Raises the error of {@code view} if it is valid, and would not be with {@code replacement}. */
+  void checkReplacement(ViewDescriptor view, ViewDescriptor replacement) {
+    try {
+      var _ = bindView(createContext(new DraftCatalog(catalog, null, replacement)), view);
+    } catch (SqlException failure) {
+      if (findColumnTypes(view).isPresent()) {
+        throw new SqlException(
+            failure.getState(),
+            "cannot replace view \"%s\", because view \"%s\" would fail: %s"
+                .formatted(replacement.name(), view.name(), failure.getMessage()),
+            failure);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the last column of {@code draft}, which the catalog's table lacks, would change
+   * what a name or a {@code *} of {@code view} denotes.
+   */
+  boolean isAffectedByLastColumn(ViewDescriptor view, TableDescriptor draft) {
+    BindingContext context = createContext(new DraftCatalog(catalog, draft, null));
+    if (tryBinding(() -> bindView(context, view)).isEmpty()) {
+      return findColumnTypes(view).isPresent();
+    }
+    return context.scans.stream()
+        .filter(scan -> scan.table().tableId() == draft.tableId())
+        .anyMatch(scan -> context.usedColumns.contains(scan.columns().getLast()));
+  }
+
+  /**
+   * Returns the relations that {@code view} names. The list of an earlier release also has what its
+   * views read when it was created, which may have changed since.
+   */
+  private List<String> listDependencies(ViewDescriptor view) {
+    List<String> storedNames = view.dependencies();
+    if (storedNames.size() < 2
+        || storedNames.stream()
+            .noneMatch(name -> catalog.findView(view.schema(), name).isPresent())) {
+      return storedNames;
+    }
+    Set<String> names = new LinkedHashSet<>();
+    BindingContext context = createContext(catalog);
+    context.readListener =
+        (schema, name, enclosingView) -> {
+          if (schema.equals(view.schema()) && view.equals(enclosingView)) {
+            names.add(name);
+          }
+        };
+    return tryBinding(() -> bindView(context, view)).isPresent() ? List.copyOf(names) : storedNames;
+  }
+
+  private void addAfterDependencies(
+      ViewDescriptor view, Set<String> visitedNames, List<ViewDescriptor> views) {
+    if (visitedNames.add(view.name())) {
+      for (String name : listDependencies(view)) {
+        catalog
+            .findView(view.schema(), name)
+            .ifPresent(dependency -> addAfterDependencies(dependency, visitedNames, views));
+      }
+      views.add(view);
+    }
+  }
+
+  private BindingContext createContext(Catalog viewCatalog) {
+    return new BindingContext(
+        viewCatalog, EvaluationContext.DEFAULT, functions, Parameters.createValues(List.of()));
+  }
+
+  /** Binds {@code view} at the depth at which a query reads it. */
+  private static Relation bindView(BindingContext context, ViewDescriptor view) {
+    return context.bindNested(
+        () -> ViewBinder.bindStoredView(context, view).projectValues(context));
+  }
+
+  private static List<SqlType> getTypes(List<Expression> values) {
+    return values.stream().map(Expression::type).toList();
+  }
+
+  private static <T> Optional<T> tryBinding(Supplier<T> binding) {
+    try {
+      return Optional.of(binding.get());
+    } catch (SqlException failure) {
+      if (TRANSIENT_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package dev.convoy.optimizer.binder;
+
+import dev.convoy.parser.syntax.Statement;
+import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Binds CREATE VIEW, and the text of a stored view. */
+final class ViewBinder {
+  private final BindingContext context;
+  private final StoredViews storedViews;
+
+  ViewBinder(BindingContext context) {
+    this.context = context;
+    storedViews = new StoredViews(context);
+  }
+
+  /** Returns exactly the columns with which {@code view} was created. */
+  static Relation bindStoredView(BindingContext context, ViewDescriptor view) {
+    ViewDescriptor outerView = context.enclosingView;
+    context.enclosingView = view;
+    Relation relation =
+        context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
+    context.enclosingView = outerView;
+    List<String> names = view.columnNames();
+    if (!view.schema().equals(BindingContext.USER_SCHEMA)
+        || names.size() == relation.names().size()) {
+      return relation.renameColumns(view.name(), names);
+    }
+    // An earlier release could change the columns below a view with *.
+    return selectByName(relation, names)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "view \"%s\" has %d columns, but its query now returns %d; drop the view and create it again"
+                        .formatted(view.name(), names.size(), relation.names().size())));
+  }
+
+  /** Returns nothing unless each of {@code names} is that of exactly one column. */
+  private static Optional<Relation> selectByName(Relation relation, List<String> names) {
+    if (names.stream().anyMatch(name -> Collections.frequency(relation.names(), name) != 1)) {
+      return Optional.empty();
+    }
+    List<Expression> values =
+        names.stream().map(name -> relation.values().get(relation.names().indexOf(name))).toList();
+    return Optional.of(new Relation(relation.plan(), names, values, relation.order()));
+  }
+
+  BoundStatement bindCreateView(Statement.CreateView create) {
+    String name = DefinitionBinder.getNewName(create.name());
+    Relation relation =
+        QueryBinder.bindQuery(Scope.createRoot(context), create.query())
+            .renameColumns(name, create.columnNames());
+    DefinitionBinder.rejectDuplicateNames(relation.names());
+    ViewDescriptor view =
+        new ViewDescriptor(
+            BindingContext.USER_SCHEMA,
+            name,
+            relation.names(),
+            context.timeLiterals.makeAbsolute(
+                create.querySql(), () -> QueryBinder.bindText(context, create.querySql())),
+            List.copyOf(context.directDependencies));
+    if (create.orReplace()) {
+      context.catalog.findView(view.schema(), name).ifPresent(old -> checkReplacement(old, view));
+    }
+    return new BoundStatement.CreateView(view, create.orReplace());
+  }
+
+  private void checkReplacement(ViewDescriptor oldView, ViewDescriptor view) {
+    if (Collections.indexOfSubList(view.columnNames(), oldView.columnNames()) != 0) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot drop or rename columns of view \"" + view.name() + "\"");
+    }
+    if (context.dependencies.contains(view.name())) {
+      throw SqlException.createUnsupported("a view that reads itself");
+    }
+    storedViews.findDeclaredTypes(oldView).ifPresent(oldTypes -> checkTypes(oldTypes, view));
+    List<ViewDescriptor> dependents = storedViews.findDependentViews(Set.of(view.name()));
+    if (view.columnNames().size() > oldView.columnNames().size() && !dependents.isEmpty()) {
+      throw SqlException.createUnsupported(
+          "adding columns to view \"" + view.name() + "\" while other views read it");
+    }
+    dependents.forEach(dependent -> storedViews.checkReplacement(dependent, view));
+  }
+
+  private void checkTypes(List<SqlType> oldTypes, ViewDescriptor view) {
+    List<SqlType> types = storedViews.bindDeclaredTypes(view);
+    for (int index = 0; index < oldTypes.size(); index++) {
+      if (!types.get(index).equals(oldTypes.get(index))) {
+        throw new SqlException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "cannot change data type of view column \"%s\" from %s to %s"
+                .formatted(view.columnNames().get(index), oldTypes.get(index), types.get(index)));
+      }
+    }
+  }
+}
