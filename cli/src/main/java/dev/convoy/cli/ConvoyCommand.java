@@ -41,13 +41,17 @@ public final class ConvoyCommand {
   private ConvoyCommand() {}
 
   public static void main(String[] arguments) {
+    System.exit(executeCommand(arguments));
+  }
+
+  /** Returns the exit status. */
+  public static int executeCommand(String... arguments) {
     CommandLine commandLine = new CommandLine(new ConvoyCommand());
     limitHostArguments(commandLine);
-    System.exit(
-        commandLine
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
-            .execute(arguments));
+    return commandLine
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command))
+        .execute(arguments);
   }
 
   /**

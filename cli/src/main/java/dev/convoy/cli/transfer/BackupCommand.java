@@ -13,6 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +59,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--jobs " + jobCount + " and --part-rows " + partRowCount + " must be positive");
     }
-    try (Client client = Client.connect(connection, 0)) {
-      client.execute("SET statement_timeout = 0");
+    try (Client client = Client.connectWithFixedSettings(connection, 0)) {
       BackupManifest plan = isResumed ? loadPlan() : createPlan(client);
       BackupManifest.Part[] parts = plan.parts().toArray(BackupManifest.Part[]::new);
       boolean isShared = plan.snapshotId() != 0;
@@ -102,7 +104,7 @@ public final class BackupCommand implements Callable<Integer> {
     boolean isSuperuser =
         Sql.queryLong(
                 client.connection(),
-                "SELECT count(*) FROM pg_roles WHERE rolname = current_user AND rolsuper")
+                "SELECT count(*) FROM pg_catalog.pg_roles WHERE rolname = current_user AND rolsuper")
             > 0;
     int snapshotId = isSuperuser ? ThreadLocalRandom.current().nextInt(1, 1_000_000_000) : 0;
     if (isSuperuser) {
@@ -133,7 +135,7 @@ public final class BackupCommand implements Callable<Integer> {
         for (String condition : new TableSplitter(client, partRowCount).splitTable(table)) {
           parts.add(
               new BackupManifest.Part(
-                  table, condition, BackupManifest.getPartFileName(parts.size()), 0));
+                  table, condition, BackupManifest.getPartFileName(parts.size()), 0, ""));
         }
       }
     }
@@ -166,18 +168,20 @@ public final class BackupCommand implements Callable<Integer> {
     BackupManifest.Part part = plan.parts().get(partIndex);
     Path file = directory.resolve(part.fileName());
     if (Files.exists(file)) {
+      MessageDigest digest = BackupManifest.Part.createDigest();
       try (var lines =
           new BufferedReader(
               new InputStreamReader(
-                  new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES),
+                  new DigestInputStream(
+                      new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), digest),
                   StandardCharsets.ISO_8859_1))) {
-        return reportPart(part, lines.lines().count());
+        return reportPart(part.withContent(lines.lines().count(), digest));
       }
     }
-    try (Client client = Client.connect(connection, partIndex)) {
+    try (Client client = Client.connectWithFixedSettings(connection, partIndex)) {
       // The call fails if the snapshot has expired, and otherwise extends its life.
       client.execute(
-          "SET statement_timeout = 0; SET convoy.snapshot_id = %1$d; SELECT convoy_retain_snapshot(%1$d)"
+          "SET convoy.snapshot_id = %1$d; SELECT convoy_retain_snapshot(%1$d)"
               .formatted(plan.snapshotId()));
       if (readSnapshotVersion(client) != plan.snapshotVersion()) {
         throw new IOException(
@@ -193,10 +197,13 @@ public final class BackupCommand implements Callable<Integer> {
   private BackupManifest.Part copyPart(Client client, BackupManifest.Part part)
       throws IOException, SQLException {
     Path file = directory.resolve(part.fileName());
+    MessageDigest digest = BackupManifest.Part.createDigest();
     long rowCount;
     try (OutputStream output =
         new BufferedOutputStream(
-            new FastGzipStream(Files.newOutputStream(BackupManifest.getTemporaryFile(file))),
+            new DigestOutputStream(
+                new FastGzipStream(Files.newOutputStream(BackupManifest.getTemporaryFile(file))),
+                digest),
             BUFFER_BYTES)) {
       rowCount =
           client.copyOut(
@@ -205,12 +212,12 @@ public final class BackupCommand implements Callable<Integer> {
               output);
     }
     BackupManifest.publishFile(file);
-    return reportPart(part, rowCount);
+    return reportPart(part.withContent(rowCount, digest));
   }
 
-  private static BackupManifest.Part reportPart(BackupManifest.Part part, long rowCount) {
-    System.out.println(part.table() + ": " + rowCount + " rows in " + part.fileName());
-    return new BackupManifest.Part(part.table(), part.condition(), part.fileName(), rowCount);
+  private static BackupManifest.Part reportPart(BackupManifest.Part part) {
+    System.out.println(part.table() + ": " + part.rowCount() + " rows in " + part.fileName());
+    return part;
   }
 
   private static final class FastGzipStream extends GZIPOutputStream {

@@ -9,7 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.ToLongFunction;
@@ -30,12 +33,36 @@ record BackupManifest(
    *
    * @param table the table that the object belongs to, or the empty string
    */
-  record Definition(String kind, String table, String sql) {}
+  record Definition(String kind, String table, String sql) {
+    boolean isPrivileges() {
+      return kind.equals("privileges");
+    }
+
+    boolean isDefaultSettings() {
+      return kind.equals("configuration") && sql.startsWith("ALTER ROLE ");
+    }
+  }
 
   /**
    * The rows of {@code table} that satisfy {@code condition}, in COPY's text format, compressed.
+   *
+   * @param checksum the SHA-256 of the uncompressed rows, in hex; empty in a plan, and in a backup
+   *     of an earlier release
    */
-  record Part(String table, String condition, String fileName, long rowCount) {}
+  record Part(String table, String condition, String fileName, long rowCount, String checksum) {
+    Part withContent(long newRowCount, MessageDigest digest) {
+      return new Part(
+          table, condition, fileName, newRowCount, HexFormat.of().formatHex(digest.digest()));
+    }
+
+    static MessageDigest createDigest() {
+      try {
+        return MessageDigest.getInstance("SHA-256");
+      } catch (NoSuchAlgorithmException failure) {
+        throw new AssertionError(failure);
+      }
+    }
+  }
 
   static BackupManifest load(Path file) throws IOException {
     Properties properties = new Properties();
@@ -62,7 +89,8 @@ record BackupManifest(
               properties.getProperty(prefix + ".name"),
               properties.getProperty(prefix + ".condition", "true"),
               isFirstFormat ? "table-" + index + ".copy.gz" : getPartFileName(index),
-              number.applyAsLong(prefix + ".row_count")));
+              number.applyAsLong(prefix + ".row_count"),
+              properties.getProperty(prefix + ".sha256", "")));
     }
     List<Definition> definitions = new ArrayList<>();
     for (int index = 0; index < Math.toIntExact(number.applyAsLong("statement_count")); index++) {
@@ -107,6 +135,7 @@ record BackupManifest(
       properties.setProperty("part." + index + ".name", parts.get(index).table());
       properties.setProperty("part." + index + ".condition", parts.get(index).condition());
       properties.setProperty("part." + index + ".row_count", "" + parts.get(index).rowCount());
+      properties.setProperty("part." + index + ".sha256", parts.get(index).checksum());
     }
     try (Writer writer = Files.newBufferedWriter(getTemporaryFile(file))) {
       properties.store(writer, "Written by convoy backup");

@@ -2,8 +2,11 @@ package dev.convoy.cli.transfer;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.Sql;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,6 +21,17 @@ import org.postgresql.copy.PGCopyOutputStream;
 /** A connection to a cluster. */
 public record Client(Connection connection) implements AutoCloseable {
   private static final int COPY_BUFFER_BYTES = 256 << 10;
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+  private static final List<String> FIXED_SETTINGS =
+      List.of(
+          "statement_timeout = 0",
+          "lock_timeout = 0",
+          "idle_in_transaction_session_timeout = 0",
+          "convoy.query_memory_limit = 0",
+          "convoy.snapshot_id = 0",
+          "default_transaction_read_only = off",
+          "default_transaction_isolation = 'read committed'",
+          "TimeZone = 'UTC'");
 
   /** Produces the data of a COPY. */
   interface DataWriter {
@@ -27,6 +41,34 @@ public record Client(Connection connection) implements AutoCloseable {
   /** Connects to host number {@code hostIndex}, modulo the host count. */
   public static Client connect(ConnectionOptions options, int hostIndex) throws SQLException {
     return new Client(options.openConnection(hostIndex, Duration.ZERO));
+  }
+
+  /**
+   * Connects for a backup or a restore, whose result must depend neither on the cluster's default
+   * settings nor on the time zone of this machine. A limit that binds the role stays.
+   */
+  static Client connectWithFixedSettings(ConnectionOptions options, int hostIndex)
+      throws SQLException {
+    Client client = connect(options, hostIndex);
+    for (String setting : FIXED_SETTINGS) {
+      try {
+        client.execute("SET " + setting);
+      } catch (SQLException failure) {
+        if (!SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(failure.getSQLState())) {
+          client.close();
+          throw failure;
+        }
+      }
+    }
+    return client;
+  }
+
+  /** Connects in the time zone of the role. The driver would choose that of this machine. */
+  static Client connectInDefaultZone(ConnectionOptions options, int hostIndex) throws SQLException {
+    Client client = connect(options, hostIndex);
+    String zone = client.queryRows("SHOW convoy.default_time_zone").getFirst().getFirst();
+    client.execute("SET TimeZone = " + SchemaFormatter.quoteLiteral(zone));
+    return client;
   }
 
   public void execute(String sql) throws SQLException {
@@ -56,6 +98,8 @@ public record Client(Connection connection) implements AutoCloseable {
     CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
     try {
       PGCopyOutputStream output = new PGCopyOutputStream(copy, COPY_BUFFER_BYTES);
+      // The server skips one mark, which would otherwise be the start of the first value.
+      output.write(BYTE_ORDER_MARK);
       writer.writeData(output);
       return output.endCopy();
     } finally {

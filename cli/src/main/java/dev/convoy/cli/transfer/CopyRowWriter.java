@@ -47,6 +47,11 @@ final class CopyRowWriter {
     }
   }
 
+  /** Returns the start of a message about one value. */
+  static String formatLocation(long line, String columnName, String value) {
+    return "line %d, column %s, value \"%s\"".formatted(line, columnName, value);
+  }
+
   void flush() throws IOException {
     output.write(buffer.toString().getBytes(UTF_8));
     buffer.setLength(0);

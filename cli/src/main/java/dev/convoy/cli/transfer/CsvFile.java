@@ -6,18 +6,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,58 +21,45 @@ import org.jspecify.annotations.Nullable;
  * rows.
  */
 final class CsvFile implements TableFile {
-  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
-  private static final int SAMPLE_ROW_COUNT = 30;
-
-  /**
-   * The row that is most likely the header under {@code delimiter}.
-   *
-   * @param fittingRowCount the sampled rows that have its width; 0 for a single column, which fits
-   *     any file
-   * @param precedingRows the rows above it, which are taken for a title
-   */
-  private record Header(
-      String delimiter,
-      CsvRecords.Row row,
-      long score,
-      long fittingRowCount,
-      List<CsvRecords.Row> precedingRows) {}
-
-  /**
-   * One row of text that contains another delimiter can be wider than the header, but few rows fit
-   * it.
-   */
-  private static final Comparator<Header> BY_FIT =
-      Comparator.comparingLong(Header::fittingRowCount).thenComparingLong(Header::score);
-
   private final Path path;
   private final CsvOptions options;
-  private @Nullable Header header;
+  private final ValueOptions valueOptions;
+  private @Nullable CsvHeader header;
 
-  CsvFile(Path path, CsvOptions options) {
+  /** Whether the header was chosen by its width, and not by the names of a table. */
+  private boolean namesNewTable;
+
+  CsvFile(Path path, CsvOptions options, ValueOptions valueOptions) {
     this.path = path;
     this.options = options;
+    this.valueOptions = valueOptions;
   }
 
   @Override
-  public List<TableColumn> inferColumns() throws IOException {
-    // The header is the first row that is as wide as any.
+  public Path path() {
+    return path;
+  }
 
-    Header found =
-        findHeader(names -> names.contains("") && !options.hasNoHeader ? 0 : names.size(), BY_FIT)
+  @Override
+  public List<String> readColumnNames() throws IOException {
+    // The header is the first row that is as wide as any.
+    CsvHeader found =
+        CsvHeader.findHeader(path, options, List::size, CsvHeader.BY_FIT)
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(
                         "no header in the first "
-                            + SAMPLE_ROW_COUNT
+                            + CsvHeader.SAMPLE_ROW_COUNT
                             + " rows; use --skip-lines or --no-header"));
     header = found;
-    List<String> names =
-        options.hasNoHeader
-            ? IntStream.rangeClosed(1, found.row().fields().length)
-                .mapToObj(number -> "column" + number)
-                .toList()
-            : found.row().getNames().stream().map(TableColumn::normalizeName).toList();
+    namesNewTable = true;
+    if (options.hasNoHeader) {
+      return IntStream.rangeClosed(1, found.row().fields().length)
+          .mapToObj(number -> "column" + number)
+          .toList();
+    }
+    found.checkPrecedingRows(false);
+    List<String> names = found.row().getNames().stream().map(TableColumn::normalizeName).toList();
     if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*"))
         || Set.copyOf(names).size() < names.size()) {
       throw new IllegalArgumentException(
@@ -85,57 +67,23 @@ final class CsvFile implements TableFile {
               + found.row().line()
               + " is not a header with distinct names: "
               + found.row().getNames()
-              + "; use --skip-lines or --no-header");
+              + "; give every column a name, or use --skip-lines or --no-header");
     }
-    List<TypeInference> inferences =
-        names.stream().map(_ -> new TypeInference(options, isPointAmbiguous())).toList();
-    try (CsvRecords records = new CsvRecords(path, options, found.delimiter(), input -> input)) {
-      for (CsvRecords.Row row = readDataRow(records, names.size());
-          row != null;
-          row = readDataRow(records, names.size())) {
-        for (int index = 0; index < names.size(); index++) {
-          inferences
-              .get(index)
-              .addValue(Objects.requireNonNullElse(row.fields()[index], ""), row.line());
-        }
-      }
-    }
-    List<TableColumn> columns =
-        IntStream.range(0, names.size())
-            .mapToObj(index -> inferences.get(index).createColumn(names.get(index)))
-            .toList();
-    if (!options.hasNoHeader && columns.stream().allMatch(TableColumn::isText)) {
-      rejectNarrowTitle(found);
-    }
-    // A dry run, so that an ambiguous value is refused before the table exists.
-    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
-    return columns;
+    return names;
   }
 
   @Override
   public List<TableColumn> matchColumns(List<TableColumn> tableColumns, boolean ignoresExtraColumns)
       throws IOException {
-    Header found =
-        findHeader(
-                names ->
-                    options.hasNoHeader
-                        ? names.size()
-                        : names.stream()
-                            .filter(name -> TableColumn.findByName(tableColumns, name).isPresent())
-                            .count(),
-                options.hasNoHeader ? BY_FIT : Comparator.comparingLong(Header::score))
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "none of the first %d rows names a column of %s; if the file has no header, use --no-header"
-                            .formatted(
-                                SAMPLE_ROW_COUNT,
-                                tableColumns.stream().map(TableColumn::name).toList())));
-    header = found;
+    if (!namesNewTable) {
+      header = findHeaderOfTable(tableColumns);
+    }
+    CsvHeader found = requireNonNull(header);
     if (options.hasNoHeader) {
       return tableColumns;
     }
-    if (found.row().line() > options.skippedLineCount + 1) {
+    found.checkPrecedingRows(false);
+    if (!found.precedingRows().isEmpty()) {
       System.out.println(
           path
               + ": the header is on line "
@@ -143,6 +91,82 @@ final class CsvFile implements TableFile {
               + "; the lines above it are ignored");
     }
     return TableColumn.resolveNames(tableColumns, found.row().getNames(), ignoresExtraColumns);
+  }
+
+  private CsvHeader findHeaderOfTable(List<TableColumn> tableColumns) throws IOException {
+    ToLongFunction<List<String>> matchCounter =
+        names ->
+            names.stream()
+                .filter(name -> !TableColumn.listMatches(tableColumns, name).isEmpty())
+                .count();
+    CsvHeader found =
+        (options.hasNoHeader
+                ? CsvHeader.findHeader(path, options, List::size, CsvHeader.BY_FIT)
+                : CsvHeader.findHeader(
+                    path, options, matchCounter, Comparator.comparingLong(CsvHeader::score)))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "none of the first %d rows names a column of %s; if the file has no header, use --no-header"
+                            .formatted(
+                                CsvHeader.SAMPLE_ROW_COUNT,
+                                tableColumns.stream().map(TableColumn::name).toList())));
+    for (CsvRecords.Row row : found.precedingRows()) {
+      if (!options.hasNoHeader && matchCounter.applyAsLong(row.getNames()) > 1) {
+        throw new IllegalArgumentException(
+            "lines %d and %d both name columns; split the file, or use --skip-lines %d"
+                .formatted(row.line(), found.row().line(), found.row().line() - 1));
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public List<TypeInference> inferTypes(List<TableColumn> columns) throws IOException {
+    List<TypeInference> inferences = columns.stream().map(_ -> new TypeInference()).toList();
+    try (CsvRecords records = openRecords(input -> input)) {
+      for (CsvRecords.Row row = readDataRow(records, columns.size());
+          row != null;
+          row = readDataRow(records, columns.size())) {
+        for (int index = 0; index < columns.size(); index++) {
+          String field = row.fields()[index];
+          if (field != null && !field.isBlank() && inferences.get(index).needsValues()) {
+            String text = field.strip();
+            inferences
+                .get(index)
+                .addValue(
+                    text, normalizeUntypedValue(text), path, row.line(), columns.get(index).name());
+          }
+        }
+      }
+    }
+    return inferences;
+  }
+
+  /**
+   * An ambiguous value counts as a number or a date, so that loading it names the option that is
+   * needed.
+   */
+  private String normalizeUntypedValue(String value) {
+    boolean isDate = DateNormalizer.isYearLastDate(value);
+    try {
+      if (isDate) {
+        return DateNormalizer.normalizeDate(value, valueOptions.dateOrder).toString();
+      }
+      return CsvOptions.isNumberWithComma(value)
+          ? options.normalizeNumber(value, isPointAmbiguous())
+          : value;
+    } catch (IllegalArgumentException _) {
+      return isDate ? "2000-01-01" : "0.5";
+    }
+  }
+
+  @Override
+  public void checkInferredColumns(List<TableColumn> columns) throws IOException {
+    if (namesNewTable && !options.hasNoHeader && columns.stream().allMatch(TableColumn::isText)) {
+      requireNonNull(header).checkPrecedingRows(true);
+    }
+    writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
   }
 
   @Override
@@ -157,8 +181,7 @@ final class CsvFile implements TableFile {
     List<Function<String, @Nullable String>> converters =
         columns.stream().map(this::createConverter).toList();
     @Nullable String[] values = new String[columns.size()];
-    try (CsvRecords records =
-        new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker)) {
+    try (CsvRecords records = openRecords(tracker)) {
       for (CsvRecords.Row row = readDataRow(records, values.length);
           row != null;
           row = readDataRow(records, values.length)) {
@@ -168,8 +191,10 @@ final class CsvFile implements TableFile {
             values[index] = field == null ? null : converters.get(index).apply(field);
           } catch (IllegalArgumentException failure) {
             throw new IllegalArgumentException(
-                "line %d, column %s, value \"%s\": %s"
-                    .formatted(row.line(), columns.get(index).name(), field, failure.getMessage()),
+                CopyRowWriter.formatLocation(
+                        row.line(), columns.get(index).name(), String.valueOf(field))
+                    + ": "
+                    + failure.getMessage(),
                 failure);
           }
         }
@@ -184,142 +209,69 @@ final class CsvFile implements TableFile {
     }
     boolean isPointAmbiguous = isPointAmbiguous();
     UnaryOperator<String> normalizer =
-        column.isNumber()
-            ? value ->
-                column.isInteger()
-                    ? options.normalizeInteger(value)
-                    : options.normalizeNumber(value, isPointAmbiguous)
-            : column.isDateOrTimestamp() ? options::normalizeDate : value -> value;
-    return value -> value.isBlank() ? null : normalizer.apply(value.strip());
+        column.isInteger()
+            ? options::normalizeInteger
+            : column.isNumber()
+                ? value -> options.normalizeNumber(value, isPointAmbiguous)
+                : value -> value;
+    UnaryOperator<String> converter = valueOptions.createConverter(column);
+    return value -> value.isBlank() ? null : converter.apply(normalizer.apply(value.strip()));
   }
 
   private boolean isPointAmbiguous() {
     return requireNonNull(header).delimiter().startsWith(";");
   }
 
+  private CsvRecords openRecords(UnaryOperator<InputStream> tracker) throws IOException {
+    return new CsvRecords(path, options, requireNonNull(header).delimiter(), tracker);
+  }
+
   private CsvRecords.@Nullable Row readDataRow(CsvRecords records, int fieldCount) {
     CsvRecords.Row headerRow = requireNonNull(header).row();
     CsvRecords.Row row = records.readRow();
-    while (row != null && !options.hasNoHeader && row.line() <= headerRow.line()) {
+    while (row != null
+        && ((!options.hasNoHeader && row.line() <= headerRow.line())
+            || (row.fields().length < fieldCount && row.getNames().isEmpty()))) {
       row = records.readRow();
     }
     if (row == null) {
       return null;
+    }
+    if (row.hasByteOrderMark()) {
+      throw new IllegalArgumentException(
+          "line %d starts with a byte-order mark, as where files were joined; import them separately"
+              .formatted(row.line()));
     }
     if (!row.hasFieldCount(fieldCount)) {
       throw new IllegalArgumentException(
           "line %d has %d fields, but %d are expected: %s; check --delimiter, and that values with a separator are quoted"
               .formatted(row.line(), row.fields().length, fieldCount, row.getNames()));
     }
-    if (!options.hasNoHeader && Arrays.equals(row.fields(), headerRow.fields())) {
+    if (!options.hasNoHeader && repeatsHeader(row, headerRow)) {
       throw new IllegalArgumentException("line " + row.line() + " repeats the header; remove it");
     }
     return row;
   }
 
-  /**
-   * Takes the first row with the highest positive score under each delimiter, and returns the first
-   * of those that {@code order} ranks highest.
-   */
-  private Optional<Header> findHeader(ToLongFunction<List<String>> scorer, Comparator<Header> order)
-      throws IOException {
-    List<Header> candidates = new ArrayList<>();
-    IllegalArgumentException firstFailure = null;
-
-    for (String delimiter :
-        options.delimiter == null
-            ? listDelimiters()
-            : List.of(options.delimiter.replaceAll("^(tab|\\\\t)$", "\t"))) {
-      List<CsvRecords.Row> rows = new ArrayList<>();
-      try (CsvRecords records = new CsvRecords(path, options, delimiter, input -> input)) {
-        for (CsvRecords.Row row = records.readRow();
-            row != null && rows.size() < SAMPLE_ROW_COUNT;
-            row = records.readRow()) {
-          rows.add(row);
-        }
-      } catch (IllegalArgumentException failure) {
-        firstFailure = Objects.requireNonNullElse(firstFailure, failure);
-      }
-      // The rows before a quoting error count: if their delimiter wins, the load reports the error.
-      Header candidate = findBestRow(delimiter, rows, scorer);
-      if (candidate != null) {
-        candidates.add(candidate);
+  /** With several columns, the names may also have another order or letter case. */
+  private static boolean repeatsHeader(CsvRecords.Row row, CsvRecords.Row headerRow) {
+    if (headerRow.fields().length == 1) {
+      return Arrays.equals(row.fields(), headerRow.fields());
+    }
+    for (String name : headerRow.fields()) {
+      if (name != null && !containsName(row, name)) {
+        return false;
       }
     }
-    Optional<Header> best = candidates.stream().reduce(BinaryOperator.maxBy(order));
-    if (firstFailure != null && best.filter(chosen -> chosen.fittingRowCount() > 0).isEmpty()) {
-      throw firstFailure;
-    }
-    best.ifPresent(chosen -> rejectTie(chosen, candidates, order));
-    return best;
+    return true;
   }
 
-  /**
-   * Without a column of numbers or dates, nothing distinguishes a title above the header from a
-   * header above values that contain the delimiter. A title that is padded with delimiters is safe.
-   */
-  private static void rejectNarrowTitle(Header found) {
-    if (found.precedingRows().stream()
-        .anyMatch(row -> row.fields().length < found.row().getNames().size())) {
-      CsvRecords.Row first = found.precedingRows().getFirst();
-      throw new IllegalArgumentException(
-          "the header is unclear: it could be %s on line %d or %s on line %d; for the first, quote the values that contain \"%s\" or use another --delimiter; for the second, use --skip-lines %d"
-              .formatted(
-                  first.getNames(),
-                  first.line(),
-                  found.row().getNames(),
-                  found.row().line(),
-                  found.delimiter().charAt(0),
-                  found.row().line() - 1));
-    }
-  }
-
-  /**
-   * Returns the candidates. A comma or semicolon may have a space after it, but then usually has.
-   */
-  private List<String> listDelimiters() throws IOException {
-    String sample =
-        CsvRecords.readFirstLines(path, options, SAMPLE_ROW_COUNT).replaceAll("\"[^\"]*+\"", "_");
-    ToLongFunction<String> counter =
-        text -> Pattern.compile(text, Pattern.LITERAL).matcher(sample).results().count();
-    return DELIMITERS.stream()
-        .map(
-            delimiter ->
-                ",;".contains(delimiter)
-                        && 2 * counter.applyAsLong(delimiter + " ") > counter.applyAsLong(delimiter)
-                    ? delimiter + " "
-                    : delimiter)
-        .toList();
-  }
-
-  private static void rejectTie(Header best, List<Header> candidates, Comparator<Header> order) {
-    for (Header other : candidates) {
-      if (order.compare(other, best) == 0
-          && other.delimiter().charAt(0) != best.delimiter().charAt(0)
-          && !other.row().getNames().equals(best.row().getNames())) {
-        throw new IllegalArgumentException(
-            "the separator is unclear: the header could be %s or %s; use --delimiter"
-                .formatted(best.row().getNames(), other.row().getNames()));
+  private static boolean containsName(CsvRecords.Row row, String name) {
+    for (String field : row.fields()) {
+      if (name.equalsIgnoreCase(field)) {
+        return true;
       }
     }
-  }
-
-  private static @Nullable Header findBestRow(
-      String delimiter, List<CsvRecords.Row> rows, ToLongFunction<List<String>> scorer) {
-    Header best = null;
-    for (CsvRecords.Row row : rows) {
-      long score = scorer.applyAsLong(row.getNames());
-      if (score > (best == null ? 0 : best.score())) {
-        int width = row.getNames().size();
-        best =
-            new Header(
-                delimiter,
-                row,
-                score,
-                width == 1 ? 0 : rows.stream().filter(other -> other.hasFieldCount(width)).count(),
-                rows.subList(0, rows.indexOf(row)));
-      }
-    }
-    return best;
+    return false;
   }
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -14,13 +13,6 @@ import picocli.CommandLine.Option;
  * expects.
  */
 final class CsvOptions {
-  enum DateOrder {
-    DMY,
-    MDY
-  }
-
-  static final Pattern LOCAL_DATE =
-      Pattern.compile("(\\d{1,2})([./-])(\\d{1,2})\\2(\\d{4}|\\d{2})((?:[ T].*)?)");
   static final Pattern DECIMAL_COMMA_NUMBER =
       Pattern.compile("[+-]?(\\d+|[1-9]\\d{0,2}([.\\h]\\d{3})+)(,\\d+)?");
   private static final Pattern GROUPED_NUMBER =
@@ -50,11 +42,6 @@ final class CsvOptions {
 
   @Option(names = "--skip-lines", description = "Lines to ignore at the start of the file.")
   int skippedLineCount;
-
-  @Option(
-      names = "--date-order",
-      description = "dmy or mdy: how to read a date such as 01/02/2026.")
-  @Nullable DateOrder dateOrder;
 
   @Option(
       names = "--text",
@@ -97,34 +84,6 @@ final class CsvOptions {
   String normalizeInteger(String value) {
     String number = normalizeNumber(value, true);
     return number.indexOf('.') < 0 ? number : number.replaceFirst("(?<=\\d)\\.0+$", "");
-  }
-
-  /** Rewrites a date that does not start with its year. With dots, the day comes first. */
-  String normalizeDate(String value) {
-    Matcher matcher =
-        value.length() > 4
-                && value.charAt(4) == '-'
-                && Character.isDigit(value.charAt(1))
-                && Character.isDigit(value.charAt(2))
-            ? null
-            : LOCAL_DATE.matcher(value);
-    if (matcher == null || !matcher.matches()) {
-      return value;
-    }
-    if (matcher.group(4).length() == 2) {
-      throw new IllegalArgumentException("the year has two digits; write it with four");
-    }
-    if (dateOrder == null && !matcher.group(2).equals(".")) {
-      throw new IllegalArgumentException(
-          "the order of day and month is unclear; use --date-order dmy or --date-order mdy");
-    }
-    boolean isMonthFirst = dateOrder == DateOrder.MDY;
-    return "%s-%02d-%02d%s"
-        .formatted(
-            matcher.group(4),
-            Integer.parseInt(matcher.group(isMonthFirst ? 1 : 3)),
-            Integer.parseInt(matcher.group(isMonthFirst ? 3 : 1)),
-            matcher.group(5));
   }
 
   static boolean isNumberWithComma(String value) {

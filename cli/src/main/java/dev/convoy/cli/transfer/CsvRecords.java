@@ -4,6 +4,7 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,15 +21,21 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a CSV file that have at least one value. */
 final class CsvRecords implements Closeable {
-  /** A field is null if it is NULL. */
-  record Row(long line, @Nullable String[] fields) {
+  /**
+   * A field is null if it is NULL.
+   *
+   * @param hasValue whether a field has more than unquoted white space, or is the only one and
+   *     quoted
+   * @param hasByteOrderMark whether the line starts with one
+   */
+  record Row(long line, @Nullable String[] fields, boolean hasValue, boolean hasByteOrderMark) {
     /** Further fields do not count if they are empty. */
     boolean hasFieldCount(int fieldCount) {
       return fields.length == fieldCount
@@ -89,8 +96,16 @@ final class CsvRecords implements Closeable {
       throws IOException {
     InputStream file = tracker.apply(Files.newInputStream(path));
     return BOMInputStream.builder()
-        .setInputStream(path.toString().endsWith(".gz") ? new GZIPInputStream(file, 1 << 16) : file)
+        .setInputStream(path.toString().endsWith(".gz") ? openGzip(file) : file)
         .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+        .get();
+  }
+
+  /** Unlike the JDK's stream, this one fails if a further member is truncated or corrupt. */
+  private static InputStream openGzip(InputStream file) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(new BufferedInputStream(file, 1 << 16))
+        .setDecompressConcatenated(true)
         .get();
   }
 
@@ -102,7 +117,7 @@ final class CsvRecords implements Closeable {
     try {
       while (rows.hasNext()) {
         Row row = rows.next();
-        if (row.line() > skippedLineCount && !isBlank(row)) {
+        if (row.line() > skippedLineCount && row.hasValue()) {
           return row;
         }
       }
@@ -124,19 +139,13 @@ final class CsvRecords implements Closeable {
     reader.close();
   }
 
-  private static boolean isBlank(Row row) {
-    for (String field : row.fields()) {
-      if (field != null && !field.isBlank()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private static final class RowBuilder extends AbstractBaseCsvCallbackHandler<Row> {
     private final String nullText;
     private final boolean isSpaced;
     private final List<@Nullable String> fields = new ArrayList<>();
+    private boolean hasValue;
+    private boolean isLastFieldQuoted;
+    private boolean hasByteOrderMark;
 
     RowBuilder(String nullText, boolean isSpaced) {
       this.isSpaced = isSpaced;
@@ -146,6 +155,9 @@ final class CsvRecords implements Closeable {
     @Override
     protected void handleBegin(long startingLineNumber) {
       fields.clear();
+      hasValue = false;
+      isLastFieldQuoted = false;
+      hasByteOrderMark = false;
     }
 
     @Override
@@ -154,11 +166,18 @@ final class CsvRecords implements Closeable {
           isSpaced && !isQuoted && index > 0 && length > 0 && buffer[offset] == ' ' ? 1 : 0;
       String field = new String(buffer, offset + spaceCount, length - spaceCount);
       fields.add(!isQuoted && (field.isEmpty() || field.equals(nullText)) ? null : field);
+      hasValue = hasValue || !(isQuoted ? field.isEmpty() : field.isBlank());
+      isLastFieldQuoted = isQuoted;
+      hasByteOrderMark |= index == 0 && !isQuoted && field.startsWith("\uFEFF");
     }
 
     @Override
     protected Row buildRecord() {
-      return new Row(getStartingLineNumber(), fields.toArray(new String[0]));
+      return new Row(
+          getStartingLineNumber(),
+          fields.toArray(new String[0]),
+          hasValue || (fields.size() == 1 && isLastFieldQuoted),
+          hasByteOrderMark);
     }
   }
 }

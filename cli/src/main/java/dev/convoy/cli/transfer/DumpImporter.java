@@ -218,18 +218,24 @@ final class DumpImporter {
     String table = matcher.matches() ? getTargetTable(matcher.group(2)) : "";
     return new ParallelLoader.Load(
         unquoteName(matcher.group(2)),
-        (target, writer) -> target.copyIn("COPY " + table + " " + matcher.group(3), writer),
+        unquoteName(table),
         copy.dataLength(),
-        (output, progress) -> {
-          try (FileChannel file = FileChannel.open(path)) {
-            progress
-                .trackInput(
-                    BoundedInputStream.builder()
-                        .setInputStream(Channels.newInputStream(file.position(copy.dataOffset())))
-                        .setMaxCount(copy.dataLength())
-                        .get())
-                .transferTo(output);
-          }
+        (target, progress) -> {
+          target.execute("BEGIN");
+          return target.copyIn(
+              "COPY " + table + " " + matcher.group(3),
+              output -> {
+                try (FileChannel file = FileChannel.open(path)) {
+                  progress
+                      .trackInput(
+                          BoundedInputStream.builder()
+                              .setInputStream(
+                                  Channels.newInputStream(file.position(copy.dataOffset())))
+                              .setMaxCount(copy.dataLength())
+                              .get())
+                      .transferTo(output);
+                }
+              });
         });
   }
 

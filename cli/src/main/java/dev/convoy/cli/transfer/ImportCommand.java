@@ -1,7 +1,5 @@
 package dev.convoy.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
@@ -62,18 +60,27 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Mixin private KeyOptions keys = new KeyOptions();
   @Mixin private CsvOptions csvOptions = new CsvOptions();
+  @Mixin private ValueOptions valueOptions = new ValueOptions();
   @Mixin private ConnectionOptions connection = new ConnectionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException, ExecutionException, InterruptedException {
-    ParallelLoader loader = new ParallelLoader(connection, Math.max(1, jobCount));
-    try (Client client = Client.connect(connection, 0)) {
+    jobCount = Math.max(1, jobCount);
+    ParallelLoader.Connector connector =
+        hostIndex -> Client.connectInDefaultZone(connection, hostIndex);
+    try (Client client = connector.openClient(0)) {
       if (files.stream().noneMatch(file -> getFormat(file) == Format.SQL)) {
-        loader.runLoads(prepareLoads(client));
+        List<ParallelLoader.Load> loads = prepareLoads(client);
+        // A later file must overwrite the rows of an earlier one.
+        boolean isOrdered =
+            updatesRows
+                && loads.stream().map(ParallelLoader.Load::table).distinct().count() < loads.size();
+        new ParallelLoader(connector, isOrdered ? 1 : jobCount).runLoads(loads);
       } else if (updatesRows) {
         throw new IllegalArgumentException("--upsert does not apply to a pg_dump file");
       } else if (files.size() == 1) {
-        new DumpImporter(files.getFirst(), client).importDump(keys, loader);
+        new DumpImporter(files.getFirst(), client)
+            .importDump(keys, new ParallelLoader(connector, jobCount));
       } else {
         throw new IllegalArgumentException("a pg_dump file must be the only FILE");
       }
@@ -82,34 +89,46 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   /** Checks all headers, and then creates the missing tables. */
-  private List<ParallelLoader.Load> prepareLoads(Client client) throws IOException, SQLException {
+  private List<ParallelLoader.Load> prepareLoads(Client client)
+      throws IOException, SQLException, ExecutionException, InterruptedException {
     Map<String, List<TableColumn>> tables = readTables(client);
-    Map<String, List<TableColumn>> newTables = new LinkedHashMap<>();
-    List<ParallelLoader.Load> loads = new ArrayList<>();
+    Map<String, List<TableFile>> filesByTable = new LinkedHashMap<>();
     for (Path path : files) {
       String baseName =
           tableName != null ? tableName : path.getFileName().toString().replaceFirst("\\..*", "");
-      String table = tables.containsKey(baseName) ? baseName : TableColumn.normalizeName(baseName);
-      TableFile file =
-          getFormat(path) == Format.PARQUET ? new ParquetFile(path) : new CsvFile(path, csvOptions);
-      try {
-        if (!tables.containsKey(table)) {
-          if (updatesRows) {
-            throw new IllegalArgumentException("--upsert needs an existing table " + table);
-          }
-          List<TableColumn> columns = file.inferColumns();
-          tables.put(table, columns);
-          newTables.put(table, columns);
-          System.out.printf(
-              "table %s: columns %s%n",
-              table,
-              columns.stream()
-                  .map(column -> column.name() + " " + column.type())
-                  .collect(Collectors.joining(", ")));
+      filesByTable
+          .computeIfAbsent(
+              tables.containsKey(baseName) ? baseName : TableColumn.normalizeName(baseName),
+              _ -> new ArrayList<>())
+          .add(
+              getFormat(path) == Format.PARQUET
+                  ? new ParquetFile(path, valueOptions)
+                  : new CsvFile(path, csvOptions, valueOptions));
+    }
+    Map<String, List<TableColumn>> newTables = new LinkedHashMap<>();
+    List<ParallelLoader.Load> loads = new ArrayList<>();
+    for (Map.Entry<String, List<TableFile>> entry : filesByTable.entrySet()) {
+      String table = entry.getKey();
+      Map<TableFile, List<TableColumn>> columnsByFile = new HashMap<>();
+      List<TableColumn> columns = tables.get(table);
+      if (columns == null) {
+        columns = planColumns(table, entry.getValue(), columnsByFile);
+        newTables.put(table, columns);
+      }
+      for (TableFile file : entry.getValue()) {
+        try {
+          List<TableColumn> fileColumns = columnsByFile.get(file);
+          loads.add(
+              createLoad(
+                  file,
+                  fileColumns != null
+                      ? fileColumns
+                      : file.matchColumns(columns, ignoresExtraColumns),
+                  table,
+                  columns));
+        } catch (IOException | IllegalArgumentException failure) {
+          throw file.createFailure(failure);
         }
-        loads.add(createLoad(path, file, table, requireNonNull(tables.get(table))));
-      } catch (IllegalArgumentException failure) {
-        throw new IllegalArgumentException(path + ": " + failure.getMessage(), failure);
       }
     }
     keys.checkTableNames(newTables.keySet());
@@ -120,37 +139,62 @@ public final class ImportCommand implements Callable<Integer> {
     return loads;
   }
 
+  private List<TableColumn> planColumns(
+      String table, List<TableFile> tableFiles, Map<TableFile, List<TableColumn>> columnsByFile)
+      throws ExecutionException, InterruptedException {
+    if (updatesRows) {
+      throw new IllegalArgumentException("--upsert needs an existing table " + table);
+    }
+    List<TableColumn> columns =
+        new NewTablePlanner(jobCount, csvOptions.textColumnNames, ignoresExtraColumns)
+            .planColumns(tableFiles, columnsByFile);
+    System.out.printf(
+        "table %s: columns %s%n",
+        table,
+        columns.stream()
+            .map(column -> column.name() + " " + column.type())
+            .collect(Collectors.joining(", ")));
+    return columns;
+  }
+
   private ParallelLoader.Load createLoad(
-      Path path, TableFile file, String table, List<TableColumn> tableColumns) throws IOException {
-    List<TableColumn> fileColumns = file.matchColumns(tableColumns, ignoresExtraColumns);
+      TableFile file, List<TableColumn> fileColumns, String table, List<TableColumn> tableColumns)
+      throws IOException {
     List<TableColumn> columns =
         fileColumns.stream().filter(column -> !column.equals(TableColumn.IGNORED)).toList();
     if (columns.size() < tableColumns.size()) {
       System.out.println(
-          path
+          file.path()
               + ": these columns are not in the file, and get their defaults: "
               + tableColumns.stream()
                   .filter(column -> !columns.contains(column))
                   .map(TableColumn::name)
                   .toList());
     }
-    String sql =
-        "COPY %s (%s) FROM STDIN (FORMAT csv)"
-            .formatted(
-                SchemaFormatter.quoteName(table),
-                columns.stream()
-                    .map(column -> SchemaFormatter.quoteName(column.name()))
-                    .collect(Collectors.joining(", ")));
+    List<String> names = columns.stream().map(TableColumn::name).toList();
     return new ParallelLoader.Load(
-        path.toString(),
-        updatesRows
-            ? new UpsertTarget(table, columns.stream().map(TableColumn::name).toList())
-            : (client, writer) -> client.copyIn(sql, writer),
-        Files.size(path),
-        (output, progress) -> {
-          CopyRowWriter writer = new CopyRowWriter(output, fileColumns);
-          file.writeRows(fileColumns, writer, progress);
-          writer.flush();
+        file.path().toString(),
+        table,
+        Files.size(file.path()),
+        (client, progress) -> {
+          Client.DataWriter data =
+              output -> {
+                CopyRowWriter writer = new CopyRowWriter(output, fileColumns);
+                file.writeRows(fileColumns, writer, progress);
+                writer.flush();
+              };
+          if (updatesRows) {
+            return new UpsertTarget(table, names).loadRows(client, data);
+          }
+          client.execute("BEGIN");
+          return client.copyIn(
+              "COPY %s (%s) FROM STDIN (FORMAT csv)"
+                  .formatted(
+                      SchemaFormatter.qualifyName(table),
+                      names.stream()
+                          .map(SchemaFormatter::quoteName)
+                          .collect(Collectors.joining(", "))),
+              data);
         });
   }
 
@@ -158,7 +202,11 @@ public final class ImportCommand implements Callable<Integer> {
     Map<String, List<TableColumn>> tables = new HashMap<>();
     for (List<String> row :
         client.queryRows(
-            "SELECT table_name, column_name, data_type FROM information_schema.columns WHERE table_schema = 'public' ORDER BY ordinal_position")) {
+            """
+            SELECT c.relname, a.attname, format_type(a.atttypid, a.atttypmod)
+            FROM pg_catalog.pg_attribute a JOIN pg_catalog.pg_class c ON c.oid = a.attrelid
+              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+            WHERE n.nspname = 'public' AND c.relkind <> 'i' ORDER BY a.attnum""")) {
       tables
           .computeIfAbsent(row.get(0), _ -> new ArrayList<>())
           .add(new TableColumn(row.get(1), row.get(2)));

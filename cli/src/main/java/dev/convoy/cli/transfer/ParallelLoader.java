@@ -1,55 +1,110 @@
 package dev.convoy.cli.transfer;
 
-import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.bench.client.ParallelTasks;
+import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs COPY statements side by side, spread over the hosts. Each is atomic. */
-record ParallelLoader(ConnectionOptions connection, int jobCount) {
-  /** Produces the data of one COPY, and reports how much of its input it has read. */
-  interface Source {
-    void writeData(OutputStream output, ProgressBar progress) throws IOException;
+/**
+ * Runs loads side by side, spread over the hosts, each in one transaction. With a {@code jobCount}
+ * of 1 they commit in their order.
+ */
+record ParallelLoader(Connector connector, int jobCount) {
+  private static final String CONNECTION_EXCEPTION_CLASS = "08";
+
+  interface Connector {
+    Client openClient(int hostIndex) throws SQLException;
   }
+
+  /** Opens a transaction, writes rows in it, and returns their count. The loader commits it. */
+  interface Task {
+    long writeRows(Client client, ProgressBar progress) throws SQLException, IOException;
+  }
+
+  /** {@code label} names the input in messages, and {@code byteCount} is its size. */
+  record Load(String label, String table, long byteCount, Task task) {}
 
   /**
-   * Runs the statements of one load, whose COPY reads from {@code writer}. Returns the row count.
+   * Runs the loads, and refreshes the statistics of their tables. After a failure, the running
+   * loads finish and no other starts; the exception then names each load that has not committed.
    */
-  interface Target {
-    long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException;
-  }
-
-  /** {@code label} names the input in messages. */
-  record Load(String label, Target target, long byteCount, Source source) {}
-
-  /** Runs the loads, and refreshes the statistics. */
-  void runLoads(List<Load> loads) throws ExecutionException, InterruptedException, SQLException {
-
+  void runLoads(List<Load> loads) throws IOException, ExecutionException, InterruptedException {
+    String[] failures = new String[loads.size()];
+    AtomicBoolean hasFailed = new AtomicBoolean();
     try (ProgressBar progress = new ProgressBar(loads.stream().mapToLong(Load::byteCount).sum())) {
-      ParallelTasks.runAll(
-          jobCount,
-          IntStream.range(0, loads.size())
-              .<Callable<?>>mapToObj(index -> () -> runLoad(loads.get(index), index, progress))
-              .toList());
+      List<Callable<?>> tasks = new ArrayList<>();
+      for (int index : IntStream.range(0, loads.size()).toArray()) {
+        Load load = loads.get(index);
+        tasks.add(
+            () -> {
+              try {
+                if (hasFailed.get()) {
+                  throw new IOException("not loaded, because another load has failed");
+                }
+                runLoad(load, index, progress);
+              } catch (IOException failure) {
+                hasFailed.set(true);
+                failures[index] = load.label() + ": " + failure.getMessage();
+              }
+              return load;
+            });
+      }
+      ParallelTasks.runAll(jobCount, tasks);
     }
-    try (Client client = Client.connect(connection, 0)) {
-      client.execute("ANALYZE");
+    analyzeTables(
+        IntStream.range(0, loads.size())
+            .filter(index -> failures[index] == null)
+            .mapToObj(index -> loads.get(index).table())
+            .distinct()
+            .toList());
+    if (hasFailed.get()) {
+      throw new IOException(
+          Arrays.stream(failures).filter(Objects::nonNull).collect(Collectors.joining("\n")));
     }
   }
 
-  private long runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
-    try (Client client = Client.connect(connection, hostIndex)) {
-      long rowCount =
-          load.target().loadRows(client, output -> load.source().writeData(output, progress));
+  private void runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
+    boolean isCommitSent = false;
+    try (Client client = connector.openClient(hostIndex)) {
+      long rowCount = load.task().writeRows(client, progress);
+      isCommitSent = true;
+      client.execute("COMMIT");
       progress.printLine(load.label() + ": " + rowCount + " rows loaded");
-      return rowCount;
     } catch (SQLException | IOException | IllegalArgumentException failure) {
-      throw new IOException(load.label() + ": " + failure.getMessage(), failure);
+      boolean isOutcomeUnknown =
+          isCommitSent
+              && failure instanceof SQLException error
+              && String.valueOf(error.getSQLState()).startsWith(CONNECTION_EXCEPTION_CLASS);
+      throw new IOException(
+          (isOutcomeUnknown
+                  ? "either all rows or none are loaded, so check the table before you repeat it: "
+                  : "not loaded: ")
+              + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /** The rows are committed, so a failure must not change the exit status. */
+  private void analyzeTables(List<String> tables) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    try (Client client = connector.openClient(0)) {
+      client.execute(
+          tables.stream()
+              .map(SchemaFormatter::qualifyName)
+              .collect(Collectors.joining(", ", "ANALYZE ", "")));
+    } catch (SQLException failure) {
+      System.out.println("the rows are loaded, but ANALYZE failed: " + failure.getMessage());
     }
   }
 }

@@ -7,6 +7,9 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
@@ -15,16 +18,18 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.SignStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file without nested columns. */
-record ParquetFile(Path path) implements TableFile {
+record ParquetFile(Path path, ValueOptions valueOptions) implements TableFile {
   /**
    * The reader logs its SIMD support at level INFO. The field keeps the logger, and so its level,
    * alive.
@@ -51,13 +56,8 @@ record ParquetFile(Path path) implements TableFile {
   private record Conversion(String type, BiFunction<RowReader, Integer, Object> getter) {}
 
   @Override
-  public List<TableColumn> inferColumns() throws IOException {
-    return readSchema().stream()
-        .map(
-            column ->
-                new TableColumn(
-                    TableColumn.normalizeName(column.name()), getConversion(column).type()))
-        .toList();
+  public List<String> readColumnNames() throws IOException {
+    return readSchema().stream().map(column -> TableColumn.normalizeName(column.name())).toList();
   }
 
   @Override
@@ -68,26 +68,63 @@ record ParquetFile(Path path) implements TableFile {
   }
 
   @Override
+  public List<TypeInference> inferTypes(List<TableColumn> columns) throws IOException {
+    List<TypeInference> inferences = new ArrayList<>();
+    for (ColumnSchema column : readSchema()) {
+      inferences.add(new TypeInference());
+      if (!(column.logicalType() instanceof LogicalType.NullType)) {
+        inferences.getLast().addDeclaredType(getConversion(column).type());
+      }
+    }
+    return inferences;
+  }
+
+  /** The file declares its types. */
+  @Override
+  public void checkInferredColumns(List<TableColumn> columns) {}
+
+  @Override
   public void writeRows(List<TableColumn> columns, CopyRowWriter writer, ProgressBar progress)
       throws IOException {
     List<Conversion> conversions = readSchema().stream().map(ParquetFile::getConversion).toList();
+    List<UnaryOperator<String>> converters =
+        columns.stream().map(valueOptions::createConverter).toList();
     @Nullable String[] values = new String[conversions.size()];
     try (ParquetFileReader file = ParquetFileReader.open(InputFile.of(path));
         RowReader rows = file.rowReader()) {
-      long progressBytes =
-          Files.size(path) * PROGRESS_ROW_COUNT / Math.max(1, file.getFileMetaData().numRows());
-      for (long rowNumber = 1; rows.hasNext(); rowNumber++) {
+      long expectedRowCount = file.getFileMetaData().numRows();
+      long progressBytes = Files.size(path) * PROGRESS_ROW_COUNT / Math.max(1, expectedRowCount);
+      long rowCount = 0;
+      while (rows.hasNext()) {
         rows.next();
+        rowCount++;
         for (int index = 0; index < values.length; index++) {
-          values[index] =
-              rows.isNull(index)
-                  ? null
-                  : conversions.get(index).getter().apply(rows, index).toString();
+          TableColumn column = columns.get(index);
+          if (rows.isNull(index) || column.equals(TableColumn.IGNORED)) {
+            values[index] = null;
+            continue;
+          }
+          String text = "";
+          try {
+            text = conversions.get(index).getter().apply(rows, index).toString();
+            values[index] = converters.get(index).apply(text);
+          } catch (IllegalArgumentException failure) {
+            throw new IOException(
+                CopyRowWriter.formatLocation(rowCount, column.name(), text)
+                    + ": "
+                    + failure.getMessage(),
+                failure);
+          }
         }
-        writer.writeRow(values, rowNumber);
-        if (rowNumber % PROGRESS_ROW_COUNT == 0) {
+        writer.writeRow(values, rowCount);
+        if (rowCount % PROGRESS_ROW_COUNT == 0) {
           progress.addBytes(progressBytes);
         }
+      }
+      // The reader reports an interrupt as the end of the file.
+      if (rowCount != expectedRowCount) {
+        throw new IOException(
+            "%d rows were read, but the file declares %d".formatted(rowCount, expectedRowCount));
       }
     } catch (RuntimeException failure) {
       throw createUnreadableFile(failure);
@@ -110,6 +147,15 @@ record ParquetFile(Path path) implements TableFile {
   private static IllegalArgumentException createUnreadableFile(RuntimeException failure) {
     return new IllegalArgumentException(
         "cannot read the Parquet file: " + failure.getMessage(), failure);
+  }
+
+  /** The reader's own conversion replaces invalid bytes. */
+  private static CharSequence getText(RowReader rows, int index) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(rows.getBinary(index)));
+    } catch (CharacterCodingException failure) {
+      throw new IllegalArgumentException("the text is not valid UTF-8", failure);
+    }
   }
 
   private static TemporalAccessor getUtcTimestamp(RowReader rows, int index) {
@@ -140,7 +186,7 @@ record ParquetFile(Path path) implements TableFile {
   private static Conversion getConversion(ColumnSchema column) {
     return switch (column.logicalType()) {
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
-          new Conversion("text", RowReader::getString);
+          new Conversion("text", ParquetFile::getText);
       case LogicalType.DateType _ -> createTemporalConversion(column, "date", RowReader::getDate);
       case LogicalType.TimeType _ -> new Conversion("text", RowReader::getTime);
       case LogicalType.UuidType _ -> new Conversion("uuid", RowReader::getUuid);

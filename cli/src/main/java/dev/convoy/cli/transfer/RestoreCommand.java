@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.convoy.bench.client.ConnectionOptions;
 import dev.convoy.server.system.SchemaFormatter;
-import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,10 +70,14 @@ public final class RestoreCommand implements Callable<Integer> {
         loads.add(createLoad(part, progressTable));
       }
     }
-    try (Client client = Client.connect(connection, 0)) {
+    DefinitionRestorer definitions = new DefinitionRestorer(manifest.definitions(), tableNames);
+    ParallelLoader.Connector connector =
+        hostIndex -> Client.connectWithFixedSettings(connection, hostIndex);
+    try (Client client = connector.openClient(0)) {
       boolean isInterrupted =
           !client
-              .queryRows("SELECT 1 FROM pg_tables WHERE tablename = '" + progressTable + "'")
+              .queryRows(
+                  "SELECT 1 FROM pg_catalog.pg_tables WHERE tablename = '" + progressTable + "'")
               .isEmpty();
       if (isInterrupted != isResumed) {
         throw new IOException(
@@ -81,14 +86,18 @@ public final class RestoreCommand implements Callable<Integer> {
                 : "a restore of this backup was interrupted; continue it with --resume");
       }
       if (!isResumed) {
-        createObjects(client, manifest, progressTable);
+        client.execute("BEGIN; CREATE TABLE " + progressTable + " (part text PRIMARY KEY)");
+        definitions.createObjects(client, progressTable);
+        client.execute("COMMIT");
       }
       Set<List<String>> loadedLabels = Set.copyOf(client.queryRows("TABLE " + progressTable));
       loads.removeIf(load -> loadedLabels.contains(List.of(load.label())));
     }
-    new ParallelLoader(connection, Math.max(1, jobCount)).runLoads(loads);
-    try (Client client = Client.connect(connection, 0)) {
-      client.execute("DROP TABLE " + progressTable);
+    new ParallelLoader(connector, Math.max(1, jobCount)).runLoads(loads);
+    try (Client client = connector.openClient(0)) {
+      client.execute("BEGIN; DROP TABLE " + progressTable);
+      definitions.applyDefaultSettings(client);
+      client.execute("COMMIT");
     }
     System.out.printf("The backup of version %d is restored.%n", manifest.snapshotVersion());
     return 0;
@@ -112,64 +121,43 @@ public final class RestoreCommand implements Callable<Integer> {
     return manifest;
   }
 
-  private void createObjects(Client client, BackupManifest manifest, String progressTable)
-      throws SQLException {
-    client.execute("BEGIN; CREATE TABLE " + progressTable + " (part text PRIMARY KEY)");
-    for (BackupManifest.Definition definition : manifest.definitions()) {
-      if (tableNames.contains(definition.table()) && definition.kind().equals("privileges")) {
-        grantIfRoleExists(client, definition.sql());
-      } else if (tableNames.isEmpty() || tableNames.contains(definition.table())) {
-        client.execute(definition.sql());
-      }
-    }
-    client.execute("COMMIT");
-  }
-
-  private static void grantIfRoleExists(Client client, String sql) throws SQLException {
-    try {
-      client.execute("SAVEPOINT before_grant; " + sql);
-    } catch (SQLException failure) {
-      if (!SqlState.UNDEFINED_OBJECT.getCode().equals(failure.getSQLState())) {
-        throw failure;
-      }
-      client.execute("ROLLBACK TO before_grant");
-      System.out.println("left out: " + sql + " (" + failure.getMessage() + ")");
-    }
-  }
-
   private ParallelLoader.Load createLoad(BackupManifest.Part part, String progressTable)
       throws IOException {
     Path file = directory.resolve(part.fileName());
     String label = part.table() + " (" + part.fileName() + ")";
     return new ParallelLoader.Load(
         label,
-        (client, writer) -> {
+        part.table(),
+        Files.size(file),
+        (client, progress) -> {
           client.execute(
-              "BEGIN; INSERT INTO "
-                  + progressTable
-                  + " VALUES ("
-                  + SchemaFormatter.quoteLiteral(label)
-                  + ")");
+              "BEGIN; INSERT INTO %s VALUES (%s)"
+                  .formatted(progressTable, SchemaFormatter.quoteLiteral(label)));
+          MessageDigest digest = BackupManifest.Part.createDigest();
           long rowCount =
               client.copyIn(
-                  "COPY public." + SchemaFormatter.quoteName(part.table()) + " FROM STDIN", writer);
+                  "COPY " + SchemaFormatter.qualifyName(part.table()) + " FROM STDIN",
+                  output -> {
+                    try (InputStream input =
+                        new GZIPInputStream(
+                            progress.trackInput(Files.newInputStream(file)), BUFFER_BYTES)) {
+                      long replacedCount =
+                          copyReplacingZeros(new DigestInputStream(input, digest), output);
+                      if (replacedCount > 0) {
+                        progress.printLine(
+                            label + ": " + replacedCount + " zero bytes in text became U+FFFD");
+                      }
+                    }
+                  });
           if (rowCount != part.rowCount()) {
             throw new IOException(
                 "the file has %d rows, but the backup had %d".formatted(rowCount, part.rowCount()));
           }
-          client.execute("COMMIT");
-          return rowCount;
-        },
-        Files.size(file),
-        (output, progress) -> {
-          try (InputStream input =
-              new GZIPInputStream(progress.trackInput(Files.newInputStream(file)), BUFFER_BYTES)) {
-            long replacedCount = copyReplacingZeros(input, output);
-            if (replacedCount > 0) {
-              progress.printLine(
-                  label + ": " + replacedCount + " zero bytes in text became U+FFFD");
-            }
+          if (!part.checksum().isEmpty() && !part.equals(part.withContent(rowCount, digest))) {
+            throw new IOException(
+                "the file's checksum is not that in the manifest; it belongs to another backup, or was changed");
           }
+          return rowCount;
         });
   }
 

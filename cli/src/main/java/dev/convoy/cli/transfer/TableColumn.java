@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A column of a table to be loaded. {@code constraints} is the rest of its definition, as SQL. */
 record TableColumn(String name, String type, String constraints) {
@@ -23,16 +25,20 @@ record TableColumn(String name, String type, String constraints) {
         .replaceAll("^_|_$", "");
   }
 
-  /** Returns the column that a header cell names. */
-  static Optional<TableColumn> findByName(List<TableColumn> columns, String name) {
-    return columns.stream()
-        .filter(column -> column.name().equals(name))
+  /**
+   * Returns the columns that a header cell can name: by its exact spelling, else apart from letter
+   * case, else apart from symbols too.
+   */
+  static List<TableColumn> listMatches(List<TableColumn> columns, String name) {
+    String normalizedName = normalizeName(name);
+    return Stream.<Predicate<String>>of(
+            name::equals,
+            name::equalsIgnoreCase,
+            other -> !normalizedName.isEmpty() && normalizedName.equals(normalizeName(other)))
+        .map(matcher -> columns.stream().filter(column -> matcher.test(column.name())).toList())
+        .filter(matches -> !matches.isEmpty())
         .findFirst()
-        .or(
-            () ->
-                columns.stream()
-                    .filter(column -> normalizeName(column.name()).equals(normalizeName(name)))
-                    .findFirst());
+        .orElse(List.of());
   }
 
   /**
@@ -43,8 +49,15 @@ record TableColumn(String name, String type, String constraints) {
       List<TableColumn> columns, List<String> names, boolean ignoresUnknownNames) {
     List<TableColumn> resolved = new ArrayList<>();
     for (String name : names) {
+      List<TableColumn> matches = listMatches(columns, name);
+      if (matches.size() > 1) {
+        throw new IllegalArgumentException(
+            "the name \"%s\" fits each of the columns %s; spell it exactly as in the table"
+                .formatted(name, matches.stream().map(TableColumn::name).toList()));
+      }
       TableColumn column =
-          findByName(columns, name)
+          matches.stream()
+              .findFirst()
               .or(() -> Optional.of(IGNORED).filter(_ -> ignoresUnknownNames))
               .orElseThrow(
                   () ->

@@ -15,7 +15,7 @@ record TableSplitter(Client client, long partRowCount) {
 
   /** Returns conditions of which each row of {@code table} satisfies exactly one. */
   List<String> splitTable(String table) throws SQLException {
-    String relation = "public." + SchemaFormatter.quoteName(table);
+    String relation = SchemaFormatter.qualifyName(table);
     List<List<String>> columns =
         Sql.queryLong(client.connection(), "SELECT count(*) FROM " + relation) <= partRowCount
             ? List.of()
@@ -55,8 +55,9 @@ record TableSplitter(Client client, long partRowCount) {
   /** Returns a query for the name and type of the column to split by. */
   private static String formatColumnQuery(String table) {
     return """
-      SELECT a.attname, format_type(a.atttypid, NULL) FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid
-      WHERE c.relname = %s AND c.relkind = 'r' AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
+      SELECT a.attname, format_type(a.atttypid, NULL) FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid
+        JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+      WHERE n.nspname = 'public' AND c.relname = %s AND c.relkind = 'r' AND format_type(a.atttypid, NULL) ~ '^(integer|bigint|date|timestamp[a-z ]*)$'
       ORDER BY strpos(array_to_string(c.reloptions, ',') || ',', 'sort_key=' || a.attname || ',') = 0,
         format_type(a.atttypid, NULL) LIKE '%%int%%', NOT a.attnotnull, a.attnum
       LIMIT 1"""

@@ -1,17 +1,22 @@
 package dev.convoy.cli.transfer;
 
 import dev.convoy.types.SqlType;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds the narrowest type that holds all values of a CSV column. Codes with leading zeros stay
- * text. A column of mostly numbers or dates with a few other values is refused, because those are
- * usually a total row, a row of units or a marker for missing values.
+ * Finds the narrowest type that holds all values of a column, in one or more files. Codes with
+ * leading zeros or plus signs stay text. A column of mostly numbers or dates with a few other
+ * values is refused, because those are usually a total row, a row of units or a marker for missing
+ * values.
  */
 final class TypeInference {
   private static final String MONTH_PATTERN =
@@ -19,20 +24,25 @@ final class TypeInference {
   private static final String DATE_PATTERN =
       "(\\d{4}[-/]\\d{1,2}[-/]\\d{1,2}|\\d{1,2}[ -]%1$s[ -]\\d{4}|%1$s \\d{1,2},? \\d{4})"
           .formatted(MONTH_PATTERN);
-  private static final String TIME_PATTERN = "[ T]\\d{1,2}:\\d\\d(:\\d\\d(\\.\\d+)?)?";
+  private static final String TIME_PATTERN =
+      "[ T]\\d{1,2}:\\d\\d(:\\d\\d(\\.\\d+)?)?( ?(?i:[ap]m))?";
 
   private static final Pattern CODE = Pattern.compile("0\\d+");
+  private static final Pattern DATE_COLUMN_NAME =
+      Pattern.compile("(.*_)?(date|day)|date_.*|.*_(on|at)");
 
   /**
    * With this many more untyped than typed values, a column is text and the rest is not examined.
    */
   private static final int MAX_UNTYPED_EXCESS = 1000;
 
+  /** The length of the shortest international telephone number, with its plus sign. */
+  private static final int MIN_TELEPHONE_NUMBER_LENGTH = 8;
+
   private enum Candidate {
     BOOLEAN("(?i)true|false"),
-    BIGINT("[+-]?(0|[1-9]\\d{0,17})"),
-    NUMERIC("[+-]?(0|[1-9]\\d*)(\\.\\d+)?"),
-    FLOAT8("[+-]?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]\\d{1,3})?"),
+    BIGINT("[+-]?(0|[1-9]\\d{0,17})(\\.0)?"),
+    NUMERIC("[+-]?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]\\d{1,3})?"),
     DATE(DATE_PATTERN),
     TIMESTAMP(DATE_PATTERN + "(" + TIME_PATTERN + ")?"),
     TIMESTAMPTZ(DATE_PATTERN + TIME_PATTERN + "(Z|[+-]\\d\\d(:?\\d\\d)?)");
@@ -48,88 +58,170 @@ final class TypeInference {
     }
   }
 
-  private final CsvOptions options;
-  private final boolean isPointAmbiguous;
+  /** A spelling that changes the meaning of a column if all of its values have it. */
+  private enum Spelling {
+    PLUS_SIGN("\\+\\d+"),
+    UNSIGNED_DIGITS("\\+?\\d+"),
+    IP_ADDRESS("([12]?\\d?\\d\\.){3}[12]?\\d?\\d"),
+    CURRENCY("[+-]?\\p{Sc}\\h?[+-]?\\d[\\d.,]*|[+-]?\\d[\\d.,]*\\h?\\p{Sc}"),
+    /** The days since 1900 of the years 1982 to 2064. */
+    DATE_SERIAL("[345]\\d{4}(\\.\\d+)?");
+
+    private final Pattern pattern;
+
+    Spelling(String pattern) {
+      this.pattern = Pattern.compile(pattern);
+    }
+  }
+
   private final Set<Candidate> candidates = EnumSet.allOf(Candidate.class);
+  private final Set<Spelling> commonSpellings = EnumSet.allOf(Spelling.class);
+  private final Set<String> declaredTypes = new LinkedHashSet<>();
   private long typedCount;
   private long untypedCount;
   private boolean hasCode;
-  private String firstUntypedValue = "";
-  private long firstUntypedLine;
+  private boolean hasTelephoneNumber;
+  private String firstLocation = "";
+  private String firstUntypedLocation = "";
 
   private int integerDigitCount;
   private int scale;
+  private boolean hasExponent;
+  private boolean exceedsDoublePrecision;
 
-  TypeInference(CsvOptions options, boolean isPointAmbiguous) {
-    this.options = options;
-    this.isPointAmbiguous = isPointAmbiguous;
+  /** Adds the type that a file declares for the column. */
+  void addDeclaredType(String type) {
+    declaredTypes.add(type);
   }
 
-  void addValue(String text, long line) {
-    if (hasCode || untypedCount - typedCount > MAX_UNTYPED_EXCESS || text.isBlank()) {
-      return;
-    }
+  /** Returns false once further values cannot change the result. */
+  boolean needsValues() {
+    return !hasCode && untypedCount - typedCount <= MAX_UNTYPED_EXCESS;
+  }
 
-    String value = normalizeValue(text.strip());
+  /** Adds {@code text} of a CSV file, which is {@code value} in the server's spelling. */
+  void addValue(String text, String value, Path file, long line, String columnName) {
     candidates.removeIf(candidate -> !candidate.acceptsValue(value));
+    commonSpellings.removeIf(spelling -> !spelling.pattern.matcher(text).matches());
+    hasTelephoneNumber |= text.startsWith("+") && text.length() >= MIN_TELEPHONE_NUMBER_LENGTH;
+    if (firstLocation.isEmpty()) {
+      firstLocation = file + ": " + CopyRowWriter.formatLocation(line, columnName, text);
+    }
     if (!candidates.isEmpty()
         || Stream.of(Candidate.values()).anyMatch(type -> type.acceptsValue(value))) {
       typedCount++;
     } else {
       hasCode = CODE.matcher(value).matches();
       if (untypedCount++ == 0) {
-        firstUntypedValue = text;
-        firstUntypedLine = line;
+        firstUntypedLocation = file + ": " + CopyRowWriter.formatLocation(line, columnName, text);
       }
     }
+    if (candidates.contains(Candidate.NUMERIC)) {
+      addNumber(value);
+    }
+  }
 
-    int point = value.indexOf('.');
-    integerDigitCount = Math.max(integerDigitCount, point < 0 ? value.length() : point);
-    scale = Math.max(scale, point < 0 ? 0 : value.length() - point - 1);
+  private void addNumber(String value) {
+    BigDecimal number = new BigDecimal(value);
+    integerDigitCount = Math.max(integerDigitCount, number.precision() - number.scale());
+    scale = Math.max(scale, number.scale());
+    boolean isScientific = value.indexOf('e') >= 0 || value.indexOf('E') >= 0;
+    hasExponent |= isScientific;
+    if (!exceedsDoublePrecision
+        && (isScientific || number.precision() >= MathContext.DECIMAL64.getPrecision())) {
+      exceedsDoublePrecision = !fitsDouble(number);
+    }
+  }
+
+  private static boolean fitsDouble(BigDecimal number) {
+    double approximation = number.doubleValue();
+    return Double.isFinite(approximation)
+        && (BigDecimal.valueOf(approximation).compareTo(number) == 0
+            || new BigDecimal(approximation)
+                    .round(new MathContext(number.precision()))
+                    .compareTo(number)
+                == 0);
+  }
+
+  /** Adds what {@code later} has found in another file. */
+  void addInference(TypeInference later) {
+    candidates.retainAll(later.candidates);
+    commonSpellings.retainAll(later.commonSpellings);
+    declaredTypes.addAll(later.declaredTypes);
+    typedCount += later.typedCount;
+    untypedCount += later.untypedCount;
+    hasCode |= later.hasCode;
+    hasTelephoneNumber |= later.hasTelephoneNumber;
+    firstLocation = firstLocation.isEmpty() ? later.firstLocation : firstLocation;
+    firstUntypedLocation =
+        firstUntypedLocation.isEmpty() ? later.firstUntypedLocation : firstUntypedLocation;
+    integerDigitCount = Math.max(integerDigitCount, later.integerDigitCount);
+    scale = Math.max(scale, later.scale);
+    hasExponent |= later.hasExponent;
+    exceedsDoublePrecision |= later.exceedsDoublePrecision;
   }
 
   TableColumn createColumn(String name) {
-    if (options.textColumnNames.stream().map(TableColumn::normalizeName).anyMatch(name::equals)) {
-      return new TableColumn(name, "text");
+    Set<String> types = new LinkedHashSet<>(declaredTypes);
+    if (typedCount + untypedCount > 0) {
+      checkValues(name);
+      types.add(getTypeOfValues());
     }
+    return new TableColumn(name, findCommonType(name, types));
+  }
+
+  private void checkValues(String name) {
     if (!hasCode && untypedCount > 0 && typedCount > untypedCount) {
       throw new IllegalArgumentException(
-          ("line %d, column %s, value \"%s\": %d of the column's %d values are numbers, dates or booleans, but not this one;"
-                  + " correct it, remove its row, name it with --null, or use --text %2$s")
-              .formatted(
-                  firstUntypedLine,
-                  name,
-                  firstUntypedValue,
-                  typedCount,
-                  typedCount + untypedCount));
+          ("%s: %d of the column's %d values are numbers, dates or booleans, but not this one;"
+                  + " correct it, remove its row, name it with --null, or use --text %s")
+              .formatted(firstUntypedLocation, typedCount, typedCount + untypedCount, name));
     }
-    return new TableColumn(name, getType());
+    if (commonSpellings.contains(Spelling.CURRENCY)) {
+      throw new IllegalArgumentException(
+          "%s: the amounts have a currency sign; remove it to load numbers, or use --text %s"
+              .formatted(firstLocation, name));
+    }
+    if (commonSpellings.contains(Spelling.DATE_SERIAL)
+        && DATE_COLUMN_NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "%s: the values look like a spreadsheet's serial numbers of dates; save them as dates, or create the table with a column of numbers"
+              .formatted(firstLocation));
+    }
   }
 
-  private String getType() {
-    Optional<Candidate> best = candidates.stream().findFirst().filter(_ -> typedCount > 0);
-    if (best.equals(Optional.of(Candidate.NUMERIC))
-        && integerDigitCount + scale <= SqlType.MAX_LONG_PRECISION) {
+  private String getTypeOfValues() {
+    if (candidates.isEmpty()
+        || commonSpellings.contains(Spelling.PLUS_SIGN)
+        || commonSpellings.contains(Spelling.IP_ADDRESS)
+        || (hasTelephoneNumber && commonSpellings.contains(Spelling.UNSIGNED_DIGITS))) {
+      return "text";
+    }
+    Candidate best = candidates.iterator().next();
+    if (best != Candidate.NUMERIC) {
+      return best.name().toLowerCase(Locale.ROOT);
+    }
+    if (integerDigitCount + scale <= SqlType.MAX_LONG_PRECISION) {
       return "numeric(" + SqlType.MAX_LONG_PRECISION + "," + scale + ")";
     }
-    return best.map(candidate -> candidate.name().toLowerCase(Locale.ROOT)).orElse("text");
+    return hasExponent && !exceedsDoublePrecision ? "double precision" : "numeric";
   }
 
-  /**
-   * An ambiguous value counts as a number or a date, so that loading it names the option that is
-   * needed.
-   */
-  private String normalizeValue(String value) {
-    boolean isDate = CsvOptions.LOCAL_DATE.matcher(value).matches();
-    try {
-      if (isDate) {
-        return options.normalizeDate(value);
-      }
-      return CsvOptions.isNumberWithComma(value)
-          ? options.normalizeNumber(value, isPointAmbiguous)
-          : value;
-    } catch (IllegalArgumentException _) {
-      return isDate ? "2000-01-01" : "0.0";
+  private static String findCommonType(String name, Set<String> types) {
+    Predicate<String> coversAll = pattern -> types.stream().allMatch(type -> type.matches(pattern));
+    if (types.size() <= 1) {
+      return types.stream().findFirst().orElse("text");
+    } else if (coversAll.test("integer|bigint")) {
+      return "bigint";
+    } else if (coversAll.test("integer|real|double precision")) {
+      return "double precision";
+    } else if (coversAll.test("integer|bigint|real|double precision|numeric.*")) {
+      return "numeric";
+    } else if (coversAll.test("date|timestamp")) {
+      return "timestamp";
     }
+    throw new IllegalArgumentException(
+        "the files have the types %s in column %s; create the table first, or use --text %2$s"
+            .formatted(types, name));
   }
 }

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Loads rows into a staging table, and merges them into {@code table} by its primary key. */
-record UpsertTarget(String table, List<String> columnNames) implements ParallelLoader.Target {
-  @Override
-  public long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException {
+record UpsertTarget(String table, List<String> columnNames) {
+  /** Leaves the transaction of the merge open. */
+  long loadRows(Client client, Client.DataWriter writer) throws SQLException, IOException {
     List<String> keyNames =
         client
             .queryRows(
@@ -25,7 +25,7 @@ record UpsertTarget(String table, List<String> columnNames) implements ParallelL
               ? "--upsert needs a primary key, but table " + table + " has none"
               : "--upsert needs the primary-key columns " + keyNames + " in the file");
     }
-    String target = "public." + SchemaFormatter.quoteName(table);
+    String target = SchemaFormatter.qualifyName(table);
     String columns = formatNames("%s", columnNames);
     client.execute(
         "CREATE TEMPORARY TABLE convoy_staging AS SELECT "
@@ -43,6 +43,7 @@ record UpsertTarget(String table, List<String> columnNames) implements ParallelL
       throw new IllegalArgumentException(
           "several rows have the key " + keyNames + " = " + duplicates.getFirst());
     }
+    client.execute("BEGIN");
     return Sql.executeStatement(
         client.connection(),
         "INSERT INTO %s (%s) TABLE convoy_staging ON CONFLICT (%s) DO UPDATE SET %s"

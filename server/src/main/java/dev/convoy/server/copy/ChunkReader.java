@@ -73,10 +73,12 @@ final class ChunkReader {
           null,
           "the input is UTF-16; convert it to UTF-8");
     }
+    return startsWithByteOrderMark(bytes, chunk.end) ? BYTE_ORDER_MARK.length : 0;
+  }
+
+  static boolean startsWithByteOrderMark(byte[] bytes, int size) {
     int length = BYTE_ORDER_MARK.length;
-    return chunk.end >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length)
-        ? length
-        : 0;
+    return size >= length && Arrays.equals(bytes, 0, length, BYTE_ORDER_MARK, 0, length);
   }
 
   /** Returns the end of the last complete row in {@code bytes[0, size)}, or 0. */

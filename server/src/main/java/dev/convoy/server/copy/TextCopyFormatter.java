@@ -21,6 +21,9 @@ final class TextCopyFormatter implements CopyFormatter {
   private final ByteSearch specials;
   private final ByteWriter value = new ByteWriter();
 
+  /** Whether the next value starts the output, where COPY FROM would skip a byte-order mark. */
+  private boolean isAtStart;
+
   TextCopyFormatter(
       CopyOptions options,
       List<String> columnNames,
@@ -42,6 +45,7 @@ final class TextCopyFormatter implements CopyFormatter {
 
   @Override
   public void startOutput(MessageSink sink) {
+    isAtStart = true;
     if (options.header() != CopyOptions.Header.ABSENT) {
       sink.writeCopyData(this::writeHeader);
     }
@@ -63,6 +67,7 @@ final class TextCopyFormatter implements CopyFormatter {
     for (int column = 0; column < writers.length; column++) {
       writeDelimiter(column, output);
       if (vectors[column].isNull(row)) {
+        isAtStart = false;
         output.writeBytes(nullBytes, 0, nullBytes.length);
       } else {
         value.clear();
@@ -86,8 +91,13 @@ final class TextCopyFormatter implements CopyFormatter {
     byte[] bytes = value.getBuffer();
     int length = value.getSize();
     boolean hasSpecial = specials.findNext(bytes, 0, length) < length;
-    if (options.isCsv() && (hasSpecial || isQuoteForced || isAmbiguous(bytes, length))) {
+    boolean hasMark = isAtStart && ChunkReader.startsWithByteOrderMark(bytes, length);
+    isAtStart = false;
+    if (options.isCsv() && (hasSpecial || hasMark || isQuoteForced || isAmbiguous(bytes, length))) {
       writeQuoted(bytes, length, output);
+    } else if (hasMark) {
+      output.writeByte('\\');
+      writeEscaped(bytes, length, output);
     } else if (hasSpecial) {
       writeEscaped(bytes, length, output);
     } else {

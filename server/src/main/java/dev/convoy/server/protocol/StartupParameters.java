@@ -52,10 +52,15 @@ record StartupParameters(Map<String, String> values) {
    * the client's.
    */
   Settings createSettings(Settings assigned, Role role) {
-    Map<String, String> overrides = new LinkedHashMap<>(role.ownSettings());
-    overrides
-        .entrySet()
-        .removeIf(own -> !assigned.isWithinLimit(Setting.getByName(own.getKey()), own.getValue()));
+    Settings settings = assigned;
+    for (Map.Entry<String, String> own : role.ownSettings().entrySet()) {
+      Setting setting = Setting.getByName(own.getKey());
+      if (assigned.isWithinLimit(setting, own.getValue())) {
+        settings = settings.withValue(setting, own.getValue());
+      }
+    }
+    settings = settings.withTimeZoneAsDefault();
+    Map<String, String> overrides = new LinkedHashMap<>();
     String options = values.getOrDefault("options", "").strip();
     Matcher matcher = COMMAND_LINE_OPTION.matcher(options);
     int end = 0;
@@ -75,7 +80,6 @@ record StartupParameters(Map<String, String> values) {
             overrides.put(name, value);
           }
         });
-    Settings settings = assigned;
     for (Map.Entry<String, String> override : overrides.entrySet()) {
       Setting setting = Setting.getByName(override.getKey());
       settings.checkLimit(setting, override.getValue(), role::isSuperuser);

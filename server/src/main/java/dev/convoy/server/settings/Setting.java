@@ -67,6 +67,8 @@ public enum Setting {
   XML_OPTION("xmloption", "content", oneOf("content", "document")),
   DEFAULT_TABLESPACE("default_tablespace", "", value -> value),
   DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", value -> value),
+  /** The time zone that the session would have if its client had not named one. */
+  DEFAULT_TIME_ZONE("convoy.default_time_zone", "UTC", null),
   SERVER_VERSION("server_version", "15.0", null),
   SERVER_VERSION_NUM("server_version_num", "150000", null),
   SERVER_ENCODING("server_encoding", "UTF8", null),

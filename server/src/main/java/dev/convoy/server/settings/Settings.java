@@ -59,6 +59,13 @@ public final class Settings {
     return new Settings(copy, limits);
   }
 
+  /** Returns a copy whose {@link Setting#DEFAULT_TIME_ZONE} is the current time zone. */
+  public Settings withTimeZoneAsDefault() {
+    String[] copy = values.clone();
+    copy[Setting.DEFAULT_TIME_ZONE.ordinal()] = getValue(Setting.TIME_ZONE);
+    return new Settings(copy, limits);
+  }
+
   /**
    * Returns the defaults, overridden by the values that a superuser has assigned by name. Those are
    * also the limits.

@@ -9,6 +9,8 @@ import dev.convoy.server.security.AccessControlList;
 import dev.convoy.server.security.Privilege;
 import dev.convoy.server.security.Role;
 import dev.convoy.server.security.Securable;
+import dev.convoy.server.settings.Setting;
+import dev.convoy.server.settings.Settings;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.time.EvaluationContext;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Formats roles, owners, privileges and default settings as SQL. */
@@ -45,8 +48,11 @@ record AccessFormatter(AccessCatalog catalog) {
           formatList(object),
           sink);
     }
-    addStatements(
-        "configuration", "settings", formatSettings("ALL", catalog.getDefaultSettings()), sink);
+    // The administrator's settings come with the defaults, because they may be exemptions.
+    Role administrator = catalog.findRole(Role.ADMINISTRATOR.name()).orElseThrow();
+    List<String> settings = new ArrayList<>(formatSettings("ALL", catalog.getDefaultSettings()));
+    settings.addAll(formatRoleSettings(administrator));
+    addStatements("configuration", "settings", settings, sink);
   }
 
   private static void addStatements(String kind, String name, List<String> statements, Sink sink) {
@@ -81,9 +87,22 @@ record AccessFormatter(AccessCatalog catalog) {
                         TextFormat.format(
                             SqlType.TIMESTAMPTZ, role.validUntil(), EvaluationContext.DEFAULT)))
             + (groups.isEmpty() ? "" : " IN ROLE " + groups));
-    statements.addAll(formatSettings(name, role.ownSettings()));
-    statements.addAll(formatSettings(name, role.settings()));
+    statements.addAll(formatRoleSettings(role));
     return statements;
+  }
+
+  /** Emits the values with which a session of the role starts. */
+  private List<String> formatRoleSettings(Role role) {
+    Settings assigned = catalog.getAssignedSettings(role);
+    Map<String, String> settings = new TreeMap<>(role.settings());
+    role.ownSettings()
+        .forEach(
+            (name, value) -> {
+              if (assigned.isWithinLimit(Setting.getByName(name), value)) {
+                settings.put(name, value);
+              }
+            });
+    return formatSettings(quoteName(role.name()), settings);
   }
 
   private static List<String> formatSettings(String quotedRole, Map<String, String> settings) {
@@ -98,7 +117,10 @@ record AccessFormatter(AccessCatalog catalog) {
   private List<String> formatList(Securable object) {
     AccessControlList list = catalog.getList(object);
     AccessControlList initial = AccessControlList.createDefault(object);
-    String name = quoteName(object.name());
+    String name =
+        object.kind() == Securable.Kind.RELATION
+            ? SchemaFormatter.qualifyName(object.name())
+            : quoteName(object.name());
     List<String> statements = new ArrayList<>();
     if (!list.ownerName().equals(initial.ownerName()) && catalog.isGrantee(list.ownerName())) {
       statements.add("ALTER TABLE " + name + " OWNER TO " + quoteName(list.ownerName()));

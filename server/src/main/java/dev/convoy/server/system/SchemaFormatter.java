@@ -1,9 +1,13 @@
 package dev.convoy.server.system;
 
+import dev.convoy.parser.SqlParser;
+import dev.convoy.parser.syntax.ColumnDefinition;
+import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.types.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,29 +22,78 @@ public final class SchemaFormatter {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
+  /** Returns the name of a user's table or view, in a form that no system table can hide. */
+  public static String qualifyName(String name) {
+    return "public." + quoteName(name);
+  }
+
   public static String quoteLiteral(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
 
+  /** A default that CREATE TABLE would take only in parentheses follows in an ALTER TABLE. */
   static String formatCreateTable(TableDescriptor table) {
     List<String> elements = new ArrayList<>();
+    StringBuilder alterations = new StringBuilder();
     for (ColumnDescriptor column : table.columns()) {
-      elements.add(
-          quoteName(column.name())
-              + " "
-              + column.type()
-              + (column.isNullable() ? "" : " NOT NULL")
-              + (column.defaultSql() == null ? "" : " DEFAULT " + column.defaultSql()));
+      String name = quoteName(column.name());
+      String element = name + " " + column.type() + (column.isNullable() ? "" : " NOT NULL");
+      String defaultSql = column.defaultSql();
+      if (defaultSql != null && isValidInColumnDefinition(defaultSql)) {
+        element += " DEFAULT " + defaultSql;
+      } else if (defaultSql != null) {
+        alterations.append(
+            "; ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s"
+                .formatted(qualifyName(table.name()), name, defaultSql));
+      }
+      elements.add(element);
     }
     if (!table.primaryKey().isEmpty()) {
       elements.add("PRIMARY KEY (" + joinColumnNames(table, table.primaryKey()) + ")");
     }
-    String options =
-        getOptions(table).entrySet().stream()
-            .map(option -> option.getKey() + " = " + quoteLiteral(option.getValue()))
-            .collect(Collectors.joining(", "));
-    return "CREATE TABLE %s (%s) WITH (%s)"
-        .formatted(quoteName(table.name()), String.join(", ", elements), options);
+    Map<String, String> options = getOptions(table);
+    options.replaceAll((_, value) -> quoteLiteral(value));
+    if (!hasPlainSortKeyNames(table)) {
+      options.put(
+          "sort_key",
+          listColumnNames(table, table.sortKey()).stream()
+              .map(SchemaFormatter::quoteLiteral)
+              .collect(Collectors.joining(", ", "(", ")")));
+    }
+    return "CREATE TABLE %s (%s) WITH (%s)%s"
+        .formatted(
+            quoteName(table.name()),
+            String.join(", ", elements),
+            options.entrySet().stream()
+                .map(option -> option.getKey() + " = " + option.getValue())
+                .collect(Collectors.joining(", ")),
+            alterations);
+  }
+
+  private static boolean isValidInColumnDefinition(String defaultSql) {
+    try {
+      return SqlParser.parseStatements("CREATE TABLE t (c text DEFAULT " + defaultSql + ")")
+                  .getFirst()
+                  .statement()
+              instanceof Statement.CreateTable create
+          && create.elements().getFirst() instanceof ColumnDefinition column
+          && defaultSql.equals(column.defaultSql());
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the names of the sort key can be told apart once they are joined by commas. */
+  private static boolean hasPlainSortKeyNames(TableDescriptor table) {
+    List<String> names = listColumnNames(table, table.sortKey());
+    String joinedNames = String.join(", ", names);
+    return names.size() <= 1
+        || (names.stream().allMatch(name -> !name.contains(",") && name.equals(name.strip()))
+            && table.columns().stream().noneMatch(column -> column.name().equals(joinedNames)));
+  }
+
+  private static List<String> listColumnNames(TableDescriptor table, List<Integer> ordinals) {
+    return ordinals.stream().map(ordinal -> table.columns().get(ordinal).name()).toList();
   }
 
   static String formatCreateIndex(TableDescriptor table, IndexDescriptor index) {
@@ -79,11 +132,7 @@ public final class SchemaFormatter {
       options.put("shard_key", table.columns().get(table.shardKey()).name());
     }
     if (!table.sortKey().isEmpty()) {
-      options.put(
-          "sort_key",
-          table.sortKey().stream()
-              .map(ordinal -> table.columns().get(ordinal).name())
-              .collect(Collectors.joining(", ")));
+      options.put("sort_key", String.join(", ", listColumnNames(table, table.sortKey())));
     }
     return options;
   }

@@ -1,0 +1,146 @@
+package dev.convoy.cli.transfer;
+
+import java.math.BigDecimal;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Refuses the values of any file that the server would round, truncate or have to guess at. */
+final class ValueOptions {
+  private static final String ROUND_HINT = "; change the column's type, or use --round";
+  private static final int ISO_DATE_LENGTH = 10;
+  private static final int ISO_TIMESTAMP_LENGTH = 19;
+
+  private static final Pattern NUMERIC_TYPE = Pattern.compile("numeric\\(\\d+, ?(\\d+)\\)");
+  private static final Pattern ARRAY_ELEMENT =
+      Pattern.compile("\"([^\"]*)\"|(?!(?i:null)\\s*[,}])(?<=[{,\\s])[^{},\"\\s][^{},\"]*");
+  private static final Pattern NANOSECONDS = Pattern.compile("\\.\\d{6}0*[1-9]");
+  private static final Pattern BARE_NUMBER = Pattern.compile("[+-]?[\\d.]*[1-9][\\d.]*([eE].*)?");
+  private static final Pattern MIDNIGHT =
+      Pattern.compile(
+          "(?i)(\\s+bc)?([t,\\s]+(0[0:.]*|12:00[0:.]*\\s*am))?\\s*([+-][\\d:]+|[a-z][\\w/+:-]*)?(?<!pm)(\\s*(bc|ad))?");
+  private static final Pattern LOCAL_OR_UTC_TIME =
+      Pattern.compile(
+          "(?i)(\\s+bc)?([t,\\s]+[\\d:.]+\\s*([ap]m)?)?\\s*(z|utc|gmt)?([+-][0:]+)?(\\s*(bc|ad))?");
+
+  @Option(
+      names = "--date-order",
+      description = "dmy or mdy: how to read a date such as 01/02/2026.")
+  DateNormalizer.@Nullable DateOrder dateOrder;
+
+  @Option(
+      names = "--round",
+      description =
+          "Round a value to the precision of its column, and drop a time of day or an offset that the column cannot hold.")
+  boolean roundsValues;
+
+  /**
+   * Returns the function that prepares a value for {@code column}. It raises
+   * IllegalArgumentException; a value of another type passes, for the server to refuse.
+   */
+  UnaryOperator<String> createConverter(TableColumn column) {
+    String type = column.type();
+    if (type.endsWith("[]")) {
+      TableColumn element = new TableColumn(column.name(), type.replace("[]", ""));
+      return element.isText() ? value -> value : createArrayConverter(createConverter(element));
+    }
+    if (column.isDateOrTimestamp()) {
+      boolean isDate = type.equals("date");
+      boolean hasZone = type.equals("timestamptz") || type.endsWith(" with time zone");
+      return value -> convertDate(value.strip(), isDate, hasZone);
+    }
+    if (type.equals("interval")) {
+      return this::checkInterval;
+    }
+    Matcher numeric = NUMERIC_TYPE.matcher(type);
+    if (numeric.matches() && !roundsValues) {
+      int scale = Integer.parseInt(numeric.group(1));
+      return value -> checkScale(value, scale, type);
+    }
+    return value -> value;
+  }
+
+  private static UnaryOperator<String> createArrayConverter(UnaryOperator<String> converter) {
+    return value ->
+        ARRAY_ELEMENT
+            .matcher(value)
+            .replaceAll(
+                element ->
+                    Matcher.quoteReplacement(
+                        '"'
+                            + converter.apply(
+                                element.group(1) != null
+                                    ? element.group(1)
+                                    : element.group().strip())
+                            + '"'));
+  }
+
+  private String convertDate(String value, boolean isDate, boolean hasZone) {
+    if (isPlainIsoText(value, isDate)) {
+      return value;
+    }
+    DateNormalizer.DateTime dateTime = DateNormalizer.normalizeDate(value, dateOrder);
+    if (!roundsValues && isDate && !MIDNIGHT.matcher(dateTime.suffix()).matches()) {
+      throw new IllegalArgumentException("a date column cannot hold a time of day" + ROUND_HINT);
+    }
+    if (!roundsValues
+        && !isDate
+        && !hasZone
+        && !LOCAL_OR_UTC_TIME.matcher(dateTime.suffix()).matches()) {
+      throw new IllegalArgumentException(
+          "a column of type timestamp cannot hold a time zone" + ROUND_HINT);
+    }
+    checkFraction(dateTime.suffix());
+    return dateTime.toString();
+  }
+
+  /** Recognizes the usual spellings, in which no check can fail, without a regular expression. */
+  private static boolean isPlainIsoText(String value, boolean isDate) {
+    return (value.length() == ISO_DATE_LENGTH
+            || (!isDate
+                && value.length() == ISO_TIMESTAMP_LENGTH
+                && value.charAt(13) == ':'
+                && value.charAt(16) == ':'))
+        && value.charAt(4) == '-'
+        && value.charAt(7) == '-'
+        && Character.isDigit(value.charAt(1))
+        && Character.isDigit(value.charAt(2));
+  }
+
+  private String checkInterval(String value) {
+    if (BARE_NUMBER.matcher(value.strip()).matches()) {
+      throw new IllegalArgumentException(
+          "an interval needs a unit; write it as text such as \"90 seconds\", or load it into a column of numbers");
+    }
+    checkFraction(value);
+    return value;
+  }
+
+  private void checkFraction(String value) {
+    if (!roundsValues && NANOSECONDS.matcher(value).find()) {
+      throw new IllegalArgumentException("times are stored in whole microseconds; use --round");
+    }
+  }
+
+  private static String checkScale(String value, int scale, String type) {
+    int point = value.indexOf('.');
+    if ((point < 0 || value.length() - point - 1 <= scale)
+        && value.indexOf('e') < 0
+        && value.indexOf('E') < 0) {
+      return value;
+    }
+    BigDecimal number;
+    try {
+      number = new BigDecimal(value.strip());
+    } catch (NumberFormatException _) {
+      return value;
+    }
+    if (number.stripTrailingZeros().scale() > scale) {
+      throw new IllegalArgumentException(
+          "the type " + type + " holds only " + scale + " decimal places" + ROUND_HINT);
+    }
+    return value;
+  }
+}

@@ -1,0 +1,185 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** What the database accepts, a backup restores equal. */
+class BackupFidelityTest {
+  private static final String DEFINITIONS_QUERY =
+      "SELECT definition FROM convoy.definitions ORDER BY kind, name";
+
+  private static TestCluster cluster;
+  private SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = new TestCluster(1, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(cluster.connect(1));
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    TransferCommands.clearCluster(client);
+    client.close();
+  }
+
+  @Test
+  void restoresWhateverTheDefaultSettingsOfSourceAndTargetAre() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE shipments AS SELECT 1 AS id; ALTER SYSTEM SET default_transaction_read_only = on;
+        ALTER ROLE ALL SET statement_timeout = '1min'; ALTER ROLE convoy SET statement_timeout = 0""");
+    List<String> expectedDefinitions = client.queryRows(DEFINITIONS_QUERY);
+    takeBackup(directory);
+    TransferCommands.clearCluster(client);
+    client.execute("ALTER SYSTEM SET default_transaction_read_only = on");
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryRows("TABLE shipments")).containsExactly("1");
+    assertThat(client.queryRows(DEFINITIONS_QUERY)).isEqualTo(expectedDefinitions);
+    try (SqlClient administrator = new SqlClient(cluster.connect(1))) {
+      assertThat(administrator.queryValue("SHOW statement_timeout")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  void restoresDefinitionsThatOnlyAlterTableAccepts() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE shipments (id integer, day date, weight integer, is_weekend boolean NOT NULL) WITH (sort_key = 'day, weight');
+        ALTER TABLE shipments ALTER is_weekend SET DEFAULT extract(isodow FROM now()) IN (6, 7);
+        INSERT INTO shipments (id) VALUES (1)""");
+    assertRestoredEqual("TABLE shipments");
+  }
+
+  @Test
+  void restoresKeysAndPrivilegesWhateverTheNamesAre() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE pg_class (id integer, day date, weight integer) WITH (sort_key = 'day, weight');
+        ALTER TABLE public.pg_class RENAME weight TO "Weight, kg"; CREATE TABLE pg_tables (id integer);
+        CREATE ROLE analysts; GRANT SELECT ON public.pg_class TO analysts; INSERT INTO public.pg_class VALUES (1)""");
+    assertRestoredEqual("TABLE public.pg_class");
+  }
+
+  @Test
+  void restoresALeadingByteOrderMark() throws Exception {
+    client.execute("CREATE TABLE depots AS SELECT '\uFEFFHAM' AS code, 4 AS dock_count");
+    assertRestoredEqual("TABLE depots");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text", "csv"})
+  void copiesALeadingByteOrderMarkOutAndIn(String format) throws Exception {
+    client.execute("CREATE TABLE depots AS SELECT '\uFEFFHAM' AS code, 4 AS dock_count");
+    CopyManager copier = client.connection().unwrap(PGConnection.class).getCopyAPI();
+    StringWriter data = new StringWriter();
+    copier.copyOut("COPY depots TO STDOUT (FORMAT " + format + ")", data);
+    copier.copyIn(
+        "COPY depots FROM STDIN (FORMAT " + format + ")", new StringReader(data.toString()));
+    assertThat(client.queryRows("TABLE depots")).containsExactly("\uFEFFHAM|4", "\uFEFFHAM|4");
+  }
+
+  @Test
+  void givesRestoredRelationsOnlyThePrivilegesOfTheBackup() throws Exception {
+    client.execute(
+        """
+        CREATE USER analyst; CREATE USER auditor; CREATE USER clerk; CREATE TABLE invoices AS SELECT 1 AS id;
+        CREATE VIEW totals AS TABLE invoices; GRANT SELECT ON invoices TO auditor, clerk""");
+    takeBackup(directory);
+    client.execute(
+        "DROP TABLE invoices CASCADE; DROP ROLE auditor; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst");
+    assertThat(
+            runCommand(cluster, "restore", "--directory", directory, "--table=invoices")
+                .getCheckedOutput())
+        .contains("left out: GRANT SELECT ON public.\"invoices\" TO \"auditor\"");
+    try (SqlClient analyst = cluster.connectAs(1, "analyst");
+        SqlClient clerk = cluster.connectAs(1, "clerk")) {
+      analyst.assertFails("42501", "TABLE invoices");
+      assertThat(clerk.queryRows("TABLE invoices")).containsExactly("1");
+    }
+
+    TransferCommands.clearCluster(client);
+    client.execute("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC");
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    try (SqlClient analyst = cluster.connectAs(1, "analyst")) {
+      analyst.assertFails("42501", "TABLE invoices");
+      analyst.assertFails("42501", "TABLE totals");
+    }
+  }
+
+  @Test
+  void takesABackupAsARoleWithLimits() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE depots AS SELECT 1 AS id; CREATE USER archiver IN ROLE pg_read_all_data;
+        ALTER ROLE ALL SET statement_timeout = '1min'""");
+    assertThat(
+            runCommand(cluster, "backup", "--directory", directory, "--user=archiver")
+                .getCheckedOutput())
+        .contains("depots: 1 rows");
+  }
+
+  @Test
+  void refusesAPartOfAnotherBackup() throws Exception {
+    Path monday = directory.resolve("monday");
+    Path tuesday = directory.resolve("tuesday");
+    client.execute("CREATE TABLE debits AS SELECT 100 AS amount");
+    takeBackup(monday);
+    client.execute("UPDATE debits SET amount = 250");
+    takeBackup(tuesday);
+    client.execute("DROP TABLE debits");
+    Files.copy(
+        monday.resolve("part-0.copy.gz"),
+        tuesday.resolve("part-0.copy.gz"),
+        StandardCopyOption.REPLACE_EXISTING);
+    CommandResult result = runCommand(cluster, "restore", "--directory", tuesday);
+    assertThat(result.output()).contains("checksum");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(client.queryRows("TABLE debits")).isEmpty();
+  }
+
+  private void assertRestoredEqual(String query) throws SQLException {
+    List<String> expectedDefinitions = client.queryRows(DEFINITIONS_QUERY);
+    List<String> expectedRows = client.queryRows(query);
+    takeBackup(directory);
+    TransferCommands.clearCluster(client);
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryRows(query)).isEqualTo(expectedRows);
+    assertThat(client.queryRows(DEFINITIONS_QUERY)).isEqualTo(expectedDefinitions);
+  }
+
+  private static void takeBackup(Path backupDirectory) {
+    runCommand(cluster, "backup", "--directory", backupDirectory).getCheckedOutput();
+  }
+}

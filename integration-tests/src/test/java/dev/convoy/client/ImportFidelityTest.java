@@ -1,0 +1,274 @@
+package dev.convoy.client;
+
+import static dev.convoy.client.TransferCommands.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An import of CSV or Parquet stores what the files say, or refuses them. */
+class ImportFidelityTest {
+  private static final String TABLE_OPTION = "--table=fidelity";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(cluster.connect(2));
+    client.execute("SET TimeZone = 'UTC'");
+  }
+
+  @AfterEach
+  void dropObjects() throws SQLException {
+    client.execute(
+        "DROP TABLE IF EXISTS fidelity, fidelity_other; DROP ROLE IF EXISTS fidelity_loader");
+    client.close();
+  }
+
+  @Test
+  void infersTypesFromAllFiles() throws Exception {
+    importFiles(
+            List.of(
+                "amount,arrived,zip,seen\n1.5,2026-01-01,10115,2026-01-01 10:00\n",
+                "zip;arrived;amount;seen\n01067;2026-01-02 18:30:00;0.04;2026-01-01 10:00+05\n"))
+        .getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM fidelity ORDER BY amount"))
+        .containsExactly(
+            "0.04|2026-01-02 18:30:00|01067|2026-01-01 10:00+05",
+            "1.50|2026-01-01 00:00:00|10115|2026-01-01 10:00");
+  }
+
+  @Test
+  void infersTypesFromAllParquetFiles() throws Exception {
+    runCommand(
+            cluster,
+            "import",
+            TABLE_OPTION,
+            writeParquet("a", "SELECT 1.5::decimal(4, 1) AS amount, DATE '2026-01-01' AS day"),
+            writeParquet(
+                "b",
+                "SELECT 0.04::decimal(4, 2) AS amount, TIMESTAMP '2026-01-02 18:30:00' AS day"))
+        .getCheckedOutput();
+    assertThat(client.queryRows("SELECT * FROM fidelity ORDER BY amount"))
+        .containsExactly("0.04|2026-01-02 18:30:00", "1.5|2026-01-01 00:00:00");
+  }
+
+  @Test
+  void keepsCodesAsTextAndReadsEverySpellingOfANumber() throws Exception {
+    assertThat(
+            importFiles(
+                    List.of(
+                        """
+                        phone;prefix;address;change;whole
+                        +4930123456;+49;192.168.100.200;+5;1
+                        4722334455;+47;172.116.100.100;-3;2
+                        """),
+                    "--decimal-comma")
+                .getCheckedOutput())
+        .contains("phone text, prefix text, address text, change bigint");
+    client.execute("DROP TABLE fidelity");
+    assertThat(
+            importFiles(
+                    List.of(
+                        "whole,small,tiny,exact\n1.0,1.25e+1,1e-300,1e-300\n2.0,0.5,2.5,0.12345678901234567891\n"))
+                .getCheckedOutput())
+        .contains("whole bigint, small numeric(18,1), tiny double precision, exact numeric\n");
+  }
+
+  @Test
+  void roundsIntoAnExistingTableOnlyOnRequest() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, amount numeric(9, 1))");
+    List<String> files = List.of("id,amount\n1,0.04\n");
+    assertRefused(importFiles(files), "line 2, column amount, value \"0.04\"");
+    importFiles(files, "--round").getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|0.0");
+  }
+
+  @Test
+  void appliesTheDateOrderToEverySpelling() throws Exception {
+    client.execute("CREATE TABLE fidelity (arrived timestamp, days date[])");
+    List<String> files =
+        List.of(
+            """
+            arrived;days
+            01/02/2026, 10:00:00;{01/02/2026}
+            1.2.2026, 10:00:00;{2026-02-01}
+            Sun 01/02/2026;{1.2.2026}
+            01. 02. 2026;{01-02-2026}
+            """);
+    assertRefused(importFiles(files), "--date-order");
+    importFiles(files, "--date-order=dmy").getCheckedOutput();
+    assertThat(client.queryRows("SELECT DISTINCT arrived::date, days::text FROM fidelity"))
+        .containsExactly("2026-02-01|{2026-02-01}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        ",city,country\\nHAM,Hamburg,Germany\\nOSL,Oslo,Norway | give every column a name",
+        "code,city,\\nHAM,Hamburg,Germany\\nOSL,Oslo,Norway | give every column a name",
+        "code,\\nHAM,Hamburg\\nOSL,Oslo | give every column a name",
+        "\uFEFFcity,code\\nBonn,DE\\n\uFEFFcity,code\\nOslo,NO | line 3 starts with a byte-order mark",
+        "city,code\\nBonn,DE\\nCode,City\\nNO,Oslo | line 3 repeats the header",
+        "id,price\\n1,$5.00\\n2,$10.00 | line 2, column price, value \"$5.00\": the amounts have a currency sign",
+        "id,due_on\\n1,46054 | serial numbers of dates"
+      })
+  void refusesAnUnclearFileForANewTable(String content, String expectedMessage) throws Exception {
+    CommandResult result = importFiles(List.of(content.replace("\\n", "\n")));
+    assertThat(result.output()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(1);
+    client.assertFails("42P01", "TABLE fidelity");
+  }
+
+  @Test
+  void ignoresNoDataAboveTheHeader() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, city text, code text)");
+    assertRefused(importFiles(List.of("1,Bonn\nid,city\n2,Ulm\n")), "the header is unclear");
+    assertRefused(
+        importFiles(List.of("id,city\n1,Bonn\nid,city,code\n2,Ulm,DE\n")), "both name columns");
+  }
+
+  @Test
+  void keepsRowsOfQuotedSpacesAndOfNullMarkers() throws Exception {
+    client.execute("CREATE TABLE fidelity (note text)");
+    importFiles(List.of("note\n\"\"\n\n\" \"\n \nNA\n"), "--null=NA").getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactlyInAnyOrder("", " ", "null");
+  }
+
+  @Test
+  void prefersTheColumnWhoseNameDiffersOnlyInCase() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, \"Margin %\" integer, margin integer)");
+    assertRefused(importFiles(List.of("ID,Margin ($)\n1,500\n")), "fits each of the columns");
+    importFiles(List.of("ID,Margin\n1,500\n")).getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|null|500");
+  }
+
+  @Test
+  void upsertsFilesInTheirOrder() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer PRIMARY KEY, status text)");
+    String firstDay =
+        IntStream.range(0, 200_000)
+            .mapToObj(id -> id + ",booked\n")
+            .collect(Collectors.joining("", "id,status\n", ""));
+    importFiles(List.of(firstDay, "id,status\n1,delivered\n"), "--upsert").getCheckedOutput();
+    assertThat(client.queryValue("SELECT status FROM fidelity WHERE id = 1"))
+        .isEqualTo("delivered");
+  }
+
+  @Test
+  void namesEveryFileThatItHasNotLoaded() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, city text)");
+    CommandResult result =
+        importFiles(
+            List.of("id,city\n1,Bonn\n", "id,city\n2,Ulm\nx,Hof\n", "id,city\n3,Kiel\n"),
+            "--jobs=1");
+    assertThat(result.exitStatus()).isEqualTo(1);
+    assertThat(result.output())
+        .contains("0.csv: 1 rows loaded", "1.csv: not loaded", "2.csv: not loaded");
+    assertThat(client.queryRows("TABLE fidelity")).containsExactly("1|Bonn");
+  }
+
+  @Test
+  void succeedsWithPrivilegesOnOneTableAndInTheZoneOfTheRole() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE fidelity (id integer, arrived timestamptz); CREATE TABLE fidelity_other (id integer);
+        CREATE USER fidelity_loader; GRANT SELECT, INSERT ON fidelity TO fidelity_loader;
+        ALTER ROLE fidelity_loader SET TimeZone = 'Europe/Berlin'""");
+    Path file =
+        Files.writeString(directory.resolve("fidelity.csv"), "id,arrived\n1,2026-07-01 10:00:00\n");
+    CommandResult result =
+        TransferCommands.runCommandInZone(
+            "America/New_York", cluster, "import", file, "--user=fidelity_loader");
+    assertThat(client.queryRows("SELECT arrived::text FROM fidelity"))
+        .containsExactly("2026-07-01 08:00:00+00");
+    assertThat(result.getCheckedOutput()).doesNotContain("ANALYZE");
+  }
+
+  @Test
+  void refusesATruncatedGzipMember() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, code text)");
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    content.write(compressText("id,code\n1,a\n"));
+    byte[] secondMember = compressText("2,b\n");
+    content.write(secondMember, 0, 5);
+    Path file = Files.write(directory.resolve("fidelity.csv.gz"), content.toByteArray());
+    assertRefused(runCommand(cluster, "import", file), "fidelity.csv.gz: ");
+    content.write(secondMember, 5, secondMember.length - 5);
+    runCommand(cluster, "import", Files.write(file, content.toByteArray())).getCheckedOutput();
+    assertThat(client.queryValue("SELECT count(*) FROM fidelity")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "interval | 90000000::bigint | needs a unit",
+        "date | '01/02/2026' | --date-order",
+        "timestamp | '2026-01-01 10:00:00.123456789'::timestamp_ns | --round",
+        "text | 'M#ller' | not valid UTF-8"
+      })
+  void refusesParquetValuesThatWouldChange(String type, String value, String expectedMessage)
+      throws Exception {
+    client.execute("CREATE TABLE fidelity (value " + type + ")");
+    Path file = writeParquet("fidelity", "SELECT " + value + " AS value");
+    String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Files.writeString(file, content.replace("M#ller", "Müller"), StandardCharsets.ISO_8859_1);
+    assertRefused(runCommand(cluster, "import", file), expectedMessage);
+  }
+
+  private void assertRefused(CommandResult result, String expectedMessage) throws SQLException {
+    assertThat(client.queryRows("TABLE fidelity")).isEmpty();
+    assertThat(result.output()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(1);
+  }
+
+  private CommandResult importFiles(List<String> contents, String... options) throws IOException {
+    List<Object> arguments = new ArrayList<>(List.of("import", TABLE_OPTION));
+    arguments.addAll(List.of(options));
+    for (int index = 0; index < contents.size(); index++) {
+      arguments.add(Files.writeString(directory.resolve(index + ".csv"), contents.get(index)));
+    }
+    return runCommand(cluster, arguments.toArray());
+  }
+
+  private Path writeParquet(String name, String query) throws SQLException {
+    Path file = directory.resolve(name + ".parquet");
+    try (SqlClient duckdb = new SqlClient(DriverManager.getConnection("jdbc:duckdb:"))) {
+      duckdb.execute("COPY (%s) TO '%s' (COMPRESSION uncompressed)".formatted(query, file));
+    }
+    return file;
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}

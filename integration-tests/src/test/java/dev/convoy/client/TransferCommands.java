@@ -1,0 +1,66 @@
+package dev.convoy.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.convoy.cli.ConvoyCommand;
+import dev.convoy.server.system.SchemaFormatter;
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.sql.SQLException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.TimeZone;
+import java.util.stream.Stream;
+
+/** Runs import, backup and restore against a cluster, in this JVM. */
+final class TransferCommands {
+  private TransferCommands() {}
+
+  /** Removes all relations, roles, default privileges and default settings. */
+  static void clearCluster(SqlClient client) throws SQLException {
+    client.execute(
+        "ALTER ROLE ALL RESET ALL; ALTER ROLE convoy RESET ALL; ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC");
+    for (String kind : List.of("view", "table", "role")) {
+      for (String name :
+          client.queryRows("SELECT name FROM convoy.definitions WHERE kind = '" + kind + "'")) {
+        client.execute(
+            kind.equals("role")
+                ? "DROP OWNED BY %1$s; DROP ROLE %1$s".formatted(SchemaFormatter.quoteName(name))
+                : "DROP %s IF EXISTS public.%s CASCADE"
+                    .formatted(kind, SchemaFormatter.quoteName(name)));
+      }
+    }
+  }
+
+  static CommandResult runCommand(TestCluster cluster, Object... arguments) {
+    return runCommandInZone("UTC", cluster, arguments);
+  }
+
+  /** Runs the command as on a machine whose time zone is {@code zone}. */
+  static synchronized CommandResult runCommandInZone(
+      String zone, TestCluster cluster, Object... arguments) {
+    PrintStream previousOutput = System.out;
+    PrintStream previousError = System.err;
+    TimeZone previousZone = TimeZone.getDefault();
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    try (PrintStream printer = new PrintStream(output, true, UTF_8)) {
+      System.setOut(printer);
+      System.setErr(printer);
+      TimeZone.setDefault(TimeZone.getTimeZone(ZoneId.of(zone)));
+      int exitStatus =
+          ConvoyCommand.executeCommand(
+              Stream.concat(
+                      Stream.of(arguments), Stream.of("--hosts=127.0.0.1:" + cluster.getSqlPort(1)))
+                  .map(Object::toString)
+                  .toArray(String[]::new));
+      return new CommandResult(exitStatus, output.toString(UTF_8));
+    } finally {
+      System.setOut(previousOutput);
+      System.setErr(previousError);
+      TimeZone.setDefault(previousZone);
+    }
+  }
+}
