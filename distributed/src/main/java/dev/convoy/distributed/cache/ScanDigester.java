@@ -1,4 +1,5 @@
 package dev.convoy.distributed.cache;
+import dev.convoy.plan.catalog.ColumnHistory;
 
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
@@ -27,9 +28,12 @@ final class ScanDigester {
   private final LruMap<SegmentKey, SegmentDigest> segmentDigests;
   private final RowDigester rowDigester;
 
-  /** {@code rows} identifies the rows as far as they are the same at every snapshot. */
+  /**
+   * {@code rows} identifies the rows as far as they are the same at every snapshot. {@code history}
+   * is needed because a rolled-back column leaves its stored ordinal to the next one.
+   */
   record SegmentKey(
-      Digest seed, List<Integer> storedOrdinals, String timeZone, SplittableScan.PartKey rows) {}
+      Digest seed, @Nullable ColumnHistory history, List<Integer> storedOrdinals, String timeZone, SplittableScan.PartKey rows) {}
 
   /** The digest that was last computed for a segment, and the exact rows that it stands for. */
   record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {}
@@ -68,6 +72,7 @@ final class ScanDigester {
     SegmentKey key =
         new SegmentKey(
             seed,
+            scan.table().history(),
             scan.ordinals().stream()
                 .limit(scan.outputCount())
                 .map(scan.table()::getStoredOrdinal)
