@@ -1,4 +1,5 @@
 package dev.convoy.optimizer.cost;
+import dev.convoy.types.Cancellation;
 
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -33,6 +34,7 @@ final class SampleEstimator {
         || ExpressionFailures.canRaise(predicate)) {
       return OptionalDouble.empty();
     }
+    Cancellation.checkCancellation();
     Vector[] vectors = new Vector[columns.size()];
     for (int index = 0; index < vectors.length; index++) {
       ColumnStatistics statistics = table.getColumn(columns.get(index)).statistics();

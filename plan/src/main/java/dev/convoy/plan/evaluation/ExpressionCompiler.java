@@ -1,4 +1,6 @@
 package dev.convoy.plan.evaluation;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.convoy.types.Cancellation;
 
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
@@ -32,16 +34,27 @@ import java.util.List;
  * batches.
  */
 public final class ExpressionCompiler {
+  /** A prime, so that the checks do not all fall on one operand of a repeated pattern. */
+  private static final int NODES_PER_CANCELLATION_CHECK = 61;
+
   private final List<Column> input;
   private final EvaluationContext context;
   private final boolean usesDictionaries;
   private final KernelGroup kernels;
 
+  /** Shared by the compilers of all subexpressions. */
+  private final AtomicInteger nodeCount;
+
+  private ExpressionCompiler(List<Column> input, EvaluationContext context, boolean isSplittable) {
+    this(input, context, true, new KernelGroup(isSplittable), new AtomicInteger());
+  }
+
   private ExpressionCompiler(
       List<Column> input,
       EvaluationContext context,
       boolean usesDictionaries,
-      KernelGroup kernels) {
+      KernelGroup kernels, AtomicInteger nodeCount) {
+    this.nodeCount = nodeCount;
     this.kernels = kernels;
     this.input = input;
     this.context = context;
@@ -50,7 +63,7 @@ public final class ExpressionCompiler {
 
   public static CompiledExpression compile(
       Expression expression, List<Column> input, EvaluationContext context) {
-    return new ExpressionCompiler(input, context, true, new KernelGroup(false))
+    return new ExpressionCompiler(input, context, false)
         .compileValue(expression);
   }
 
@@ -58,7 +71,7 @@ public final class ExpressionCompiler {
   public static List<CompiledExpression> compileSplittable(
       List<Expression> expressions, List<Column> input, EvaluationContext context) {
     ExpressionCompiler compiler =
-        new ExpressionCompiler(input, context, true, new KernelGroup(true));
+        new ExpressionCompiler(input, context, true);
     return expressions.stream().map(compiler::compileValue).toList();
   }
 
@@ -66,15 +79,28 @@ public final class ExpressionCompiler {
   public static CompiledFilter compileFilter(
       Expression predicate, List<Column> input, EvaluationContext context) {
     return new ConjunctionFilter(
-        predicate, new ExpressionCompiler(input, context, true, new KernelGroup(true)));
+        predicate, new ExpressionCompiler(input, context, true));
   }
 
+  /** One batch takes seconds in a long expression, so some of its nodes check for cancellation. */
   CompiledExpression compileValue(Expression expression) {
+    CompiledExpression compiled = compileNode(expression);
+    if (nodeCount.incrementAndGet() % NODES_PER_CANCELLATION_CHECK != 0) {
+      return compiled;
+    }
+    Cancellation.checkCancellation();
+    return batch -> {
+      Cancellation.checkCancellation();
+      return compiled.evaluate(batch);
+    };
+  }
+
+  private CompiledExpression compileNode(Expression expression) {
     Column dictionaryColumn = usesDictionaries ? DictionaryEvaluator.findColumn(expression) : null;
     if (dictionaryColumn != null) {
       return new DictionaryEvaluator(
           getColumnIndex(dictionaryColumn),
-          new ExpressionCompiler(List.of(dictionaryColumn), context, false, kernels)
+          new ExpressionCompiler(List.of(dictionaryColumn), context, false, kernels, nodeCount)
               .compileValue(expression));
     }
     return switch (expression) {
@@ -127,7 +153,7 @@ public final class ExpressionCompiler {
   }
 
   ExpressionCompiler withInput(List<Column> columns) {
-    return new ExpressionCompiler(columns, context, usesDictionaries, kernels);
+    return new ExpressionCompiler(columns, context, usesDictionaries, kernels, nodeCount);
   }
 
   int getColumnIndex(Column column) {
