@@ -53,6 +53,7 @@ final class SqlLogicTest {
             "reports",
             "regular_expressions",
             "binding",
+            "range_frames",
             "recursion",
             "rewrite_semantics",
             "subquery_edge_cases")

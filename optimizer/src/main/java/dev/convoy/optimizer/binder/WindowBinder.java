@@ -204,8 +204,8 @@ final class WindowBinder {
           null);
     }
     WindowFrame frame = translateFrame(syntax, order);
-    Expression start = bindBound(frame, syntax.start(), order);
-    Expression end = bindBound(frame, syntax.end(), order);
+    Expression start = bindBound(frame, syntax.start(), true, order);
+    Expression end = bindBound(frame, syntax.end(), false, order);
     if (frame.unit() == WindowFrame.Unit.RANGE && (start != null || end != null)) {
       // The key and the bounds need one representation: a date minus an interval is a timestamp.
       Ordering key = order.getFirst();
@@ -254,7 +254,7 @@ final class WindowBinder {
   }
 
   private @Nullable Expression bindBound(
-      WindowFrame frame, WindowDefinition.FrameBound bound, List<Ordering> order) {
+      WindowFrame frame, WindowDefinition.FrameBound bound, boolean isStart, List<Ordering> order) {
     if (bound.offset() == null) {
       return null;
     }
@@ -285,23 +285,24 @@ final class WindowBinder {
     boolean subtracts =
         bound.kind().equals(WindowFrame.BoundKind.PRECEDING.name())
             != order.getFirst().isDescending();
-    return context.factory.createCall(
-        subtracts ? "-" : "+", List.of(key, checkOffset(context.coerce(offset, offsetType))));
+    return new RangeFrameBounds(context, key, checkOffset(context.coerce(offset, offsetType)), subtracts)
+        .createBound(isStart != order.getFirst().isDescending());
   }
 
   private static Expression checkOffset(Expression offset) {
     if (offset instanceof Constant constant) {
-      boolean isNegative =
+      boolean isInvalid =
           switch (constant.value()) {
             case null ->
                 throw new SqlException(
                     SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
             case Interval interval -> interval.getSpanDays() < 0;
+            case Double number -> number < 0 || number.isNaN();
             default -> ((Number) constant.value()).doubleValue() < 0;
           };
-      if (isNegative) {
+      if (isInvalid) {
         throw new SqlException(
-            SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+            SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative or NaN");
       }
     }
     return offset;
