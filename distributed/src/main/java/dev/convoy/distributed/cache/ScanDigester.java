@@ -1,6 +1,6 @@
 package dev.convoy.distributed.cache;
-import dev.convoy.plan.catalog.ColumnHistory;
 
+import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
@@ -33,7 +33,11 @@ final class ScanDigester {
    * is needed because a rolled-back column leaves its stored ordinal to the next one.
    */
   record SegmentKey(
-      Digest seed, @Nullable ColumnHistory history, List<Integer> storedOrdinals, String timeZone, SplittableScan.PartKey rows) {}
+      Digest seed,
+      @Nullable ColumnHistory history,
+      List<Integer> storedOrdinals,
+      String timeZone,
+      SplittableScan.PartKey rows) {}
 
   /** The digest that was last computed for a segment, and the exact rows that it stands for. */
   record SegmentDigest(SplittableScan.PartKey rows, Digest digest) {}

@@ -1,25 +1,27 @@
 package dev.convoy.distributed.cache;
-import dev.convoy.storage.segment.Statistic;
-import dev.convoy.storage.scan.ScanTask;
-import dev.convoy.storage.scan.ScanRequest;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.storage.scan.SplittableScan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.ColumnHistory;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.Scan;
-import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.plan.catalog.ColumnHistory;
-import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.scan.ScanTask;
+import dev.convoy.storage.scan.SplittableScan;
+import dev.convoy.storage.segment.Statistic;
 import dev.convoy.types.SqlType;
-import dev.convoy.plan.catalog.ColumnDescriptor;
-import java.util.Map;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
 import java.util.List;
-import dev.convoy.plan.catalog.TableDescriptor;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.roaringbitmap.RoaringBitmap;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ScanDigesterTest {
   private final NodeCache cache = new NodeCache(64 << 20);
@@ -45,7 +47,8 @@ class ScanDigesterTest {
             0,
             List.of(0),
             List.of(),
-            new ColumnHistory(List.of(SqlType.BIGINT, SqlType.BIGINT), List.of(initialValue), List.of(0, 1)));
+            new ColumnHistory(
+                List.of(SqlType.BIGINT, SqlType.BIGINT), List.of(initialValue), List.of(0, 1)));
     Batch rows = new Batch(1, FlatVector.of(SqlType.BIGINT, List.of(initialValue)));
     return new ScanDigester(new Digest(1, 2), EvaluationContext.DEFAULT, cache)
         .digestScan(
@@ -57,52 +60,80 @@ class ScanDigesterTest {
   /** A scan that is its own only part. */
   private record TransientSegment(Batch rows) implements SplittableScan, SplittableScan.Part {
     @Override
-    public PartKey getKey() {return new PartKey(1, Long.MAX_VALUE, new RoaringBitmap(), Map.of(), List.of());}
+    public PartKey getKey() {
+      return new PartKey(1, Long.MAX_VALUE, new RoaringBitmap(), Map.of(), List.of());
+    }
 
     @Override
-    public long getSegmentId() {return 1;}
+    public long getSegmentId() {
+      return 1;
+    }
 
     @Override
-    public String getSegmentChecksum() {return "checksum";}
+    public String getSegmentChecksum() {
+      return "checksum";
+    }
 
     @Override
-    public int getStoredRowCount() {return rows.getRowCount();}
+    public int getStoredRowCount() {
+      return rows.getRowCount();
+    }
 
     @Override
-    public boolean hasDeleteMarks() {return false;}
+    public boolean hasDeleteMarks() {
+      return false;
+    }
 
     @Override
-    public boolean hasLaterRows() {return false;}
+    public boolean hasLaterRows() {
+      return false;
+    }
 
     @Override
-    public boolean isTransient() {return true;}
+    public boolean isTransient() {
+      return true;
+    }
 
     @Override
-    public List<Part> detachParts(int minRowCount) {return List.of(this);}
+    public List<Part> detachParts(int minRowCount) {
+      return List.of(this);
+    }
 
     @Override
-    public BatchSource openParts(List<Part> parts, boolean appliesKeyFilters) {return BatchSource.of(List.of(rows));}
+    public BatchSource openParts(List<Part> parts, boolean appliesKeyFilters) {
+      return BatchSource.of(List.of(rows));
+    }
 
     @Override
-    public @Nullable Batch readBatch() {return null;}
+    public @Nullable Batch readBatch() {
+      return null;
+    }
 
     @Override
     public void close() {}
 
     @Override
-    public SplittableScan openShare(ScanRequest request, ScanTask task, int shareIndex, int shareCount) {throw new UnsupportedOperationException();}
+    public SplittableScan openShare(
+        ScanRequest request, ScanTask task, int shareIndex, int shareCount) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
-    public boolean searchesJoinKeys() {return false;}
+    public boolean searchesJoinKeys() {
+      return false;
+    }
 
     @Override
     public void reverseSegments() {}
 
     @Override
-    public BatchSource openDeletedRows(Part part) {throw new UnsupportedOperationException();}
+    public BatchSource openDeletedRows(Part part) {
+      throw new UnsupportedOperationException();
+    }
 
     @Override
-    public double estimateRowsPerRun(List<Statistic> statistics) {return 1;}
-
+    public double estimateRowsPerRun(List<Statistic> statistics) {
+      return 1;
+    }
   }
 }

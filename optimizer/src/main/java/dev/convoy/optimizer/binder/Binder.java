@@ -65,7 +65,11 @@ public final class Binder {
    * the result types.
    */
   public StatementDescription describe(Statement.Bindable statement, List<SqlType> declaredTypes) {
-    Parameters parameters = Parameters.createPlaceholders(declaredTypes);
+    return Parameters.bindPlaceholders(
+        declaredTypes, parameters -> describe(statement, parameters));
+  }
+
+  private StatementDescription describe(Statement.Bindable statement, Parameters parameters) {
     BoundStatement bound = bindStatement(createContext(parameters), statement);
     return switch (bound) {
       case BoundQuery query ->

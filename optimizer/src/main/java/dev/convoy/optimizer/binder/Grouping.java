@@ -169,6 +169,9 @@ final class Grouping {
   }
 
   Column addGroupingCall(List<Expression> arguments) {
+    if (context.parameters.isOrderedInference()) {
+      return context.ids.createColumn("grouping", SqlType.INTEGER);
+    }
     List<Column> argumentKeys = new ArrayList<>();
     for (Expression argument : arguments) {
       if (arguments.size() >= Integer.SIZE

@@ -11,9 +11,14 @@ import dev.convoy.types.TypeKind;
 import dev.convoy.types.format.PostgresTypes;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +29,16 @@ final class Parameters {
   private final @Nullable List<Constant> values;
   private final List<SqlType> types;
   private final Map<Integer, Integer> oidsByIndex = new HashMap<>();
+
+  /** The indexes of the placeholders that had no type at their first reference. */
+  private final Set<Integer> untypedIndexes = new HashSet<>();
+
+  /** The references that have been given a type, by identity. */
+  private final Set<Column> typedReferences = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  private final List<Cast> deferredAssignments = new ArrayList<>();
+  private boolean hasRepeatedPlaceholder;
+  private boolean isOrderedInference;
 
   private Parameters(@Nullable List<Constant> values, List<SqlType> types) {
     this.values = values;
@@ -38,11 +53,49 @@ final class Parameters {
     return new Parameters(null, declaredTypes);
   }
 
+  /**
+   * Returns the result of {@code binding} on placeholders. The first reference in PostgreSQL's
+   * order of clauses decides the type of an untyped one, whereas the binder follows the order of
+   * evaluation. So a statement with several references to one gets an {@linkplain
+   * #isOrderedInference additional pass}.
+   */
+  static <T> T bindPlaceholders(List<SqlType> declaredTypes, Function<Parameters, T> binding) {
+    Parameters first = createPlaceholders(declaredTypes);
+    try {
+      T result = binding.apply(first);
+      if (!first.hasRepeatedPlaceholder) {
+        return result;
+      }
+    } catch (SqlException failure) {
+      if (!first.hasRepeatedPlaceholder) {
+        throw failure;
+      }
+    }
+    Parameters ordered = createPlaceholders(declaredTypes);
+    ordered.isOrderedInference = true;
+    var _ = binding.apply(ordered);
+    Parameters typed = createPlaceholders(ordered.types);
+    typed.oidsByIndex.putAll(ordered.oidsByIndex);
+    return binding.apply(typed);
+  }
+
+  /**
+   * Returns whether this pass only infers types. It binds the clauses in PostgreSQL's order, and
+   * its plan is invalid, because a select list then precedes its grouping keys.
+   */
+  boolean isOrderedInference() {
+    return isOrderedInference;
+  }
+
   /** Returns parameter {@code number}. A placeholder is a column whose id is {@code -number}. */
   Expression getParameter(int number) {
     if (values == null) {
       while (types.size() < number) {
         types.add(SqlType.UNKNOWN);
+      }
+      hasRepeatedPlaceholder |= untypedIndexes.contains(number - 1);
+      if (types.get(number - 1).kind() == TypeKind.UNKNOWN) {
+        untypedIndexes.add(number - 1);
       }
       return new Column(-number, "$" + number, types.get(number - 1));
     }
@@ -60,12 +113,50 @@ final class Parameters {
     if (values == null) {
       if (expression instanceof Cast(Column column, SqlType type, _)
           && column.id() < 0
-          && types.get(-column.id() - 1).kind() == TypeKind.UNKNOWN) {
-        types.set(-column.id() - 1, TypeCoercion.removeModifiers(type));
+          && column.type().kind() == TypeKind.UNKNOWN
+          && typedReferences.add(column)) {
+        setType(-column.id(), TypeCoercion.removeModifiers(type));
       }
       expression.getOperands().forEach(this::inferTypes);
     }
     return expression;
+  }
+
+  /** Raises 42P08 for a second type, unless both hold any text. */
+  private void setType(int number, SqlType type) {
+    SqlType known = types.get(number - 1);
+    if (known.kind() == TypeKind.UNKNOWN) {
+      types.set(number - 1, type);
+    } else if (isOrderedInference
+        && !known.equals(type)
+        && !Set.of(TypeKind.TEXT, TypeKind.VARCHAR)
+            .containsAll(List.of(known.kind(), type.kind()))) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_PARAMETER,
+          "inconsistent types deduced for parameter $%d: %s versus %s"
+              .formatted(number, known, type));
+    }
+  }
+
+  /**
+   * Returns whether the assignment of {@code value} to a column of {@code type} is deferred until
+   * {@link #completeAssignments}. PostgreSQL converts the values of a row after it has read all.
+   */
+  boolean deferAssignment(Expression value, SqlType type) {
+    boolean isDeferred =
+        isOrderedInference
+            && value instanceof Column column
+            && column.id() < 0
+            && column.type().kind() == TypeKind.UNKNOWN;
+    if (isDeferred) {
+      deferredAssignments.add(new Cast(value, type, false));
+    }
+    return isDeferred;
+  }
+
+  void completeAssignments() {
+    deferredAssignments.forEach(this::inferTypes);
+    deferredAssignments.clear();
   }
 
   /** Describes {@code value} as oid or oid[] to the client, if it is an untyped placeholder. */

@@ -1,20 +1,22 @@
 package dev.convoy.optimizer.binder;
-import dev.convoy.plan.expression.Comparison;
-import dev.convoy.plan.expression.ComparisonOperator;
+
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Case;
-import java.util.List;
-import dev.convoy.types.function.TypeCoercion;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.TypeKind;
-import dev.convoy.plan.expression.Expression;
+import dev.convoy.types.function.TypeCoercion;
+import java.util.List;
 
 /**
  * Computes the sort key plus or minus the offset of a RANGE frame. As in PostgreSQL, a bound beyond
  * the range of an integer or floating-point key is no error.
  */
-record RangeFrameBounds(BindingContext context, Expression key, Expression offset, boolean subtracts) {
+record RangeFrameBounds(
+    BindingContext context, Expression key, Expression offset, boolean subtracts) {
   /** No smaller offset makes a finite double overflow, since the sum is rounded. */
   private static final double MIN_OVERFLOWING_OFFSET = 1e290;
 
@@ -42,7 +44,9 @@ record RangeFrameBounds(BindingContext context, Expression key, Expression offse
     return context.factory.createCall(subtracts ? "-" : "+", List.of(left, right));
   }
 
-  /** An infinite offset from the opposite infinity admits every number, and an overflow is infinite. */
+  /**
+   * An infinite offset from the opposite infinity admits every number, and an overflow is infinite.
+   */
   private Expression createUnlimitedSum(Expression value, boolean isLowerBound) {
     double infinity = Double.POSITIVE_INFINITY;
     Expression outwardKey = subtracts ? context.factory.createCall("-", List.of(value)) : value;
@@ -80,7 +84,8 @@ record RangeFrameBounds(BindingContext context, Expression key, Expression offse
             new Constant(SqlType.DOUBLE, 0.5)));
   }
 
-  private static Expression compare(ComparisonOperator operator, Expression value, double constant) {
+  private static Expression compare(
+      ComparisonOperator operator, Expression value, double constant) {
     return new Comparison(operator, value, new Constant(SqlType.DOUBLE, constant));
   }
 }

@@ -17,6 +17,7 @@ import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,10 @@ final class SelectBinder {
   }
 
   private Relation bindClauses(Query.Select select, Query query, QueryBinder.Usage usage) {
+    boolean isPrinted = usage != QueryBinder.Usage.COMPUTED && !select.isDistinct();
+    if (context.parameters.isOrderedInference()) {
+      return inferParameterTypes(select, query, isPrinted);
+    }
     builder.addFilter(scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where()));
     if (!select.groupBy().isEmpty() || select.having() != null) {
       block.clause = Clause.GROUP_BY;
@@ -91,8 +96,7 @@ final class SelectBinder {
     }
     Expression having = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
     block.clause = Clause.SELECT;
-    int itemCount =
-        items.bindValues(usage != QueryBinder.Usage.COMPUTED && !select.isDistinct()).size();
+    int itemCount = items.bindValues(isPrinted).size();
     List<Integer> orderIndexes =
         query.orderBy().stream().map(item -> items.bindSortKey("ORDER BY", item.term())).toList();
     List<Integer> distinctOnIndexes =
@@ -162,6 +166,34 @@ final class SelectBinder {
     List<Expression> results =
         values.subList(0, itemCount).stream().map(builder::prepareExpression).toList();
     return new Relation(builder.getPlan(), items.getNames(), results, List.copyOf(order));
+  }
+
+  /** Binds the clauses in PostgreSQL's order. Only the names and types of the result are valid. */
+  private Relation inferParameterTypes(Query.Select select, Query query, boolean isPrinted) {
+    block.clause = Clause.SELECT;
+    List<Expression> values = items.bindValues(isPrinted);
+    var _ = scope.enterClause(Clause.WHERE).bindCondition("WHERE", select.where());
+    var _ = scope.enterClause(Clause.HAVING).bindCondition("HAVING", select.having());
+    block.clause = Clause.SELECT;
+    query.orderBy().forEach(item -> items.bindSortKey("ORDER BY", item.term()));
+    block.clause = Clause.GROUP_BY;
+    var _ =
+        GroupingSets.expandItems(select.groupBy(), term -> items.bindGroupingKey(term, builder));
+    block.clause = Clause.SELECT;
+    select.distinctOn().forEach(term -> items.bindSortKey("DISTINCT ON", term));
+    var _ = bindRowCount("OFFSET", query.offset());
+    var _ = bindRowCount("LIMIT", query.limit());
+    return new Relation(
+        builder.getPlan(),
+        items.getNames(),
+        values.stream()
+            .map(
+                value ->
+                    value.type().kind() == TypeKind.UNKNOWN
+                        ? value
+                        : new Constant(value.type(), null))
+            .toList(),
+        List.of());
   }
 
   /** Replaces {@code values[index]} by a column that holds it. */

@@ -11,6 +11,7 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
 import dev.convoy.types.function.CoercionContext;
 import dev.convoy.types.function.TypeCoercion;
 import java.util.ArrayList;
@@ -44,9 +45,14 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
   }
 
   Expression bindValue(ExpressionBinder expressions, int ordinal, Term term) {
-    return term instanceof Term.DefaultValue
-        ? bindDefault(ordinal)
-        : assignValue(ordinal, expressions.bindTerm(term));
+    if (term instanceof Term.DefaultValue) {
+      return bindDefault(ordinal);
+    }
+    Expression value = expressions.bindTerm(term);
+    SqlType type = descriptor.columns().get(ordinal).type();
+    return context.parameters.deferAssignment(value, type)
+        ? new Constant(type, null)
+        : assignValue(ordinal, value);
   }
 
   Expression assignValue(int ordinal, Expression value) {
@@ -91,6 +97,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
    * elsewhere.
    */
   List<Expression> completeRow(List<Integer> ordinals, List<Expression> values) {
+    context.parameters.completeAssignments();
     return IntStream.range(0, getColumnCount())
         .mapToObj(
             ordinal -> {
@@ -118,6 +125,7 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
         row.set(ordinals.get(index), values.get(index));
       }
     }
+    context.parameters.completeAssignments();
     return List.copyOf(row);
   }
 

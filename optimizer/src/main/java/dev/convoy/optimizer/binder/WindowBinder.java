@@ -285,7 +285,8 @@ final class WindowBinder {
     boolean subtracts =
         bound.kind().equals(WindowFrame.BoundKind.PRECEDING.name())
             != order.getFirst().isDescending();
-    return new RangeFrameBounds(context, key, checkOffset(context.coerce(offset, offsetType)), subtracts)
+    return new RangeFrameBounds(
+            context, key, checkOffset(context.coerce(offset, offsetType)), subtracts)
         .createBound(isStart != order.getFirst().isDescending());
   }
 
@@ -302,7 +303,8 @@ final class WindowBinder {
           };
       if (isInvalid) {
         throw new SqlException(
-            SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative or NaN");
+            SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+            "frame offset must not be negative or NaN");
       }
     }
     return offset;

@@ -99,6 +99,9 @@ final class WriteBinder {
             scope.withNamespace(
                 createNamespace(targetName, getRow(existing))
                     .concatenate(createNamespace("excluded", row)));
+        if (context.parameters.isOrderedInference()) {
+          var _ = target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
+        }
         Expression isWritten = bindConflictCondition(conflictScope, onConflict, existing);
         builder.addFilter(
             hasUniqueKey ? isWritten : rejectSecondWrite(builder, key, source.order(), isWritten));
@@ -171,6 +174,7 @@ final class WriteBinder {
       for (int index = 0; index < terms.size(); index++) {
         row.add(target.bindValue(expressions, ordinals.get(index), terms.get(index)));
       }
+      context.parameters.completeAssignments();
       if (isOrdered) {
         row.add(new Constant(SqlType.BIGINT, (long) rows.size()));
       }
@@ -281,6 +285,12 @@ final class WriteBinder {
   BoundStatement.Write bindUpdate(Statement.Update update) {
     Scan scan = FromBinder.createScan(context, table, true);
     FromBinder.Source source = selectRows(scan, update.from(), update.where());
+    if (context.parameters.isOrderedInference()) {
+      scope.block().clause = Clause.RETURNING;
+      var _ =
+          new SelectList(scope.withNamespace(source.namespace()), update.returning())
+              .bindValues(true);
+    }
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> newRow =
         computeRow(

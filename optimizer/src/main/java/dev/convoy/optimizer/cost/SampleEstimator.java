@@ -1,5 +1,4 @@
 package dev.convoy.optimizer.cost;
-import dev.convoy.types.Cancellation;
 
 import dev.convoy.plan.catalog.ColumnStatistics;
 import dev.convoy.plan.evaluation.ExpressionCompiler;
@@ -7,6 +6,7 @@ import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteReader;
 import dev.convoy.types.time.EvaluationContext;

@@ -1,6 +1,4 @@
 package dev.convoy.plan.evaluation;
-import java.util.concurrent.atomic.AtomicInteger;
-import dev.convoy.types.Cancellation;
 
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Call;
@@ -15,6 +13,7 @@ import dev.convoy.plan.expression.InList;
 import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.expression.Or;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.function.Casts;
 import dev.convoy.types.function.FunctionKernel;
@@ -28,6 +27,7 @@ import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Compiles expressions into trees of vector operations. {@code input} lists the columns of the
@@ -53,7 +53,8 @@ public final class ExpressionCompiler {
       List<Column> input,
       EvaluationContext context,
       boolean usesDictionaries,
-      KernelGroup kernels, AtomicInteger nodeCount) {
+      KernelGroup kernels,
+      AtomicInteger nodeCount) {
     this.nodeCount = nodeCount;
     this.kernels = kernels;
     this.input = input;
@@ -63,23 +64,20 @@ public final class ExpressionCompiler {
 
   public static CompiledExpression compile(
       Expression expression, List<Column> input, EvaluationContext context) {
-    return new ExpressionCompiler(input, context, false)
-        .compileValue(expression);
+    return new ExpressionCompiler(input, context, false).compileValue(expression);
   }
 
   /** As {@link #compile}, for a caller that evaluates through a {@link BatchSplitter}. */
   public static List<CompiledExpression> compileSplittable(
       List<Expression> expressions, List<Column> input, EvaluationContext context) {
-    ExpressionCompiler compiler =
-        new ExpressionCompiler(input, context, true);
+    ExpressionCompiler compiler = new ExpressionCompiler(input, context, true);
     return expressions.stream().map(compiler::compileValue).toList();
   }
 
   /** A conjunct is evaluated only on the rows for which all earlier ones are true. */
   public static CompiledFilter compileFilter(
       Expression predicate, List<Column> input, EvaluationContext context) {
-    return new ConjunctionFilter(
-        predicate, new ExpressionCompiler(input, context, true));
+    return new ConjunctionFilter(predicate, new ExpressionCompiler(input, context, true));
   }
 
   /** One batch takes seconds in a long expression, so some of its nodes check for cancellation. */

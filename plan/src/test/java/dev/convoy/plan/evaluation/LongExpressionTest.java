@@ -1,24 +1,26 @@
 package dev.convoy.plan.evaluation;
-import dev.convoy.types.Cancellation;
-import dev.convoy.types.vector.FlatVector;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.plan.expression.Or;
-import dev.convoy.plan.expression.And;
-import java.util.function.Supplier;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.expression.ComparisonOperator;
-import dev.convoy.plan.expression.Comparison;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.convoy.types.time.EvaluationContext;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlType;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Expression;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
+import dev.convoy.plan.expression.Or;
+import dev.convoy.types.Cancellation;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.FlatVector;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long expression can be cancelled while it is compiled, and within one batch. */
 class LongExpressionTest {
@@ -38,12 +40,15 @@ class LongExpressionTest {
                     new Comparison(
                         isConjunction ? ComparisonOperator.NOT_EQUAL : ComparisonOperator.EQUAL,
                         NOTE,
-                        factory.createCall("||", List.of(new Constant(SqlType.TEXT, "x" + index), NOTE))))
+                        factory.createCall(
+                            "||", List.of(new Constant(SqlType.TEXT, "x" + index), NOTE))))
             .toList();
     Supplier<CompiledFilter> compilation =
         () ->
             ExpressionCompiler.compileFilter(
-                isConjunction ? new And(operands) : new Or(operands), List.of(NOTE), EvaluationContext.DEFAULT);
+                isConjunction ? new And(operands) : new Or(operands),
+                List.of(NOTE),
+                EvaluationContext.DEFAULT);
     CompiledFilter filter = compilation.get();
     Batch batch = new Batch(2, FlatVector.of(SqlType.TEXT, List.of("a", "b")));
     assertCancelled(compilation);
