@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,10 +25,15 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes with credentials, started as an operator starts them. They listen on loopback only. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SecurityTest {
   @TempDir static Path directory;
   private static final List<Process> nodes = new ArrayList<>();
@@ -128,7 +134,7 @@ class SecurityTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Timeout(180)
+  @Timeout(180)
   void finishesTheWarmUpAndRemovesItsFiles() throws Exception {
     Path log = directory.resolve("node-2.log");
     while (!Files.readString(log).contains("Warm-up")) {
@@ -176,6 +182,61 @@ class SecurityTest {
             runCurl(
                 "/admin/abandon-node/2", "--request", "POST", "--user", "convoy:" + readPassword()))
         .endsWith("403");
+  }
+
+  @Test
+  void showsARoleOnlyItsOwnStatementsAndRefusesItsCommands() throws Exception {
+    String path;
+    try (SqlClient client = connect("require", "convoy", readPassword())) {
+      client.execute("CREATE USER viewer PASSWORD 'secret'");
+      client.execute("SELECT 'of the superuser'");
+      path = "/query/" + client.queryValue("SELECT query_id FROM convoy.last_query");
+    }
+    try (SqlClient client = connect("require", "viewer", "secret")) {
+      client.execute("SELECT 'of the viewer'");
+    }
+    String administrator = "convoy:" + readPassword();
+    assertThat(runCurl("/", "--user", administrator)).contains("of the superuser", "of the viewer");
+    assertThat(runCurl(path, "--user", administrator)).contains("of the superuser");
+    assertThat(runCurl("/", "--user", "viewer:secret"))
+        .contains("of the viewer")
+        .doesNotContain("of the superuser");
+    assertThat(runCurl(path, "--user", "viewer:secret")).endsWith("404");
+    for (String command : List.of("abandon-node/2", "confirm-disks", "accept-data-loss")) {
+      assertThat(postCommand(command, "viewer:secret")).endsWith("403");
+    }
+    assertThat(postCommand("abandon-node/2", administrator)).endsWith("503");
+  }
+
+  @Test
+  void hidesTheDataDirectoryFromOtherUsers() throws IOException {
+    assertThat(Files.getPosixFilePermissions(directory.resolve("node-1")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Leaves the cluster without a majority. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @Timeout(180)
+  void acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup() throws Exception {
+    try (SqlClient client = connect("require", "convoy", readPassword())) {
+      client.execute("ALTER ROLE convoy PASSWORD 'changed'");
+    }
+    Path copy = directory.resolve("node-1/administrator-password");
+    for (int count = 0; count < 100 && !Files.exists(copy); count++) {
+      Thread.sleep(200);
+    }
+    nodes.getLast().destroyForcibly().waitFor();
+    while (!runCurl("/health").endsWith("503")) {
+      Thread.sleep(200);
+    }
+    assertThat(postCommand("unknown", "convoy:" + readPassword())).endsWith("401");
+    assertThat(postCommand("unknown", "convoy:changed")).endsWith("404");
+  }
+
+  private static String postCommand(String command, String user) {
+    return runCurl(
+        "/admin/" + command, "--request", "POST", "--header", "Convoy-Command: 1", "--user", user);
   }
 
   private static SqlClient connect(String sslMode, String user, String password)

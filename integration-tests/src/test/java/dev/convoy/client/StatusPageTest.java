@@ -84,12 +84,51 @@ class StatusPageTest {
       for (int count = 0; count < 20 && !page.contains("last known nodes"); count++) {
         page = loadPage(broken, "/");
       }
+      assertThat(page).contains("last known nodes", "<span class=\"down\">down</span>");
+      for (int count = 0; count < 60 && !page.contains(">recovering<"); count++) {
+        page = loadPage(broken, "/");
+      }
       assertThat(page)
-          .contains(
-              "last known nodes",
-              "Shards with only 1 of 3 replicas up: [0, 1]",
-              "<span class=\"down\">down</span>",
-              "<span class=\"up\">up</span>");
+          .contains("Shards with only 0 of 3 replicas up: [0, 1]", ">recovering</span>")
+          .doesNotContain(">up</span>");
+    }
+  }
+
+  @Test
+  void expectsOnlyTheConfiguredReplicas() {
+    try (TestCluster single = new TestCluster(3, 2, "--replicas", "2")) {
+      assertThat(loadPage(single, "/")).contains("<h2>Nodes").doesNotContain("replicas up");
+    }
+  }
+
+  @Test
+  void logsCursorsRollbacksAndTheCoordinatorsStage() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect(1));
+        SqlClient observer = new SqlClient(cluster.connect(1))) {
+      String condition = " WHERE pid = " + client.queryValue("SELECT pg_backend_pid()");
+      client.execute("BEGIN; DECLARE c CURSOR FOR SELECT sum(g) FROM generate_series(1, 1000) g");
+      assertThat(observer.queryValue("SELECT state FROM pg_stat_activity" + condition))
+          .isEqualTo("idle in transaction");
+      client.execute("FETCH ALL FROM c");
+      client.assertFails("22012", "SELECT 1 / 0");
+      client.execute("COMMIT");
+      String log = " FROM convoy.query_log" + condition + " AND query LIKE ";
+      assertThat(observer.queryValue("SELECT stages" + log + "'DECLARE%'")).contains("coordinator");
+      assertThat(observer.queryValue("SELECT sqlstate" + log + "'COMMIT'")).isEqualTo("25P02");
+    }
+  }
+
+  @Test
+  void countsTheLockWaitOfABatch() throws SQLException {
+    try (SqlClient holder = new SqlClient(cluster.connect(2));
+        SqlClient waiter = new SqlClient(cluster.connect(1))) {
+      holder.execute("CREATE TABLE page_batches (id integer PRIMARY KEY)");
+      holder.execute("BEGIN; INSERT INTO page_batches VALUES (1)");
+      waiter.execute("SET statement_timeout = '3s'");
+      waiter.assertFails(
+          "57014", "INSERT INTO page_batches VALUES (1); INSERT INTO page_batches VALUES (2)");
+      assertThat(waiter.queryValue("SELECT lock_wait_ms > execution_ms FROM convoy.last_query"))
+          .isEqualTo("t");
     }
   }
 

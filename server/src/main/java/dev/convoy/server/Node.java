@@ -5,8 +5,10 @@ import dev.convoy.runtime.MemoryPool;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.server.http.HttpEndpoint;
 import dev.convoy.server.http.NodeMetrics;
+import dev.convoy.server.http.NodeStates;
 import dev.convoy.server.protocol.SqlListener;
 import dev.convoy.server.security.AccessPolicy;
+import dev.convoy.server.security.AdministratorPassword;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.statement.NodeServices;
 import dev.convoy.server.system.SystemActions;
@@ -20,7 +22,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One running node: its replicas, its query service, and its SQL and HTTP ports. */
 public final class Node implements AutoCloseable {
@@ -33,6 +38,7 @@ public final class Node implements AutoCloseable {
   private final Transport transport;
   private final NodeServices services;
   private final WarmUp warmUp;
+  private final @Nullable AdministratorPassword savedPassword;
   private final HttpEndpoint httpEndpoint;
 
   /** Starts the node, which is RECOVERING until it has reached its peers. */
@@ -43,6 +49,7 @@ public final class Node implements AutoCloseable {
     Credentials credentials = configuration.credentials();
     var tlsFiles = credentials == null ? null : credentials.tlsFiles();
     Path directory = configuration.cluster().dataDirectory();
+    restrictAccess(directory);
     sqlListener = new SqlListener(new InetSocketAddress(address, ports.sqlPort()));
     transport =
         Transport.bind(
@@ -63,7 +70,9 @@ public final class Node implements AutoCloseable {
     warmUp = new WarmUp(directory, tlsFiles, configuration.warmUpRoundCount(), services);
     registry.register(new NodeMetrics(services, transport.getCounters(), warmUp));
     NodeActions.installHandler(new SystemActions(cluster, services.sessions()));
-    AccessPolicy policy = new AccessPolicy(cluster, credentials);
+    savedPassword =
+        credentials == null ? null : new AdministratorPassword(cluster, transport, directory);
+    AccessPolicy policy = new AccessPolicy(cluster, credentials, savedPassword);
     sqlListener.startAccepting(services, policy, configuration.maxConnectionCount());
     int queryNodeCount =
         Math.min(
@@ -72,10 +81,22 @@ public final class Node implements AutoCloseable {
         new HttpEndpoint(
             new InetSocketAddress(address, ports.getHttpPort()),
             services,
+            new NodeStates(transport, cluster),
             policy,
             registry,
             () -> queryNodeCount < MIN_WARM_UP_NODE_COUNT || warmUp.isWarm());
     warmUp.start(queryNodeCount);
+  }
+
+  /** The data directory holds rows, password hashes, and the texts of recent queries. */
+  private static void restrictAccess(Path directory) {
+    try {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException failure) {
+      // Only its owner can do this, which for a mounted volume may be root.
+      LoggerFactory.getLogger(Node.class)
+          .warn("Cannot set the mode of {} to 0700: {}", directory, failure.toString());
+    }
   }
 
   @Override
@@ -83,6 +104,9 @@ public final class Node implements AutoCloseable {
     services.cluster().handOverLeadership();
     httpEndpoint.close();
     warmUp.close();
+    if (savedPassword != null) {
+      savedPassword.close();
+    }
     sqlListener.drainSessions(services.sessions(), DRAIN_TIMEOUT);
     services.close();
     transport.close();

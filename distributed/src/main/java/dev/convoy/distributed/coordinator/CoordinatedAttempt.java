@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class CoordinatedAttempt implements BatchSource {
   private final AtomicBoolean isStopSent = new AtomicBoolean();
   private volatile @Nullable Predicate<StragglerDetector.Stragglers> stragglerListener;
   private @Nullable BatchSource root;
+  private final AtomicLong rootNanos = new AtomicLong();
   private volatile boolean isComplete;
   private volatile long latencyNanos;
   private boolean isClosed;
@@ -127,6 +129,7 @@ final class CoordinatedAttempt implements BatchSource {
 
   @Override
   public @Nullable Batch readBatch() {
+    long readStartNanos = System.nanoTime();
     try {
       task.acquirePermit();
       Batch batch = task.callWithCheckpoints(() -> Optional.ofNullable(readRoot())).orElse(null);
@@ -137,7 +140,13 @@ final class CoordinatedAttempt implements BatchSource {
       throw createException();
     } finally {
       task.releasePermit();
+      rootNanos.addAndGet(System.nanoTime() - readStartNanos);
     }
+  }
+
+  /** Returns the stage of the root fragment, without the time between its reads. */
+  QueryStatistics.Stage getRootStage() {
+    return new QueryStatistics.Stage("coordinator", task.getCpuNanos(), rootNanos.get());
   }
 
   /** Raises any failure so far, which can still be retried while no row has been returned. */

@@ -83,12 +83,13 @@ final class StatisticsCollector {
         reports.stream().mapToLong(NodeReport::spilledBytes).sum(),
         planner.getQueueNanos(),
         Math.max(0, lastStartNanos - firstStartNanos - planner.getQueueNanos()),
-        last == null ? List.of() : listStages(last.getPrepared().schedule().fragments(), reports),
+        last == null ? List.of() : listStages(last, reports),
         profiles);
   }
 
   private static List<QueryStatistics.Stage> listStages(
-      List<Fragment> fragments, Collection<NodeReport> reports) {
+      CoordinatedAttempt attempt, Collection<NodeReport> reports) {
+    List<Fragment> fragments = attempt.getPrepared().schedule().fragments();
     List<QueryStatistics.Stage> stages = new ArrayList<>();
     for (int index = fragments.size() - 1; index >= 0; index--) {
       NodeReport.StageTime total = NodeReport.StageTime.ZERO;
@@ -103,6 +104,7 @@ final class StatisticsCollector {
               total.cpuNanos(),
               total.elapsedNanos()));
     }
+    stages.add(attempt.getRootStage());
     return stages;
   }
 

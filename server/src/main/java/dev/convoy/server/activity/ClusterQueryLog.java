@@ -1,18 +1,15 @@
 package dev.convoy.server.activity;
 
 import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.NodeCalls;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
-import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * user name stands for all users.
  */
 public final class ClusterQueryLog {
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
   /** The slowest statements, slowest first, of the nodes that have answered. */
   public record Ranking(List<StatementRecord> statements, List<Integer> unreachableNodeIds) {}
 
@@ -76,7 +71,8 @@ public final class ClusterQueryLog {
   /** Asks for the durations first, so that at most {@code maxCount} records are sent in all. */
   public Ranking rankStatements(List<Integer> nodeIds, @Nullable String userName, int maxCount) {
     Map<Integer, DurationsReply> durations =
-        callNodes(nodeIds, DURATIONS, _ -> new SlowestRequest(userName, maxCount));
+        NodeCalls.callNodes(
+            transport, nodeIds, DURATIONS, _ -> new SlowestRequest(userName, maxCount));
     Map<Integer, Integer> counts =
         durations.entrySet().stream()
             .flatMap(
@@ -87,7 +83,8 @@ public final class ClusterQueryLog {
             .limit(maxCount)
             .collect(Collectors.toMap(Candidate::nodeId, _ -> 1, Integer::sum));
     Map<Integer, RecordsReply> records =
-        callNodes(
+        NodeCalls.callNodes(
+            transport,
             counts.keySet(),
             SLOWEST,
             nodeId -> new SlowestRequest(userName, counts.getOrDefault(nodeId, 0)));
@@ -104,7 +101,8 @@ public final class ClusterQueryLog {
 
   /** Returns a statement with its plan, unless its node no longer has it or does not answer. */
   public Optional<StatementRecord> findStatement(long statementId, @Nullable String userName) {
-    return callNodes(
+    return NodeCalls.callNodes(
+            transport,
             List.of(StatementIds.getNodeId(statementId)),
             LOOKUP,
             _ -> new LookupRequest(userName, statementId))
@@ -137,22 +135,5 @@ public final class ClusterQueryLog {
         (_, request) ->
             CompletableFuture.supplyAsync(
                 () -> handler.apply(request), Thread::startVirtualThread));
-  }
-
-  /** Returns the replies that arrive in time, by node id. */
-  private <Q, R> Map<Integer, R> callNodes(
-      Collection<Integer> nodeIds, Endpoint<Q, R> endpoint, IntFunction<Q> requestFactory) {
-    Map<Integer, R> replies = new ConcurrentHashMap<>();
-    CompletableFuture.allOf(
-            nodeIds.stream()
-                .map(
-                    nodeId ->
-                        transport
-                            .call(nodeId, endpoint, requestFactory.apply(nodeId), TIMEOUT)
-                            .thenAccept(reply -> replies.put(nodeId, reply)))
-                .toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> true)
-        .join();
-    return replies;
   }
 }

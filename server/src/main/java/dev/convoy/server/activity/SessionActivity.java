@@ -1,5 +1,7 @@
 package dev.convoy.server.activity;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.server.security.Role;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -29,6 +31,8 @@ public final class SessionActivity {
   private final Set<String> portalNames = ConcurrentHashMap.newKeySet();
   private volatile String applicationName = "";
   private volatile String idleState = "idle";
+  // The trace of an open cursor keeps running while its session is idle.
+  private volatile boolean isIdle;
   private volatile @Nullable StatementTrace currentTrace;
   private volatile @Nullable StatementTrace previousTrace;
   private volatile @Nullable StatementTrace unsummarizedTrace;
@@ -111,16 +115,26 @@ public final class SessionActivity {
 
   public StatementTrace startTrace(String sql) {
     StatementTrace trace = queryLog.startTrace(processId, getUserName(), sql);
-    currentTrace = trace;
+    resumeTrace(trace);
     return trace;
+  }
+
+  /** Makes {@code trace} the session's current statement, as when its portal is executed again. */
+  public void resumeTrace(StatementTrace trace) {
+    currentTrace = trace;
+    isIdle = false;
   }
 
   /** Records {@code failure} for the statement whose rows are being sent, if there is one. */
   public void failRunningTrace(SqlException failure) {
     StatementTrace trace = currentTrace;
-    if (trace != null && trace.isRunning()) {
-      trace.setFailure(failure);
+    if (isActive(trace)) {
+      requireNonNull(trace).setFailure(failure);
     }
+  }
+
+  private boolean isActive(@Nullable StatementTrace trace) {
+    return trace != null && trace.isRunning() && !isIdle;
   }
 
   /**
@@ -154,6 +168,7 @@ public final class SessionActivity {
 
   /** Publishes what the session shows while it waits for its client. */
   public void setIdleStatus(String state, String currentApplicationName) {
+    isIdle = true;
     idleState = state;
     applicationName = currentApplicationName;
   }
@@ -187,7 +202,7 @@ public final class SessionActivity {
         clientAddress,
         toMicroseconds(startTime),
         trace == null ? null : toMicroseconds(trace.getStartTime()),
-        trace != null && trace.isRunning() ? "active" : idleState,
+        isActive(trace) ? "active" : idleState,
         trace == null ? "" : trace.getSql());
   }
 

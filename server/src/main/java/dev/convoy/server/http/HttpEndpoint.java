@@ -68,6 +68,7 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private final NodeServices node;
+  private final NodeStates nodeStates;
   private final AccessPolicy policy;
   private final PrometheusRegistry registry;
   private final BooleanSupplier isWarm;
@@ -76,11 +77,13 @@ public final class HttpEndpoint implements AutoCloseable {
   public HttpEndpoint(
       InetSocketAddress address,
       NodeServices node,
+      NodeStates nodeStates,
       AccessPolicy policy,
       PrometheusRegistry registry,
       BooleanSupplier isWarm)
       throws IOException {
     this.node = node;
+    this.nodeStates = nodeStates;
     this.policy = policy;
     this.registry = registry;
     this.isWarm = isWarm;
@@ -177,7 +180,7 @@ public final class HttpEndpoint implements AutoCloseable {
       throws IOException {
     String visibleUserName = viewer.isSuperuser() ? null : viewer.name();
     if (path.equals("/")) {
-      return new Response(new OverviewPage(node, visibleUserName).renderPage());
+      return new Response(new OverviewPage(node, nodeStates, visibleUserName).renderPage());
     }
     if (path.equals("/metrics")) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();

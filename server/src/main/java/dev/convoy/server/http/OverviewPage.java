@@ -16,6 +16,7 @@ import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.statement.NodeServices;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,10 +37,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param visibleUserName the user whose statements are shown, or null for all
  */
-record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
+record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable String visibleUserName) {
   static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
-  private static final int MIN_REPLICA_COUNT = 3;
   private static final int RUNNING_STATEMENT_COUNT = 10;
   private static final int SLOW_STATEMENT_COUNT = 20;
   private static final int RECENT_STATEMENT_COUNT = 50;
@@ -52,17 +52,20 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
                 () -> Optional.of(node.cluster().getStatus()), Thread::startVirtualThread)
             .orTimeout(STATUS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(_ -> Optional.empty());
+    CompletableFuture<ClusterStatus> observation =
+        CompletableFuture.supplyAsync(
+            () -> nodeStates.observeStatus(members), Thread::startVirtualThread);
     ClusterQueryLog.Ranking ranking =
         node.queryLog()
             .rankStatements(members.listNodeIds(), visibleUserName, SLOW_STATEMENT_COUNT);
     Optional<ClusterStatus> status = request.join();
-    ClusterStatus observed = createObservedStatus(members, ranking.unreachableNodeIds());
+    ClusterStatus observed = observation.join();
     return Pages.renderPage(
         "Convoy node " + node.nodeId(),
         Html.fill("<meta http-equiv=\"refresh\" content=\"%s\">", REFRESH_PERIOD.toSeconds()),
         renderWarning(
             status.isEmpty(),
-            "The metadata group does not answer. These are the last known nodes; those that answer this node are shown as up."),
+            "The metadata group does not answer. These are the last known nodes, in the states that they report to this node."),
         renderWarning(
             !ranking.unreachableNodeIds().isEmpty(),
             "The statements of these nodes are missing, because they do not answer: "
@@ -78,25 +81,6 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
                 .map(trace -> trace.toRecord(false))));
   }
 
-  /**
-   * Returns the status that this node can determine without the metadata group. It has no leaders.
-   */
-  private static ClusterStatus createObservedStatus(
-      ClusterStatus members, List<Integer> unreachableNodeIds) {
-    return new ClusterStatus(
-        members.nodes().stream()
-            .map(
-                member ->
-                    unreachableNodeIds.contains(member.node().nodeId())
-                        ? member
-                        : new ClusterStatus.NodeStatus(
-                            member.node(), NodeState.UP, member.isLeaving()))
-            .toList(),
-        members.metadataNodeIds(),
-        0,
-        members.shards());
-  }
-
   private static Html renderWarning(boolean isShown, String text) {
     return isShown ? Html.fill("<p class=\"down\" role=\"alert\">%s</p>", text) : Html.of("");
   }
@@ -107,21 +91,21 @@ record OverviewPage(NodeServices node, @Nullable String visibleUserName) {
             .filter(status -> status.state() == NodeState.UP)
             .map(status -> status.node().nodeId())
             .collect(Collectors.toSet());
-    Map<Long, List<Integer>> shardIdsByReplicaCount =
-        cluster.shards().stream()
-            .collect(
-                Collectors.groupingBy(
-                    shard -> shard.replicaNodeIds().stream().filter(upNodeIds::contains).count(),
-                    TreeMap::new,
-                    Collectors.mapping(ClusterStatus.ShardStatus::shardId, Collectors.toList())));
+    Map<String, List<Integer>> shardIdsByWarning = new TreeMap<>();
+    for (ClusterStatus.ShardStatus shard : cluster.shards()) {
+      long upCount = shard.replicaNodeIds().stream().filter(upNodeIds::contains).count();
+      if (upCount < shard.replicaNodeIds().size()) {
+        shardIdsByWarning
+            .computeIfAbsent(
+                "Shards with only %d of %d replicas up: "
+                    .formatted(upCount, shard.replicaNodeIds().size()),
+                _ -> new ArrayList<>())
+            .add(shard.shardId());
+      }
+    }
     return Html.join(
-        shardIdsByReplicaCount.entrySet().stream()
-            .map(
-                entry ->
-                    renderWarning(
-                        entry.getKey() < MIN_REPLICA_COUNT,
-                        "Shards with only %d of %d replicas up: %s"
-                            .formatted(entry.getKey(), MIN_REPLICA_COUNT, entry.getValue()))));
+        shardIdsByWarning.entrySet().stream()
+            .map(entry -> renderWarning(true, entry.getKey() + entry.getValue())));
   }
 
   private static Html renderNodes(ClusterStatus cluster) {

@@ -1,5 +1,7 @@
 package dev.convoy.server.security;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.cluster.Cluster;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.types.SqlException;
@@ -12,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides who may connect. A node with credentials requires TLS and a password. One without listens
  * on loopback only, and asks for a password only if the role has one.
+ *
+ * @param savedPassword null without {@code credentials}
  */
-public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
+public record AccessPolicy(
+    Cluster cluster,
+    @Nullable Credentials credentials,
+    @Nullable AdministratorPassword savedPassword) {
   private static final Duration POLL_PERIOD = Duration.ofMillis(2);
 
   /**
@@ -27,7 +34,7 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
 
   /**
    * Returns the role if {@code password} is right. Roles cannot be read while the cluster is
-   * unavailable, so then the administrator's password from the credentials directory applies.
+   * unavailable, so then only the administrator's last known password applies.
    */
   public Optional<Role> checkPassword(String userName, String password) {
     Challenge challenge = awaitChallenge(userName);
@@ -54,7 +61,12 @@ public record AccessPolicy(Cluster cluster, @Nullable Credentials credentials) {
       }
       LockSupport.parkNanos(POLL_PERIOD.toNanos());
     }
-    return new Challenge(Role.ADMINISTRATOR, true, credentials.administratorPassword());
+    return new Challenge(
+        Role.ADMINISTRATOR,
+        true,
+        requireNonNull(savedPassword)
+            .findNewestPassword()
+            .orElse(credentials.administratorPassword()));
   }
 
   public Challenge getChallenge(AccessCatalog catalog, String userName) {

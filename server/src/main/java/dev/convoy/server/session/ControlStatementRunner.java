@@ -8,6 +8,7 @@ import dev.convoy.server.settings.Settings;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,12 @@ record ControlStatementRunner(
       client.sendNotice(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
     }
     if (!isCommit || transactions.getStatus() == TransactionStatus.FAILED) {
+      if (isCommit) {
+        trace.setFailure(
+            new SqlException(
+                SqlState.IN_FAILED_SQL_TRANSACTION,
+                "the transaction had failed, and is rolled back"));
+      }
       transactions.rollBack();
       return new StatementResult.Command("ROLLBACK");
     }

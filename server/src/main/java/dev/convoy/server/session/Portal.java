@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.plan.expression.Constant;
+import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.statement.ResultColumns;
 import dev.convoy.server.statement.StatementResult;
 import dev.convoy.types.SqlException;
@@ -36,7 +37,7 @@ public final class Portal implements AutoCloseable {
   private int batchOffset;
   private Runnable pauseListener = () -> {};
   private State state = State.READY;
-  private boolean isCommitted;
+  private @Nullable StatementTrace trace;
 
   /**
    * {@code binaryColumns} is empty for all text, or has one element for all columns or one for
@@ -75,10 +76,15 @@ public final class Portal implements AutoCloseable {
     }
   }
 
-  void setResult(StatementResult result, boolean isCommitted, Runnable pauseListener) {
+  void setResult(StatementResult result, StatementTrace trace, Runnable pauseListener) {
     this.pauseListener = pauseListener;
-    this.isCommitted = isCommitted;
+    this.trace = trace;
     this.result = result;
+  }
+
+  /** The statement must have been started. */
+  StatementTrace getTrace() {
+    return requireNonNull(trace);
   }
 
   /** Raises an error unless the client can be sent rows of {@code columns}. */
@@ -136,7 +142,7 @@ public final class Portal implements AutoCloseable {
    * Raises 08007 if {@code failure} follows the commit: any other error says that none took place.
    */
   public void checkNotCommitted(Throwable failure) {
-    if (isCommitted && state == State.ACTIVE) {
+    if (trace != null && trace.isCommitted() && state == State.ACTIVE) {
       throw new SqlException(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "the statement is committed, but its result could not be sent: "

@@ -195,10 +195,12 @@ public final class Session implements AutoCloseable {
     if (result == null) {
       StatementTrace trace = activity.startTrace(PasswordRedaction.redactStatement(parsed));
       result = runTraced(portal, trace, successor);
-      portal.setResult(result, trace.isCommitted(), () -> node.pausedResults().addResult(trace));
+      portal.setResult(result, trace, () -> node.pausedResults().addResult(trace));
       if (result instanceof StatementResult.Rows rows && rows.copyFormatters() == null) {
         portal.checkResultColumns(rows.columns());
       }
+    } else {
+      activity.resumeTrace(portal.getTrace());
     }
     return result;
   }
@@ -311,7 +313,10 @@ public final class Session implements AutoCloseable {
                 activity.finishTrace(trace);
               }));
     }
-    activity.finishTrace(trace);
+    // The trace of a cursor's query stands for its DECLARE.
+    if (!(parsed.statement() instanceof Statement.DeclareCursor)) {
+      activity.finishTrace(trace);
+    }
     return result;
   }
 

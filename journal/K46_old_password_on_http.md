@@ -1,0 +1,16 @@
+# K46: the superuser's old password works on the HTTP port of a node that is not up
+
+Found by an independent tester (a model).
+
+**Symptom.** After `ALTER ROLE convoy PASSWORD`, a node without a majority accepted only the password in `credentials/`, also for `abandon-node`.
+
+**Cause.** Roles cannot be read without the metadata group, and the commands that recover it need a password.
+
+**Fix.** Each node with credentials copies the superuser's verifier to its data directory within a second of a change. Without the metadata group, a
+node asks all reachable nodes and uses the newest copy, so one that was down during the change refuses the old password too.
+
+The old password still works on a node that reaches no node that has seen the change. Such a node has nothing from which it could learn of it.
+
+**Test.** `SecurityTest.acceptsOnlyTheChangedPasswordWithoutTheMetadataGroup`.
+
+**Cost.** With credentials, one metadata read per node and second. Without the metadata group, a request waits up to 1 s for silent nodes.
