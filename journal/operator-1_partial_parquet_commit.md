@@ -9,4 +9,6 @@ explicitly, and every other one is named as not loaded, or as unknown if its `CO
 
 **Test.** `ParquetFileTest`, `ImportFidelityTest.namesEveryFileThatItHasNotLoaded`.
 
+A first test that interrupted the reader passed without the fix, because the reader notices an interrupt only while it waits.
+
 **Cost.** A failed command returns only when its running loads have ended. Each load has two more round trips.

@@ -1,6 +1,7 @@
 package dev.convoy.parser;
 
 import dev.convoy.parser.grammar.PostgresParser;
+import dev.convoy.parser.syntax.QualifiedName;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.Statement;
 import dev.convoy.parser.syntax.Term;
@@ -9,8 +10,11 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * Parses PostgreSQL-dialect SQL. Errors are 42601, 0A000 for syntax that is not implemented, and
@@ -86,6 +90,31 @@ public final class SqlParser {
       return query;
     }
     throw new SqlException(SqlState.SYNTAX_ERROR, "expected one query: " + sql);
+  }
+
+  /**
+   * Returns the statement {@code sql} with the text of {@code replacer} for the name of each table
+   * or view that it reads.
+   */
+  public static String replaceRelationNames(String sql, Function<QualifiedName, String> replacer) {
+    ParseTree tree =
+        BoundedParser.parse(
+            new StatementTokenizer(sql).readStatement(), PostgresParser::singleStatement);
+    StringBuilder text = new StringBuilder();
+    int copiedEnd = 0;
+    int copiedCodePointCount = 0;
+    for (ParseTree node : Trees.findAllRuleNodes(tree, PostgresParser.RULE_qualifiedName)) {
+      if (node instanceof PostgresParser.QualifiedNameContext name
+          && (name.getParent() instanceof PostgresParser.TablePrimaryContext
+              || name.getParent() instanceof PostgresParser.QueryPrimaryContext)) {
+        int startIndex = name.getStart().getStartIndex();
+        int start = sql.offsetByCodePoints(copiedEnd, startIndex - copiedCodePointCount);
+        text.append(sql, copiedEnd, start).append(replacer.apply(Lexemes.getQualifiedName(name)));
+        copiedCodePointCount = name.getStop().getStopIndex() + 1;
+        copiedEnd = sql.offsetByCodePoints(start, copiedCodePointCount - startIndex);
+      }
+    }
+    return text.append(sql, copiedEnd, sql.length()).toString();
   }
 
   /** Parses one value expression, such as a column default. */

@@ -3,12 +3,10 @@ package dev.convoy.cli.transfer;
 import static dev.convoy.cli.transfer.DumpSyntax.NAME;
 import static dev.convoy.cli.transfer.DumpSyntax.QUALIFIED_NAME;
 import static dev.convoy.cli.transfer.DumpSyntax.compilePattern;
+import static dev.convoy.cli.transfer.DumpSyntax.reportOmission;
 import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
 
-import dev.convoy.server.system.SchemaFormatter;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,13 +14,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports a plain pg_dump file. The whole file is read first, because a primary key follows the
@@ -43,31 +40,24 @@ final class DumpImporter {
               + " ATTACH PARTITION "
               + QUALIFIED_NAME
               + " .*");
-  private static final Pattern COPY = compilePattern("COPY " + QUALIFIED_NAME + " (.*FROM stdin)");
-  private static final Pattern INSERT = compilePattern("INSERT INTO " + QUALIFIED_NAME + " (.*)");
   private static final Pattern CREATE_VIEW =
       compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
-  private static final Pattern SESSION_STATEMENT =
-      compilePattern("SET .*|SELECT pg_catalog\\.set_config.*|ALTER .* OWNER TO .*");
-  private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
-  private static final int INSERT_BATCH_LENGTH = 1 << 20;
+  private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
+
+  /** The SQLSTATE classes of connections, conflicts, resources, and operator intervention. */
+  private static final String TRANSIENT_STATE_PATTERN = "(08|40|53|57)...";
 
   private final Path path;
   private final Client client;
-  private final Map<String, String> schemaByRelation = new HashMap<>();
+  private final DumpSession session = new DumpSession();
+  private final Map<String, DumpSession.Namespace> namespaces = new HashMap<>();
   private final Map<String, DumpedTable> definitions = new HashMap<>();
   private final Map<String, List<TableColumn>> tables = new LinkedHashMap<>();
   private final Map<String, List<String>> primaryKeys = new HashMap<>();
-  private final Map<String, String> parentByPartition = new HashMap<>();
-  private final List<DumpScanner.DumpStatement> copies = new ArrayList<>();
-
-  /**
-   * The last definition of each view: pg_dump writes a placeholder first to break a dependency
-   * cycle.
-   */
-  private final Map<String, String> views = new LinkedHashMap<>();
-
-  private boolean hasInserts;
+  private final Map<String, String> parentByPartition = new LinkedHashMap<>();
+  private final List<DumpedRows.Section> sections = new ArrayList<>();
+  private final DumpedViews views = new DumpedViews(namespaces);
+  private boolean hasOwners;
 
   DumpImporter(Path path, Client client) {
     this.path = path;
@@ -82,15 +72,20 @@ final class DumpImporter {
           statement = scanner.readStatement()) {
         collectStatement(statement);
       }
+      session.checkEncoding(scanner.isAscii());
     } catch (java.nio.charset.CharacterCodingException failure) {
       throw new IllegalArgumentException(
           path + " is not UTF-8 text; write it with pg_dump --format=plain --encoding=UTF8",
           failure);
     }
-    if (tables.isEmpty() && copies.isEmpty() && !hasInserts) {
+    if (tables.isEmpty() && sections.isEmpty()) {
       throw new IllegalArgumentException(
           path + " has no table and no data in the form that pg_dump writes");
     }
+    if (hasOwners) {
+      reportOmission("the owners of all objects");
+    }
+    parentByPartition.keySet().forEach(this::reportPartitionOmissions);
     tables.keySet().removeAll(parentByPartition.keySet());
     keys.checkTableNames(tables.keySet());
     client.execute(
@@ -102,26 +97,37 @@ final class DumpImporter {
                         table.getValue(),
                         primaryKeys.getOrDefault(table.getKey(), List.of())))
             .collect(Collectors.joining(";\n")));
-    createViews();
-    if (hasInserts) {
-      runInserts();
-    }
+    views.createViews(client);
     loader.runLoads(
-        copies.stream().map(this::createLoad).filter(load -> hasColumns(load.label())).toList());
+        sections.stream()
+            .filter(section -> hasColumns(section.dumpedTable()))
+            .collect(
+                Collectors.groupingBy(
+                    section -> getRootTable(section.dumpedTable()),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .entrySet()
+            .stream()
+            .map(
+                rows ->
+                    new DumpedRows(path, rows.getKey(), rows.getValue(), definitions).createLoad())
+            .toList());
   }
 
-  /** Repeats the views that fail while others succeed, because a view may read a later one. */
-  private void createViews() {
-    List<String> remaining = new ArrayList<>(views.values());
-    boolean hasProgressed = true;
-    while (hasProgressed) {
-      hasProgressed = remaining.removeIf(view -> findFailure(view).isEmpty());
+  private void reportPartitionOmissions(String partition) {
+    String root = getRootTable(partition);
+    if (primaryKeys.containsKey(partition) && !primaryKeys.containsKey(root)) {
+      reportOmission(
+          "%s: the primary key %s of its partition %s"
+              .formatted(root, primaryKeys.get(partition), partition));
     }
-    for (String view : remaining) {
-      findFailure(view)
-          .ifPresent(
-              failure ->
-                  reportOmission(view.lines().findFirst().orElseThrow() + " (" + failure + ")"));
+    for (TableColumn column : tables.getOrDefault(partition, List.of())) {
+      if (!column.constraints().isEmpty()
+          && !tables.getOrDefault(root, List.of()).contains(column)) {
+        reportOmission(
+            "%s.%s:%s in its partition %s"
+                .formatted(root, column.name(), column.constraints(), partition));
+      }
     }
   }
 
@@ -135,41 +141,71 @@ final class DumpImporter {
     Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
     Matcher matcher = PRIMARY_KEY.matcher(sql);
     if (table.isPresent()) {
+      session.checkLiterals(sql);
       collectTable(table.get());
     } else if (matcher.matches()) {
       primaryKeys.put(
-          unquoteName(matcher.group(2)),
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
           Pattern.compile(NAME)
               .matcher(matcher.group(3))
               .results()
               .map(name -> unquoteName(name.group()))
               .toList());
     } else if (matcher.usePattern(ATTACH_PARTITION).matches()) {
-      parentByPartition.put(unquoteName(matcher.group(4)), unquoteName(matcher.group(2)));
-    } else if (matcher.usePattern(COPY).matches()) {
-      copies.add(statement);
-    } else if (matcher.usePattern(INSERT).matches()) {
-      hasInserts = true;
+      parentByPartition.put(
+          registerRelation(matcher.group(3), unquoteName(matcher.group(4))),
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))));
+    } else if (matcher.usePattern(DumpSyntax.COPY).matches()) {
+      addSection(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))),
+          matcher.group(3),
+          statement);
+    } else if (matcher.usePattern(DumpSyntax.INSERT).matches()) {
+      session.checkLiterals(sql);
+      addSection(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))), null, statement);
     } else if (matcher.usePattern(CREATE_VIEW).matches()) {
-      String view = unquoteName(matcher.group(2));
-      registerRelation(Objects.requireNonNullElse(matcher.group(1), "public"), view);
-      views.put(view, "CREATE VIEW " + matcher.group(2) + " " + removeSchemas(matcher.group(3)));
-    } else if (!matcher.usePattern(SESSION_STATEMENT).matches()) {
+      session.checkLiterals(sql);
+      views.addView(
+          registerRelation(matcher.group(1), unquoteName(matcher.group(2))), matcher.group(3));
+    } else if (matcher.usePattern(ALTER_OWNER).matches()) {
+      hasOwners = true;
+    } else if (!session.applyStatement(sql)) {
       reportOmission(sql);
     }
   }
 
-  private void registerRelation(String schema, String name) {
-    String otherSchema = schemaByRelation.put(name, schema);
-    if (otherSchema != null && !otherSchema.equals(schema)) {
-      throw new IllegalArgumentException(
-          "the schemas %s and %s both have a table or view %s; rename one, or dump one schema with pg_dump --schema"
-              .formatted(otherSchema, schema, name));
+  /** Consecutive INSERT statements for one table share a section. */
+  private void addSection(
+      String table, @Nullable String copyClause, DumpScanner.DumpStatement statement) {
+    long offset = statement.dataOffset();
+    long endOffset = offset + statement.dataLength();
+    if (copyClause == null && !sections.isEmpty()) {
+      DumpedRows.Section last = sections.getLast();
+      if (last.dumpedTable().equals(table) && last.offset() + last.length() == offset) {
+        offset = sections.removeLast().offset();
+      }
     }
+    sections.add(new DumpedRows.Section(table, copyClause, offset, endOffset - offset));
+  }
+
+  /** Returns {@code name}, unless a relation of another schema or database has it too. */
+  private String registerRelation(@Nullable String schema, String name) {
+    DumpSession.Namespace namespace = session.getNamespace(schema);
+    DumpSession.Namespace other = namespaces.put(name, namespace);
+    if (other != null && !other.equals(namespace)) {
+      throw new IllegalArgumentException(
+          "%s and %s both have a table or view %s; rename one, or dump one schema with pg_dump --schema"
+              .formatted(other, namespace, name));
+    }
+    return name;
   }
 
   private void collectTable(DumpedTable table) {
-    registerRelation(table.schema(), table.name());
+    if (definitions.containsKey(registerRelation(table.schema(), table.name()))) {
+      throw new IllegalArgumentException(
+          "the file creates the table " + table.name() + " twice; import one dump at a time");
+    }
     definitions.put(table.name(), table);
     table.constraints().forEach(constraint -> reportOmission(table.name() + ": " + constraint));
     table.columns().stream()
@@ -199,13 +235,14 @@ final class DumpImporter {
       reportOmission("%s.%s: the precision of %s".formatted(table, name, column.type()));
     }
 
-    if (findFailure("SELECT NULL::" + type).isPresent()) {
+    if (isRefused("NULL::" + type)) {
       reportOmission("%s.%s: the type %s; the column is text".formatted(table, name, type));
+      views.addTextColumn(table, name);
       type = "text";
     }
     String constraints = column.isNullable() ? "" : " NOT NULL";
     String defaultSql = column.defaultSql();
-    if (defaultSql != null && findFailure("SELECT (" + defaultSql + ")::" + type).isPresent()) {
+    if (defaultSql != null && isRefused("(" + defaultSql + ")::" + type)) {
       reportOmission("%s.%s: DEFAULT %s".formatted(table, name, defaultSql));
     } else if (defaultSql != null) {
       constraints += " DEFAULT " + defaultSql;
@@ -213,116 +250,25 @@ final class DumpImporter {
     return new TableColumn(name, type, constraints);
   }
 
-  private ParallelLoader.Load createLoad(DumpScanner.DumpStatement copy) {
-    Matcher matcher = COPY.matcher(copy.sql());
-    String table = matcher.matches() ? getTargetTable(matcher.group(2)) : "";
-    return new ParallelLoader.Load(
-        unquoteName(matcher.group(2)),
-        unquoteName(table),
-        copy.dataLength(),
-        (target, progress) -> {
-          target.execute("BEGIN");
-          return target.copyIn(
-              "COPY " + table + " " + matcher.group(3),
-              output -> {
-                try (FileChannel file = FileChannel.open(path)) {
-                  progress
-                      .trackInput(
-                          BoundedInputStream.builder()
-                              .setInputStream(
-                                  Channels.newInputStream(file.position(copy.dataOffset())))
-                              .setMaxCount(copy.dataLength())
-                              .get())
-                      .transferTo(output);
-                }
-              });
-        });
-  }
-
-  /**
-   * Runs the INSERT statements of {@code pg_dump --inserts}, merging neighbours with the same
-   * target.
-   */
-  private void runInserts() throws IOException, SQLException {
-    StringBuilder batch = new StringBuilder();
-    String batchPrefix = "";
-    String batchSuffix = "";
-    try (DumpScanner scanner = new DumpScanner(path)) {
-      for (var statement = scanner.readStatement();
-          statement != null;
-          statement = scanner.readStatement()) {
-        Matcher matcher = INSERT.matcher(statement.sql());
-        if (!matcher.matches() || !hasColumns(unquoteName(matcher.group(2)))) {
-          continue;
-        }
-        String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
-        String columnList = parts[0];
-        String rows = parts[parts.length - 1];
-        DumpedTable definition = definitions.get(unquoteName(matcher.group(2)));
-        if (definition != null) {
-          // The target may be a partitioned table whose columns are in another order.
-          columnList =
-              columnList.isBlank() || definition.hasGeneratedColumns()
-                  ? definition.formatColumnList()
-                  : columnList;
-          rows = definition.convertRows(rows);
-        }
-        String prefix =
-            "INSERT INTO " + getTargetTable(matcher.group(2)) + " " + columnList + " VALUES ";
-        String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
-        if (!prefix.equals(batchPrefix)
-            || !suffix.equals(batchSuffix)
-            || batch.length() > INSERT_BATCH_LENGTH) {
-          client.execute(batch + batchSuffix);
-          batch.setLength(0);
-          batchPrefix = prefix;
-          batchSuffix = suffix;
-        }
-        batch
-            .append(batch.isEmpty() ? prefix : ",")
-            .append(rows, 0, rows.length() - suffix.length());
-      }
+  /** Returns the table that takes the rows of {@code table}, which may be a partition. */
+  private String getRootTable(String table) {
+    String root = table;
+    while (parentByPartition.containsKey(root)) {
+      root = parentByPartition.get(root);
     }
-    client.execute(batch + batchSuffix);
+    return root;
   }
 
-  /**
-   * Returns the quoted name of the table that takes the rows: a partition's rows go to its root.
-   */
-  private String getTargetTable(String dumpedName) {
-    String table = unquoteName(dumpedName);
-    while (parentByPartition.containsKey(table)) {
-      table = parentByPartition.get(table);
-    }
-    return SchemaFormatter.quoteName(table);
-  }
-
-  private String removeSchemas(String sql) {
-    return Pattern.compile("'[^']*+'|" + QUALIFIED_NAME)
-        .matcher(sql)
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    match.group(1) != null
-                            && match
-                                .group(1)
-                                .equals(schemaByRelation.get(unquoteName(match.group(2))))
-                        ? match.group(2)
-                        : match.group()));
-  }
-
-  private Optional<String> findFailure(String sql) {
+  /** Returns whether the server refuses the expression. Any other failure ends the import. */
+  private boolean isRefused(String expression) {
     try {
-      client.execute(sql);
-      return Optional.empty();
+      client.execute("SELECT " + expression);
+      return false;
     } catch (SQLException failure) {
-      return Optional.of(String.valueOf(failure.getMessage()));
+      if (String.valueOf(failure.getSQLState()).matches(TRANSIENT_STATE_PATTERN)) {
+        throw new IllegalArgumentException(failure.getMessage(), failure);
+      }
+      return true;
     }
-  }
-
-  private static void reportOmission(String description) {
-    String text = description.replaceAll("\\s+", " ");
-    System.out.println(
-        "left out: " + (text.length() > 200 ? text.substring(0, 200) + "..." : text));
   }
 }

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * keeping it.
  */
 final class DumpScanner implements Closeable {
-  /** A statement. For COPY, its rows are {@code dataLength} bytes from {@code dataOffset} on. */
+  /**
+   * A statement or a psql command. Its data are {@code dataLength} bytes from {@code dataOffset}
+   * on: the rows for COPY, and else its own text.
+   */
   record DumpStatement(String sql, long dataOffset, long dataLength) {}
 
+  private static final String HEADER_COMMENT = "-- PostgreSQL database dump";
   private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[A-Za-z_]\\w*)?\\$");
 
   private final InputStream input;
@@ -29,44 +33,64 @@ final class DumpScanner implements Closeable {
   private int position;
   private int limit;
   private long offset;
+  // The bitwise OR of the bytes that were read.
+  private int combinedBytes;
   // The text that ends the open quote, or null outside quotes.
   private @Nullable String closingQuote;
 
+  private boolean lacksTrailer;
+
   DumpScanner(Path path) throws IOException {
-    input = Files.newInputStream(path);
+    this(Files.newInputStream(path));
   }
 
-  /**
-   * Returns the next statement, without comments and psql commands. pg_dump ends each at the end of
-   * a line.
-   */
+  DumpScanner(InputStream input) {
+    this.input = input;
+  }
+
+  /** Returns the next statement, without comments. pg_dump ends each at the end of a line. */
   @Nullable DumpStatement readStatement() throws IOException {
     StringBuilder sql = new StringBuilder();
+    long startOffset = offset;
     while (readLine()) {
       String text =
           UTF_8
               .newDecoder()
               .decode(ByteBuffer.wrap(line.getBuffer(), 0, line.getSize()))
               .toString();
-      if (sql.isEmpty() && (text.isBlank() || text.startsWith("--") || text.startsWith("\\"))) {
+      if (sql.isEmpty() && text.startsWith("\\")) {
+        return new DumpStatement(text.strip(), startOffset, offset - startOffset);
+      }
+      if (sql.isEmpty() && (text.isBlank() || text.startsWith("--"))) {
+        if (text.startsWith(HEADER_COMMENT)) {
+          lacksTrailer = text.strip().equals(HEADER_COMMENT);
+        }
         continue;
       }
       sql.append(text);
       trackQuotes(text);
       if (closingQuote == null && text.stripTrailing().endsWith(";")) {
         String statement = sql.substring(0, sql.lastIndexOf(";"));
-        long dataOffset = offset;
-        return new DumpStatement(
-            statement,
-            dataOffset,
-            statement.startsWith("COPY ") ? skipData(statement) - dataOffset : 0);
+        long endOffset = offset;
+        return statement.startsWith("COPY ")
+            ? new DumpStatement(statement, endOffset, skipData(statement) - endOffset)
+            : new DumpStatement(statement, startOffset, endOffset - startOffset);
       }
     }
     if (!sql.isEmpty()) {
       throw new IllegalArgumentException(
           "the file ends within the statement " + sql.toString().lines().findFirst().orElse(""));
     }
+    if (lacksTrailer) {
+      throw new IllegalArgumentException(
+          "the file is truncated: it lacks the last comment, \"" + HEADER_COMMENT + " complete\"");
+    }
     return null;
+  }
+
+  /** Returns whether all lines so far were ASCII. */
+  boolean isAscii() {
+    return combinedBytes >= 0;
   }
 
   @Override
@@ -120,6 +144,7 @@ final class DumpScanner implements Closeable {
       }
       int start = position;
       while (position < limit && !isComplete) {
+        combinedBytes |= buffer[position];
         isComplete = buffer[position++] == '\n';
       }
       line.writeBytes(buffer, start, position - start);

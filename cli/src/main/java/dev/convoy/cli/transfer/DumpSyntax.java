@@ -12,7 +12,24 @@ final class DumpSyntax {
 
   private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*+'|\"[^\"]*+\"");
 
+  /** Captures the schema, the table, and the rest. */
+  static final Pattern COPY = compilePattern("COPY " + QUALIFIED_NAME + " (.*FROM stdin)");
+
+  /** Captures the schema, the table, and the rest. */
+  static final Pattern INSERT = compilePattern("INSERT INTO " + QUALIFIED_NAME + " (.*)");
+
+  private static final int MAX_OMISSION_LENGTH = 200;
+
   private DumpSyntax() {}
+
+  static void reportOmission(String description) {
+    String text = description.replaceAll("\\s+", " ");
+    System.out.println(
+        "left out: "
+            + (text.length() > MAX_OMISSION_LENGTH
+                ? text.substring(0, MAX_OMISSION_LENGTH) + "..."
+                : text));
+  }
 
   static String unquoteName(String name) {
     return name.startsWith("\"")

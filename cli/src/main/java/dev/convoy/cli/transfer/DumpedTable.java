@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.server.system.SchemaFormatter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A CREATE TABLE statement of pg_dump.
  *
+ * @param schema the schema as it is written, if it is
  * @param constraints the text of the table constraints
  */
-record DumpedTable(String schema, String name, List<Column> columns, List<String> constraints) {
+record DumpedTable(
+    @Nullable String schema, String name, List<Column> columns, List<String> constraints) {
   private static final Pattern CREATE_TABLE =
       DumpSyntax.compilePattern(
           "CREATE (?:UNLOGGED )?TABLE " + QUALIFIED_NAME + " \\((.*?)\\R\\)(.*)");
@@ -75,12 +76,7 @@ record DumpedTable(String schema, String name, List<Column> columns, List<String
                 findGroup(sql, column, column.group(3) == null ? 7 : 3)));
       }
     }
-    return Optional.of(
-        new DumpedTable(
-            Objects.requireNonNullElse(findGroup(sql, table, 1), "public"),
-            name,
-            columns,
-            constraints));
+    return Optional.of(new DumpedTable(findGroup(sql, table, 1), name, columns, constraints));
   }
 
   List<Column> listStoredColumns() {

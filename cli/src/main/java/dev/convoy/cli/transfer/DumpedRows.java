@@ -1,0 +1,105 @@
+package dev.convoy.cli.transfer;
+
+import static dev.convoy.cli.transfer.DumpSyntax.unquoteName;
+
+import dev.convoy.bench.client.Sql;
+import dev.convoy.server.system.SchemaFormatter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a dump that go into one table, including those of its partitions. They are loaded in
+ * one transaction.
+ */
+record DumpedRows(
+    Path path, String table, List<Section> sections, Map<String, DumpedTable> definitions)
+    implements ParallelLoader.Task {
+  private static final String CONFLICT_CLAUSE = " ON CONFLICT DO NOTHING";
+  private static final int INSERT_BATCH_LENGTH = 1 << 20;
+
+  /**
+   * A range of the file with the rows of the table or partition {@code dumpedTable}.
+   *
+   * @param copyClause what follows the table's name in its COPY, or null for INSERT statements
+   */
+  record Section(String dumpedTable, @Nullable String copyClause, long offset, long length) {}
+
+  ParallelLoader.Load createLoad() {
+    return new ParallelLoader.Load(
+        table, table, sections.stream().mapToLong(Section::length).sum(), this);
+  }
+
+  @Override
+  public long writeRows(Client client, ProgressBar progress) throws SQLException, IOException {
+    client.execute("BEGIN");
+    long rowCount = 0;
+    for (Section section : sections) {
+      try (FileChannel file = FileChannel.open(path);
+          InputStream input =
+              progress.trackInput(
+                  BoundedInputStream.builder()
+                      .setInputStream(Channels.newInputStream(file.position(section.offset())))
+                      .setMaxCount(section.length())
+                      .get())) {
+        rowCount +=
+            section.copyClause() == null
+                ? runInserts(client, new DumpScanner(input))
+                : client.copyIn(
+                    "COPY " + SchemaFormatter.qualifyName(table) + " " + section.copyClause(),
+                    input::transferTo);
+      }
+    }
+    return rowCount;
+  }
+
+  /** Runs the statements of {@code pg_dump --inserts}, merging neighbours with the same columns. */
+  private long runInserts(Client client, DumpScanner scanner) throws IOException, SQLException {
+    StringBuilder batch = new StringBuilder();
+    String batchPrefix = "";
+    String batchSuffix = "";
+    long rowCount = 0;
+    for (var statement = scanner.readStatement();
+        statement != null;
+        statement = scanner.readStatement()) {
+      Matcher matcher = DumpSyntax.INSERT.matcher(statement.sql());
+      if (!matcher.matches()) {
+        throw new IOException(path + " has changed during the import");
+      }
+      String[] parts = matcher.group(3).split("(?:OVERRIDING SYSTEM VALUE )?\\bVALUES\\s", 2);
+      String columnList = parts[0];
+      String rows = parts[parts.length - 1];
+      DumpedTable definition = definitions.get(unquoteName(matcher.group(2)));
+      if (definition != null) {
+        // The target may be a partitioned table whose columns are in another order.
+        columnList =
+            columnList.isBlank() || definition.hasGeneratedColumns()
+                ? definition.formatColumnList()
+                : columnList;
+        rows = definition.convertRows(rows);
+      }
+      String prefix =
+          "INSERT INTO " + SchemaFormatter.qualifyName(table) + " " + columnList + " VALUES ";
+      String suffix = rows.endsWith(CONFLICT_CLAUSE) ? CONFLICT_CLAUSE : "";
+      if (!batch.isEmpty()
+          && (!prefix.equals(batchPrefix)
+              || !suffix.equals(batchSuffix)
+              || batch.length() > INSERT_BATCH_LENGTH)) {
+        rowCount += Sql.executeStatement(client.connection(), batch + batchSuffix);
+        batch.setLength(0);
+      }
+      batchPrefix = prefix;
+      batchSuffix = suffix;
+      batch.append(batch.isEmpty() ? prefix : ",").append(rows, 0, rows.length() - suffix.length());
+    }
+    return rowCount + Sql.executeStatement(client.connection(), batch + batchSuffix);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.convoy.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.CommandResult;
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An import of a dump keeps its meaning, or says what it has left out. */
+class DumpImportTest {
+  private static final String PARTITIONED_TABLE =
+      formatTable("public.dumped", "id integer", "day date")
+          + formatTable("public.dumped_1", "id integer NOT NULL", "day date")
+          + formatTable("public.dumped_2", "id integer", "day date")
+          + """
+          ALTER TABLE ONLY public.dumped ATTACH PARTITION public.dumped_1 FOR VALUES FROM (0) TO (10);
+          ALTER TABLE ONLY public.dumped ATTACH PARTITION public.dumped_2 FOR VALUES FROM (10) TO (20);
+          """;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private SqlClient client;
+  @TempDir Path directory;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    client = new SqlClient(cluster.connect(2));
+  }
+
+  @AfterEach
+  void dropTables() throws SQLException {
+    client.execute("DROP TABLE IF EXISTS dumped, dumped_lane, dumped_delay CASCADE");
+    client.close();
+  }
+
+  @Test
+  void changesTheSchemaOfRelationsAndOfNothingElse() throws Exception {
+    importDump(
+            formatTable("dumped.dumped_lane", "id integer")
+                + formatTable("public.dumped", "id integer", "dumped_lane integer")
+                + formatTable("public.dumped_delay", "dumped_lane integer")
+                + """
+                CREATE VIEW public.dumped_punctual AS
+                 SELECT dumped.id, '🚚'::text AS icon FROM public.dumped
+                  WHERE (NOT (EXISTS ( SELECT 1 FROM public.dumped_delay WHERE (dumped_delay.dumped_lane = dumped.dumped_lane))));
+                CREATE VIEW public.dumped_shadow AS
+                 WITH dumped_lane AS (SELECT 7 AS id) SELECT count(*) FROM dumped.dumped_lane;
+                INSERT INTO public.dumped VALUES (1, 10), (2, 20);
+                INSERT INTO public.dumped_delay VALUES (10);
+                """)
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE dumped_punctual")).containsExactly("2|🚚");
+    assertThat(client.queryRows("TABLE dumped_shadow")).containsExactly("0");
+  }
+
+  @Test
+  void leavesOutAViewThatWouldReadOtherValues() throws Exception {
+    String output =
+        importDump(
+                formatTable("archive.dumped", "id integer", "price public.amount")
+                    + """
+                    CREATE VIEW public.dumped_maximum AS SELECT max(dumped.price) AS max FROM archive.dumped;
+                    CREATE VIEW public.dumped_other AS SELECT dumped.id FROM public.dumped;
+                    CREATE VIEW public.dumped_ids AS SELECT dumped.id FROM archive.dumped;
+                    """)
+            .getCheckedOutput();
+    assertThat(output)
+        .contains("left out: CREATE VIEW dumped_maximum", "left out: CREATE VIEW dumped_other");
+    assertThat(client.queryRows("TABLE dumped_ids")).isEmpty();
+  }
+
+  static Stream<Arguments> listUnclearDumps() {
+    String rows = "COPY public.dumped (note) FROM stdin;\nx\n\\.\n";
+    return Stream.of(
+        Arguments.of(rows + rows.replace("public", "archive"), "both have a table or view dumped"),
+        Arguments.of("\\connect a\n" + rows + "\\connect b\n" + rows, "of database b both have"),
+        Arguments.of(
+            "SET search_path = a, pg_catalog;\nINSERT INTO dumped VALUES ('x');\nSET search_path = b, pg_catalog;\nINSERT INTO dumped VALUES ('x');\n",
+            "both have a table or view dumped"),
+        Arguments.of(
+            "SET standard_conforming_strings = off;\nINSERT INTO public.dumped VALUES ('a\\\\b');\n",
+            "standard_conforming_strings"),
+        Arguments.of(
+            "SET client_encoding = 'LATIN1';\n" + rows.replace("x", "ü"), "--encoding=UTF8"),
+        Arguments.of("SET datestyle = 'DMY';\n" + rows, "SET datestyle"),
+        Arguments.of("--\n-- PostgreSQL database dump\n--\n" + rows, "truncated"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUnclearDumps")
+  void refusesADumpThatItWouldMisread(String dump, String expectedMessage) throws Exception {
+    client.execute("CREATE TABLE dumped (note text)");
+    assertNothingLoaded(importDump(dump), expectedMessage);
+  }
+
+  @Test
+  void loadsAllPartitionsOrNone() throws Exception {
+    assertNothingLoaded(
+        importDump(
+            PARTITIONED_TABLE
+                + "COPY public.dumped_1 (id, day) FROM stdin;\n1\t2026-05-05\n\\.\n"
+                + "COPY public.dumped_2 (id, day) FROM stdin;\n11\t300000-01-01\n\\.\n"),
+        "dumped: not loaded");
+  }
+
+  @Test
+  void loadsAllInsertsOfATableOrNone() throws Exception {
+    String insert = "INSERT INTO public.dumped VALUES (1, '" + "x".repeat(1000) + "');\n";
+    assertNothingLoaded(
+        importDump(
+            formatTable("public.dumped", "id integer", "note text")
+                + insert.repeat(1200)
+                + "INSERT INTO public.dumped VALUES ('none', NULL);\n"),
+        "dumped: not loaded");
+  }
+
+  @Test
+  void reportsWhatOnlyAPartitionHas() throws Exception {
+    String output =
+        importDump(
+                PARTITIONED_TABLE
+                    + """
+                    ALTER TABLE public.dumped OWNER TO postgres;
+                    INSERT INTO public.dumped_1 VALUES (1, NULL);
+                    INSERT INTO public.dumped_1 VALUES (2, NULL);
+                    INSERT INTO public.dumped_2 VALUES (11, NULL);
+                    ALTER TABLE ONLY public.dumped_1
+                        ADD CONSTRAINT dumped_1_pkey PRIMARY KEY (id);
+                    """)
+            .getCheckedOutput();
+    assertThat(output)
+        .contains(
+            "left out: dumped: the primary key [id] of its partition dumped_1",
+            "left out: dumped.id: NOT NULL in its partition dumped_1",
+            "left out: the owners",
+            "dumped: 3 rows loaded");
+  }
+
+  private void assertNothingLoaded(CommandResult result, String expectedMessage)
+      throws SQLException {
+    assertThat(client.queryValue("SELECT count(*) FROM dumped")).isEqualTo("0");
+    assertThat(result.output()).contains(expectedMessage);
+    assertThat(result.exitStatus()).isEqualTo(1);
+  }
+
+  private static String formatTable(String name, String... columns) {
+    return "CREATE TABLE " + name + " (\n    " + String.join(",\n    ", columns) + "\n);\n";
+  }
+
+  private CommandResult importDump(String dump) throws IOException {
+    return TransferCommands.runCommand(
+        cluster, "import", "--jobs=1", Files.writeString(directory.resolve("dump.sql"), dump));
+  }
+}
