@@ -57,6 +57,21 @@ final class TestShard implements AutoCloseable {
         1, "public", "t", columns, TableDistribution.SHARDED, 0, primaryKey, sortKey);
   }
 
+  static TableDescriptor addColumn(TableDescriptor table, SqlType type, Object initialValue) {
+    List<ColumnDescriptor> columns = new ArrayList<>(table.columns());
+    columns.add(new ColumnDescriptor("c" + columns.size(), type, true, null));
+    return new TableDescriptor(
+        table.tableId(),
+        table.schema(),
+        table.name(),
+        columns,
+        table.distribution(),
+        table.shardKey(),
+        table.primaryKey(),
+        table.sortKey(),
+        table.getHistory().addColumn(type, initialValue));
+  }
+
   static List<Object> createRow(Object... values) {
     return Arrays.asList(values);
   }

@@ -15,7 +15,6 @@ import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.storage.write.ReplicaState;
 import dev.convoy.storage.write.TransactionState;
 import dev.convoy.types.io.ByteWriter;
-import dev.convoy.types.vector.BatchBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -130,10 +129,10 @@ public final class Checkpoint implements AutoCloseable {
         files.add(file);
         manifest.writeEntry(encodeSegment(stored));
       }
-      for (int start = 0; start < table.deleteStamps().size(); start += ROWS_PER_ENTRY) {
-        manifest.writeEntry(
-            encodeRows(
-                table, start, Math.min(start + ROWS_PER_ENTRY, table.deleteStamps().size())));
+      for (int start = 0; start < table.deleteStamps().size(); ) {
+        ManifestEntry.Rows rows = encodeRows(table, start);
+        manifest.writeEntry(rows);
+        start += rows.insertStamps().length;
       }
       if (table.segments().getTotals().segmentCount() > SketchCache.MAX_REBUILT_SEGMENT_COUNT) {
         SketchCache.Merged merged =
@@ -174,13 +173,19 @@ public final class Checkpoint implements AutoCloseable {
     return new ManifestEntry.MarkLayer(getReference(layer.stamp()), bytes);
   }
 
-  private ManifestEntry encodeRows(TableCapture capture, int start, int end) {
+  /** Encodes some rows from {@code start} on, without the initial values of their last columns. */
+  private ManifestEntry.Rows encodeRows(TableCapture capture, int start) {
     ByteWriter output = new ByteWriter();
+    int maxEnd = Math.min(start + ROWS_PER_ENTRY, capture.deleteStamps().size());
     synchronized (capture.table()) {
       RecentRows recent = capture.recentRows();
-      BatchBuilder rows = new BatchBuilder(recent.getRows().getTypes());
-      rows.appendRange(recent.getRows(), start, end - start);
-      PayloadEncoder.writeRowList(rows.toBatch(), output);
+      int columnCount = recent.countSignificantColumns(start);
+      int end =
+          IntStream.range(start, maxEnd)
+              .filter(row -> recent.countSignificantColumns(row) != columnCount)
+              .findFirst()
+              .orElse(maxEnd);
+      PayloadEncoder.writeRowList(recent.getValues(columnCount).readRange(start, end), output);
       return new ManifestEntry.Rows(
           output.toByteArray(),
           IntStream.range(start, end)
@@ -188,7 +193,8 @@ public final class Checkpoint implements AutoCloseable {
               .toArray(),
           IntStream.range(start, end)
               .mapToLong(row -> getReference(capture.deleteStamps().get(row)))
-              .toArray());
+              .toArray(),
+          columnCount == capture.descriptor().columns().size() ? null : columnCount);
     }
   }
 

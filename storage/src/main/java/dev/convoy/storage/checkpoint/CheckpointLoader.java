@@ -7,6 +7,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.SketchCache;
+import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.WriteStamp;
@@ -151,9 +152,11 @@ public final class CheckpointLoader {
   }
 
   private void loadRows(StoredTable table, ManifestEntry.Rows entry) {
-    Batch rows =
-        PayloadEncoder.readRowList(
-            entry.rows(), StoredTable.getTypesWithRowId(table.getDescriptor()));
+    TableDescriptor columns =
+        entry.columnCount() == null
+            ? table.getDescriptor()
+            : StoredColumns.describe(table.getDescriptor(), entry.columnCount());
+    Batch rows = PayloadEncoder.readRowList(entry.rows(), StoredTable.getTypesWithRowId(columns));
     for (int row = 0; row < rows.getRowCount(); row++) {
       long deleteStamp = entry.deleteStamps()[row];
       table

@@ -103,7 +103,8 @@ record Manifest(
           new ManifestEntry.Rows(
               table.recentRows(),
               translateStamps(table.insertStamps(), references),
-              translateStamps(table.deleteStamps(), references)));
+              translateStamps(table.deleteStamps(), references),
+              null));
     }
   }
 

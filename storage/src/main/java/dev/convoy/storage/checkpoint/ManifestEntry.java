@@ -61,8 +61,18 @@ sealed interface ManifestEntry {
   /** {@code positions} has the portable format of Roaring bitmaps. */
   record MarkLayer(long stamp, byte[] positions) {}
 
-  /** Some recent rows. The delete stamp of a row without a mark is aborted. */
-  record Rows(byte[] rows, long[] insertStamps, long[] deleteStamps) implements ManifestEntry {}
+  /**
+   * Some recent rows. The delete stamp of a row without a mark is aborted.
+   *
+   * @param columnCount the stored columns in {@code rows}, or null for all; the others have their
+   *     initial values
+   */
+  record Rows(
+      byte[] rows,
+      long[] insertStamps,
+      long[] deleteStamps,
+      @Appended @Nullable Integer columnCount)
+      implements ManifestEntry {}
 
   /** The merged distinct-count sketches of the segments before {@code nextSegmentId}. */
   record Sketches(long nextSegmentId, List<byte[]> sketches) implements ManifestEntry {}

@@ -1,5 +1,7 @@
 package dev.convoy.storage.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.scan.TableScan;
 import dev.convoy.storage.segment.RowLayout;
@@ -8,6 +10,7 @@ import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.storage.table.DeleteMarks;
 import dev.convoy.storage.table.RecentRows;
+import dev.convoy.storage.table.RecentValues;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.StoredSegment;
@@ -15,8 +18,6 @@ import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.storage.write.CompactionJob;
 import dev.convoy.storage.write.PayloadEncoder;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,12 @@ public final class Compaction implements AutoCloseable {
   private static final int MAX_ROW_ID_RANGE_COUNT = 256;
   private static final int DROPPED = -1;
 
+  /**
+   * A job leaves the rows and inputs beyond this size to later ones. A flush has no other limit,
+   * and the headers of older segments may understate their size.
+   */
+  private static final long MAX_DECODED_BYTES = CompactionPlanner.MAX_MERGED_BYTES / 4 * 5;
+
   private final CompactionJob job;
   private final StoredTable table;
   private final SegmentFiles files;
@@ -49,6 +58,9 @@ public final class Compaction implements AutoCloseable {
   // The surviving recent rows, then those of each input.
   private final BatchBuilder rows;
   private final int[] recentRows;
+  // The recent rows from this index on stay.
+  private final int recentEndRow;
+  private long decodedBytes;
   // For each input, the index in rows of each position.
   private final List<int[]> rowsByPosition = new ArrayList<>();
   private int[] outputPositions = new int[0];
@@ -69,24 +81,41 @@ public final class Compaction implements AutoCloseable {
             .toList();
     rows = new BatchBuilder(types);
     RecentRows recent = table.getRecentRows();
-    recentRows =
+    int[] survivors =
         IntStream.range(0, recent.getRowCount())
             .filter(
                 row ->
                     recent.getInsertStamp(row).isCommittedThrough(job.command().recentRowsVersion())
                         && !isCollectable(recent.findDeleteStamp(row)))
             .toArray();
-    LongVector versions = new LongVector(SqlType.BIGINT);
-    IntStream.range(0, recent.getRowCount())
-        .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
-    Batch all = recent.getRows();
-    Batch values = all.selectColumns(IntStream.range(0, descriptor.columns().size()).toArray());
-    rows.appendSelected(
-        PayloadEncoder.appendColumns(values, all.getVector(all.getColumnCount() - 1), versions),
-        recentRows,
-        0,
-        recentRows.length);
+    recentRows = survivors.length == 0 ? survivors : appendRecentRows(recent, survivors);
+    recentEndRow =
+        recentRows.length < survivors.length ? survivors[recentRows.length] : Integer.MAX_VALUE;
     pin = files.pin();
+  }
+
+  /** Appends and returns the leading {@code survivors} that fit into one job. */
+  private int[] appendRecentRows(RecentRows recent, int[] survivors) {
+    RecentValues values = recent.getValues(descriptor.columns().size());
+    int count = 0;
+    while (count < survivors.length && tryAddBytes(values.estimateDecodedBytes(survivors[count]))) {
+      count++;
+    }
+    int[] taken = Arrays.copyOf(survivors, count);
+    LongVector versions = new LongVector(SqlType.BIGINT);
+    Arrays.stream(taken)
+        .forEach(row -> versions.appendLong(recent.getInsertStamp(row).getVersion()));
+    rows.appendAll(PayloadEncoder.appendColumns(values.readRows(taken), versions));
+    return taken;
+  }
+
+  /** Counts a further row or input, unless it is not the first and exceeds the job's limit. */
+  private boolean tryAddBytes(long byteCount) {
+    if (decodedBytes > 0 && decodedBytes + byteCount > MAX_DECODED_BYTES) {
+      return false;
+    }
+    decodedBytes += byteCount;
+    return true;
   }
 
   /**
@@ -104,20 +133,16 @@ public final class Compaction implements AutoCloseable {
                 .orElse(maxCount));
   }
 
-  /** Returns the inputs with their current delete marks, in the command's order. */
+  /**
+   * Returns the inputs with their current delete marks, in the command's order. All are absent if
+   * the table was dropped after the leader planned the job, and a late prepare created it again.
+   */
   private List<StoredSegment> findInputs() {
     List<Long> ids = Arrays.stream(job.command().segmentIds()).boxed().toList();
-    List<StoredSegment> found =
-        table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
-            .filter(stored -> stored.stamp().isCommitted())
-            .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
-            .toList();
-    if (found.size() < ids.size()) {
-      throw new SqlException(
-          SqlState.DATA_CORRUPTED,
-          "table " + table.getDescriptor().name() + " lacks one of the committed segments " + ids);
-    }
-    return found;
+    return table.getSegmentIndex().findByIds(ValueSet.ofValues(job.command().segmentIds())).stream()
+        .filter(stored -> stored.stamp().isCommitted())
+        .sorted(Comparator.comparingInt(stored -> ids.indexOf(stored.id())))
+        .toList();
   }
 
   private boolean isCollectable(@Nullable WriteStamp delete) {
@@ -133,8 +158,12 @@ public final class Compaction implements AutoCloseable {
         && inputs.stream().allMatch(input -> input.isDeletedThrough(job.horizon()))) {
       return;
     }
+    int inputCount = 0;
+    while (inputCount < inputs.size() && tryAppendSurvivors(inputs.get(inputCount))) {
+      inputCount++;
+    }
+    inputs.subList(inputCount, inputs.size()).clear();
     for (StoredSegment input : inputs) {
-      appendSurvivors(input);
       rowIdRanges = rowIdRanges.union(input.segment().getRowIdRanges());
     }
     if (rows.getRowCount() == 0) {
@@ -157,7 +186,7 @@ public final class Compaction implements AutoCloseable {
     output = files.create(bytes.getBuffer(), bytes.getSize());
   }
 
-  private void appendSurvivors(StoredSegment input) {
+  private boolean tryAppendSurvivors(StoredSegment input) {
     Batch batch =
         TableScan.readSegment(
             input.segment(),
@@ -167,6 +196,9 @@ public final class Compaction implements AutoCloseable {
                     IntStream.of(Segment.ROW_ID_ORDINAL, Segment.VERSION_ORDINAL))
                 .boxed()
                 .toList());
+    if (!tryAddBytes(SegmentWriter.estimateDecodedBytes(batch))) {
+      return false;
+    }
     long[] versions = ((LongVector) batch.getVector(types.size() - 1)).getValues();
     long segmentVersion = input.stamp().getVersion();
     Arrays.setAll(versions, position -> Math.max(versions[position], segmentVersion));
@@ -182,6 +214,7 @@ public final class Compaction implements AutoCloseable {
       rows.appendRange(batch, start, end - start);
     }
     rowsByPosition.add(rowIndexes);
+    return true;
   }
 
   /**
@@ -202,7 +235,7 @@ public final class Compaction implements AutoCloseable {
                     moveMarks(recent),
                     System.nanoTime()));
     table.replaceContents(
-        inputs, added, recent.copyUnflushedRows(job.command().recentRowsVersion()));
+        inputs, added, recent.copyUnflushedRows(job.command().recentRowsVersion(), recentEndRow));
     output = null;
   }
 
@@ -211,12 +244,11 @@ public final class Compaction implements AutoCloseable {
     for (int i = 0; i < recentRows.length; i++) {
       stampsByPosition[outputPositions[i]] = recent.findDeleteStamp(recentRows[i]);
     }
-    List<StoredSegment> current = findInputs();
+    Map<Long, DeleteMarks> currentMarks =
+        findInputs().stream().collect(Collectors.toMap(StoredSegment::id, StoredSegment::marks));
     for (int input = 0; input < inputs.size(); input++) {
       int[] inputRows = rowsByPosition.get(input);
-      current
-          .get(input)
-          .marks()
+      requireNonNull(currentMarks.get(inputs.get(input).id()))
           .forEachMark(
               (stamp, position) -> {
                 if (inputRows[position] != DROPPED) {

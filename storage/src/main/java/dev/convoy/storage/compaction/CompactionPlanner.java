@@ -3,7 +3,6 @@ package dev.convoy.storage.compaction;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.segment.RowLayout;
 import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.segment.SegmentWriter;
 import dev.convoy.storage.table.RecentRows;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
@@ -28,7 +27,7 @@ public final class CompactionPlanner {
   private static final long FLUSH_BYTES = 2 << 20;
   // The limits of one job, which bound its memory, its duration and its extra disk space.
   private static final int MAX_MERGED_ROW_COUNT = 3 * StoredSegment.SMALL_ROW_COUNT;
-  private static final long MAX_MERGED_BYTES = 32 << 20;
+  static final long MAX_MERGED_BYTES = 32 << 20;
   private static final int MAX_INPUT_COUNT = 64;
   // A segment is small while it has less than this share of either limit.
   private static final double SMALL_FILL = 0.33;
@@ -87,8 +86,7 @@ public final class CompactionPlanner {
               .count();
       if (rowCount >= FLUSH_ROW_COUNT
           || (rowCount * 2 > recent.getRowCount()
-              && (remainingBytes > targetBytes
-                  || SegmentWriter.estimateDecodedBytes(recent.getRows()) >= FLUSH_BYTES))) {
+              && (remainingBytes > targetBytes || recent.estimateStoredBytes() >= FLUSH_BYTES))) {
         flushes.add(
             new ShardCommand.Compact(
                 state.compactionCount + flushes.size(),

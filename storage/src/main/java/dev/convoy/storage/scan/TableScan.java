@@ -9,6 +9,7 @@ import dev.convoy.storage.segment.KeySummary;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.Statistic;
+import dev.convoy.storage.table.RecentValues;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
@@ -136,7 +137,10 @@ public final class TableScan implements SplittableScan {
         parts.stream().map(part -> ((SegmentPart) part).getStored()).toList();
     // This scan holds the pin.
     return new TableScan(
-        partFilter, visibility, new StoredTable.Contents(stored, new Batch(0), () -> {}), task);
+        partFilter,
+        visibility,
+        new StoredTable.Contents(stored, RecentValues.EMPTY, () -> {}),
+        task);
   }
 
   @Override
@@ -146,12 +150,12 @@ public final class TableScan implements SplittableScan {
         Arrays.stream(selectShare(segments.size(), shareIndex, shareCount))
             .mapToObj(segments::get)
             .toList();
-    Batch recent = contents.recentRows();
+    RecentValues recent = contents.recentRows();
     int[] rows = selectShare(recent.getRowCount(), shareIndex, shareCount);
     return new TableScan(
         new ScanFilter(request),
         visibility,
-        new StoredTable.Contents(share, copyRows(recent, rows, rows.length), () -> {}),
+        new StoredTable.Contents(share, recent.copyRows(rows), () -> {}),
         shareTask);
   }
 
@@ -317,12 +321,12 @@ public final class TableScan implements SplittableScan {
   }
 
   private @Nullable Batch readRecentRows() {
-    Batch recent = contents.recentRows();
+    RecentValues recent = contents.recentRows();
     while (nextRecentRow < recent.getRowCount()) {
       int count = Math.min(Batch.MAX_ROW_COUNT, recent.getRowCount() - nextRecentRow);
-      int[] rows = IntStream.range(nextRecentRow, nextRecentRow + count).toArray();
+      int[] rows = new int[count];
+      Batch batch = recent.readRange(nextRecentRow, nextRecentRow + count);
       nextRecentRow += count;
-      Batch batch = copyRows(recent, rows, count);
       for (ScanFilter.Residual residual : filter.getResiduals()) {
         batch =
             batch.getRowCount() == 0

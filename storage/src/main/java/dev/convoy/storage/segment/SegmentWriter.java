@@ -7,6 +7,7 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
+import dev.convoy.types.vector.NumericVector;
 import dev.convoy.types.vector.ObjectVector;
 import dev.convoy.types.vector.TextVector;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** Encodes segments. Equal input gives equal bytes. */
 public final class SegmentWriter {
+  // A BigDecimal, its BigInteger and their share of the vector's arrays for wide rows.
+  private static final int BOXED_NUMERIC_BYTES = 112;
+
   private SegmentWriter() {}
 
   /**
@@ -25,14 +29,31 @@ public final class SegmentWriter {
   public static long estimateDecodedBytes(Batch rows) {
     long byteCount = 0;
     for (int i = 0; i < rows.getColumnCount(); i++) {
-      byteCount +=
-          switch (rows.getVector(i).flatten()) {
-            case TextVector text -> 4L * rows.getRowCount() + text.getOffsets()[rows.getRowCount()];
-            case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
-                BatchSizes.measureRows(arrays, 0, rows.getRowCount());
-            case ObjectVector _, IntervalVector _ -> 48L * rows.getRowCount();
-            case FlatVector _ -> 8L * rows.getRowCount();
-          };
+      byteCount += estimateDecodedBytes(rows.getVector(i).flatten(), 0, rows.getRowCount());
+    }
+    return byteCount;
+  }
+
+  /** As {@link #estimateDecodedBytes(Batch)}, for the rows {@code [start, end)} of one column. */
+  public static long estimateDecodedBytes(FlatVector vector, int start, int end) {
+    long rowCount = end - start;
+    return switch (vector) {
+      case TextVector text -> 4 * rowCount + text.getOffsets()[end] - text.getOffsets()[start];
+      case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
+          BatchSizes.measureRows(arrays, start, end);
+      case ObjectVector _, IntervalVector _ -> 48 * rowCount;
+      case NumericVector numerics -> 8 * rowCount + estimateBoxedBytes(numerics, start, end);
+      case FlatVector _ -> 8 * rowCount;
+    };
+  }
+
+  private static long estimateBoxedBytes(NumericVector numerics, int start, int end) {
+    long byteCount = 0;
+    for (int row = start; row < end && !numerics.isCompact(); row++) {
+      if (!numerics.isNull(row) && numerics.getWideScale(row) == NumericVector.WIDE) {
+        byteCount +=
+            BOXED_NUMERIC_BYTES + numerics.getDecimal(row).unscaledValue().bitLength() / Byte.SIZE;
+      }
     }
     return byteCount;
   }

@@ -8,6 +8,7 @@ import dev.convoy.storage.segment.DistinctSketch;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.table.ColumnRanges;
+import dev.convoy.storage.table.RecentValues;
 import dev.convoy.storage.table.SegmentIndex;
 import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
@@ -18,7 +19,6 @@ import dev.convoy.types.io.BatchCodec;
 import dev.convoy.types.io.ByteWriter;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.LongVector;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
@@ -117,7 +117,9 @@ public final class TableSummarizer {
                   .sketches(),
               contents.recentRows().getRowCount()
                   + segments.stream().mapToLong(Segment::getRowCount).sum(),
-              BatchSizes.measureRows(contents.recentRows(), 0, contents.recentRows().getRowCount())
+              IntStream.range(0, contents.recentRows().getRowCount())
+                      .mapToLong(contents.recentRows()::estimateDecodedBytes)
+                      .sum()
                   + segments.stream()
                       .mapToLong(segment -> segment.estimateDecodedBytes(descriptor))
                       .sum(),
@@ -183,7 +185,14 @@ public final class TableSummarizer {
         .toArray();
   }
 
-  private void addRecentRows(Batch recent) {
+  private void addRecentRows(RecentValues recent) {
+    for (int start = 0; start < recent.getRowCount(); start += Batch.MAX_ROW_COUNT) {
+      addBatch(
+          recent.readRange(start, Math.min(recent.getRowCount(), start + Batch.MAX_ROW_COUNT)));
+    }
+  }
+
+  private void addBatch(Batch recent) {
     long[] hashes = new long[recent.getRowCount()];
     for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
       ColumnState column = columns.get(ordinal);

@@ -1,5 +1,6 @@
 package dev.convoy.storage.table;
 
+import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.RowSelection;
 import dev.convoy.storage.segment.Segment;
@@ -7,7 +8,6 @@ import dev.convoy.storage.segment.ValueSelector;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.LongVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,31 +25,55 @@ public final class RecentRows {
   // Two references to stamps, and a share of one stamp.
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  // The table's columns, then the row id.
-  private final List<SqlType> types;
-  private final BatchBuilder rows;
-  private final List<WriteStamp> insertStamps = new ArrayList<>();
-  private final List<@Nullable WriteStamp> deleteStamps = new ArrayList<>();
-  private final long[] minimums;
-  private final long[] maximums;
+  private final TableDescriptor table;
+  // The table's stored columns, then the row id. Empty while there is no row.
+  private List<RecentColumn> columns = List.of();
+  private final List<WriteStamp> insertStamps;
+  private final List<@Nullable WriteStamp> deleteStamps;
 
-  RecentRows(List<SqlType> types) {
-    this.types = types;
-    rows = new BatchBuilder(types);
-    minimums = new long[types.size()];
-    maximums = new long[types.size()];
-    Arrays.fill(minimums, Long.MAX_VALUE);
-    Arrays.fill(maximums, Long.MIN_VALUE);
+  RecentRows(TableDescriptor table) {
+    this(table, new ArrayList<>(), new ArrayList<>());
+  }
+
+  private RecentRows(
+      TableDescriptor table,
+      List<WriteStamp> insertStamps,
+      List<@Nullable WriteStamp> deleteStamps) {
+    this.table = table;
+    this.insertStamps = insertStamps;
+    this.deleteStamps = deleteStamps;
+  }
+
+  /** Returns {@code present}, empty columns for the further stored ones, and {@code rowIds}. */
+  private List<RecentColumn> completeColumns(List<RecentColumn> present, RecentColumn rowIds) {
+    ColumnHistory history = table.getHistory();
+    List<RecentColumn> all = new ArrayList<>(present);
+    for (int ordinal = present.size(); ordinal < history.types().size(); ordinal++) {
+      SqlType type = history.types().get(ordinal);
+      all.add(
+          ordinal < history.getOriginalCount()
+              ? RecentColumn.createDense(type)
+              : RecentColumn.createSparse(type, history.getInitialValue(ordinal)));
+    }
+    all.add(rowIds);
+    return all;
   }
 
   public int getRowCount() {
-    return rows.getRowCount();
+    return insertStamps.size();
   }
 
   long estimateHeapBytes() {
-    return getRowCount() == 0
-        ? 0
-        : rows.getRetainedBytes() + (long) ROW_OVERHEAD_BYTES * getRowCount();
+    long byteCount = (long) ROW_OVERHEAD_BYTES * getRowCount();
+    for (RecentColumn column : columns) {
+      byteCount += column.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns the decoded size of the values, in which each initial value counts once. */
+  public long estimateStoredBytes() {
+    return columns.stream().mapToLong(RecentColumn::estimateStoredBytes).sum();
   }
 
   /** Returns the stamps of the deletes, with null for the other rows. */
@@ -58,16 +82,35 @@ public final class RecentRows {
   }
 
   private int getColumnIndex(int storedOrdinal) {
-    return storedOrdinal == Segment.ROW_ID_ORDINAL ? types.size() - 1 : storedOrdinal;
+    return storedOrdinal == Segment.ROW_ID_ORDINAL ? columns.size() - 1 : storedOrdinal;
   }
 
-  /** Returns a view that is valid until the next append. */
-  public Batch getRows() {
-    return rows.toBatch();
+  /**
+   * Returns the first {@code columnCount} stored columns and the row ids, as a view that is valid
+   * until the next append. There must be a row.
+   */
+  public RecentValues getValues(int columnCount) {
+    return getValues()
+        .selectColumns(
+            IntStream.concat(IntStream.range(0, columnCount), IntStream.of(columns.size() - 1))
+                .toArray());
+  }
+
+  private RecentValues getValues() {
+    return new RecentValues(columns, getRowCount());
+  }
+
+  /** Returns the number of stored columns after which {@code row} has only initial values. */
+  public int countSignificantColumns(int row) {
+    int count = columns.size() - 1;
+    while (count > 0 && columns.get(count - 1).hasInitialValue(row)) {
+      count--;
+    }
+    return count;
   }
 
   long getRowId(int row) {
-    return ((LongVector) rows.getVector(types.size() - 1)).getValues()[row];
+    return columns.getLast().getLong(row);
   }
 
   public WriteStamp getInsertStamp(int row) {
@@ -82,40 +125,41 @@ public final class RecentRows {
     deleteStamps.set(row, stamp);
   }
 
+  /** The last column of {@code batch} has the row ids. Added columns before it may be absent. */
   public void appendRow(
       Batch batch, int row, WriteStamp insertStamp, @Nullable WriteStamp deleteStamp) {
-    rows.appendRow(batch, row);
+    if (columns.isEmpty()) {
+      columns = completeColumns(List.of(), RecentColumn.createDense(SqlType.BIGINT));
+    }
+    int rowIdIndex = batch.getColumnCount() - 1;
+    for (int i = 0; i < rowIdIndex; i++) {
+      columns.get(i).appendValue(getRowCount(), batch.getVector(i), row);
+    }
+    columns.getLast().appendValue(getRowCount(), batch.getVector(rowIdIndex), row);
     insertStamps.add(insertStamp);
     deleteStamps.add(deleteStamp);
-    int lastRow = rows.getRowCount() - 1;
-    for (int i = 0; i < types.size(); i++) {
-      if (rows.getVector(i) instanceof LongVector longs && !longs.isNull(lastRow)) {
-        minimums[i] = Math.min(minimums[i], longs.getValues()[lastRow]);
-        maximums[i] = Math.max(maximums[i], longs.getValues()[lastRow]);
-      }
-    }
   }
 
   /** Returns whether a LONG column may have a non-NULL value in {@code values}. */
   public boolean mayOverlap(int storedOrdinal, ValueSet values) {
-    return values.overlaps(
-        minimums[getColumnIndex(storedOrdinal)], maximums[getColumnIndex(storedOrdinal)]);
+    return !columns.isEmpty() && columns.get(getColumnIndex(storedOrdinal)).mayOverlap(values);
   }
 
   /** Returns the ascending indexes of the rows whose LONG column has a value in {@code values}. */
   int[] findRows(int storedOrdinal, ValueSet values) {
-    if (!values.containsNull() && !mayOverlap(storedOrdinal, values)) {
+    if (columns.isEmpty() || (!values.containsNull() && !mayOverlap(storedOrdinal, values))) {
       return new int[0];
     }
+    RecentColumn column = columns.get(getColumnIndex(storedOrdinal));
     int[] selected = new int[getRowCount()];
     ValueSelector selector = new ValueSelector();
     return Arrays.copyOf(
         selected,
         selector.selectRows(
             values,
-            (LongVector) rows.getVector(getColumnIndex(storedOrdinal)),
-            minimums[getColumnIndex(storedOrdinal)],
-            maximums[getColumnIndex(storedOrdinal)],
+            (LongVector) column.readRange(0, getRowCount()),
+            column.getMinimum(),
+            column.getMaximum(),
             selected));
   }
 
@@ -123,7 +167,7 @@ public final class RecentRows {
    * Returns a copy of the columns at {@code storedOrdinals}, for the visible rows within {@code
    * valueSets}, which are keyed by column index.
    */
-  Batch copyVisibleRows(
+  RecentValues copyVisibleRows(
       int[] storedOrdinals, Map<Integer, ValueSet> valueSets, Visibility visibility) {
     int[] candidates = null;
     for (Map.Entry<Integer, ValueSet> entry : valueSets.entrySet()) {
@@ -136,7 +180,7 @@ public final class RecentRows {
                   RowSelection.intersectRows(
                       candidates, candidates.length, matches, matches.length));
       if (candidates.length == 0) {
-        return new Batch(0);
+        return RecentValues.EMPTY;
       }
     }
     int[] selected = candidates == null ? IntStream.range(0, getRowCount()).toArray() : candidates;
@@ -146,33 +190,46 @@ public final class RecentRows {
         selected[count++] = row;
       }
     }
-    int[] indexes = Arrays.stream(storedOrdinals).map(this::getColumnIndex).toArray();
-    BatchBuilder copy = new BatchBuilder(Arrays.stream(indexes).mapToObj(types::get).toList());
-    copy.appendSelected(rows.toBatch().selectColumns(indexes), selected, 0, count);
-    return copy.toBatch();
+    return count == 0
+        ? RecentValues.EMPTY
+        : getValues()
+            .selectColumns(Arrays.stream(storedOrdinals).map(this::getColumnIndex).toArray())
+            .copyRows(Arrays.copyOf(selected, count));
   }
 
-  /** Returns whether a flush through {@code version} moves or drops {@code row}. */
+  /** Returns whether a flush through {@code version} may move or drop {@code row}. */
   public boolean isFlushable(int row, long version) {
     return getInsertStamp(row).isAborted() || getInsertStamp(row).isCommittedThrough(version);
   }
 
-  /** Returns the rows that remain after a flush through {@code version}. */
-  public RecentRows copyUnflushedRows(long version) {
-    return copyRows(getRows(), row -> !isFlushable(row, version));
+  /** Returns the rows that remain after a flush through {@code version} before {@code endRow}. */
+  public RecentRows copyUnflushedRows(long version, int endRow) {
+    return copyRows(row -> row >= endRow || !isFlushable(row, version));
   }
 
-  /** Returns these rows, or a copy, with at least the stored columns of {@code table}. */
-  RecentRows widenTo(TableDescriptor table) {
-    Batch widened = StoredColumns.insertAddedColumns(table, getRows());
-    return widened.getColumnCount() == types.size() ? this : copyRows(widened, _ -> true);
+  /**
+   * Returns these rows with the stored columns of {@code wider}, which has more. Both objects share
+   * their contents: after an append to one, only the earlier rows of the other are valid.
+   */
+  RecentRows widenTo(TableDescriptor wider) {
+    RecentRows widened = new RecentRows(wider, insertStamps, deleteStamps);
+    if (!columns.isEmpty()) {
+      widened.columns =
+          widened.completeColumns(columns.subList(0, columns.size() - 1), columns.getLast());
+    }
+    return widened;
   }
 
-  private RecentRows copyRows(Batch batch, IntPredicate isCopied) {
-    RecentRows copy = new RecentRows(batch.getTypes());
-    IntStream.range(0, getRowCount())
-        .filter(isCopied)
-        .forEach(row -> copy.appendRow(batch, row, getInsertStamp(row), findDeleteStamp(row)));
+  private RecentRows copyRows(IntPredicate isCopied) {
+    int[] rows = IntStream.range(0, getRowCount()).filter(isCopied).toArray();
+    RecentRows copy = new RecentRows(table);
+    if (rows.length > 0) {
+      copy.columns = getValues().copyRows(rows).getColumns();
+    }
+    for (int row : rows) {
+      copy.insertStamps.add(getInsertStamp(row));
+      copy.deleteStamps.add(findDeleteStamp(row));
+    }
     return copy;
   }
 }

@@ -9,7 +9,6 @@ import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.ConstantVector;
 import dev.convoy.types.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -96,27 +95,5 @@ public final class StoredColumns {
       vectors[table.getStoredOrdinal(ordinal)] = rows.getVector(ordinal);
     }
     return new Batch(rows.getRowCount(), vectors);
-  }
-
-  /**
-   * Inserts the stored columns of {@code table} that {@code rows} lack, before their last column,
-   * the row id.
-   */
-  public static Batch insertAddedColumns(TableDescriptor table, Batch rows) {
-    ColumnHistory history = table.history();
-    int presentCount = rows.getColumnCount() - 1;
-    if (history == null || presentCount >= history.types().size()) {
-      return rows;
-    }
-    Vector[] vectors = new Vector[history.types().size()];
-    Arrays.setAll(
-        vectors,
-        i ->
-            i < presentCount
-                ? rows.getVector(i)
-                : ConstantVector.of(
-                    history.types().get(i), history.getInitialValue(i), rows.getRowCount()));
-    return new Batch(rows.getRowCount(), vectors)
-        .appendColumns(rows.selectColumns(new int[] {presentCount}));
   }
 }

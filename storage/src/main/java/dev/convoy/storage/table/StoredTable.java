@@ -24,7 +24,7 @@ public final class StoredTable {
   public StoredTable(TableDescriptor table, SegmentFiles files) {
     descriptor = StoredColumns.describeOriginal(table);
     this.files = files;
-    this.recentRows = new RecentRows(getTypesWithRowId(descriptor));
+    this.recentRows = new RecentRows(descriptor);
   }
 
   public static List<SqlType> getTypesWithRowId(TableDescriptor table) {
@@ -40,6 +40,7 @@ public final class StoredTable {
     if (committed.columns().size() > descriptor.columns().size()) {
       descriptor = committed;
       recentRows = recentRows.widenTo(committed);
+      recentBytes = recentRows.estimateHeapBytes();
     }
   }
 
@@ -60,11 +61,12 @@ public final class StoredTable {
   }
 
   /** What a scan reads: pinned segments, and its own copy of the matching recent rows. */
-  public record Contents(List<StoredSegment> segments, Batch recentRows, SegmentFiles.Pin pin) {}
+  public record Contents(
+      List<StoredSegment> segments, RecentValues recentRows, SegmentFiles.Pin pin) {}
 
   public synchronized Contents captureContents(RowFilter filter, Visibility visibility) {
     StoredColumns.requireCompatible(descriptor, filter.getTable());
-    Batch recent =
+    RecentValues recent =
         (Arrays.stream(filter.getStoredOrdinals())
                     .allMatch(ordinal -> ordinal < descriptor.columns().size())
                 ? recentRows

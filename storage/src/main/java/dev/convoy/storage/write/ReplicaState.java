@@ -168,10 +168,7 @@ public final class ReplicaState {
 
   private static CommandResult insertRows(
       StoredTable table, TableDescriptor columns, byte[] payload, WriteStamp stamp) {
-    Batch rows =
-        StoredColumns.insertAddedColumns(
-            table.getDescriptor(),
-            PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns)));
+    Batch rows = PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
     CommandResult result =
         PayloadEncoder.isReinserted(payload)
             ? CommandResult.ACCEPTED
