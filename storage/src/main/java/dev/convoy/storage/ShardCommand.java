@@ -2,7 +2,9 @@ package dev.convoy.storage;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.write.PayloadEncoder;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Applying a command again has no further effect. */
 public sealed interface ShardCommand {
@@ -29,10 +31,17 @@ public sealed interface ShardCommand {
       implements ShardCommand {}
 
   /**
-   * A leading part of a large payload. It is kept until its prepare is accepted or its transaction
-   * ends.
+   * A leading part of a large payload. It is kept until its prepare is accepted, its statement is
+   * rolled back or its transaction ends. A rejected prepare may be sent again without its chunks.
+   *
+   * @param statementNumber null in the entries of earlier releases
    */
-  record PayloadChunk(TransactionId transaction, int writeNumber, int chunkIndex, byte[] bytes)
+  record PayloadChunk(
+      TransactionId transaction,
+      int writeNumber,
+      int chunkIndex,
+      byte[] bytes,
+      @Appended @Nullable Integer statementNumber)
       implements ShardCommand {}
 
   /**
@@ -53,6 +62,12 @@ public sealed interface ShardCommand {
    * Deletes the rows of a table, dropped at {@code version}, once the horizon reaches that version.
    */
   record DropTable(long tableId, long version) implements ShardCommand {}
+
+  /**
+   * Forgets a table in which the leader found no row at {@code resolvedVersion}, unless it has a
+   * later commit or a pending row. No drop is logged for a table whose creation was rolled back.
+   */
+  record RemoveEmptyTable(long tableId, long resolvedVersion) implements ShardCommand {}
 
   /**
    * Merges segments, and recent rows committed through {@code recentRowsVersion}, into one segment.

@@ -218,7 +218,7 @@ class TransactionTest {
     TransactionId transaction = shard.begin();
     byte[] payload = shard.encode(TABLE, createKeys(0, 5000));
     shard.apply(
-        new ShardCommand.PayloadChunk(transaction, 9, 1, Arrays.copyOfRange(payload, 100, 200)));
+        new ShardCommand.PayloadChunk(transaction, 9, 1, Arrays.copyOfRange(payload, 100, 200), 0));
     ShardCommand.Prepare prepare =
         new ShardCommand.Prepare(
             transaction,
@@ -231,7 +231,7 @@ class TransactionTest {
     assertThat(shard.apply(prepare)).isInstanceOf(CommandResult.Failed.class);
     shard.writeCheckpoint(directory.resolve("checkpoint"));
     shard.store.restoreCheckpoint(directory.resolve("checkpoint"));
-    shard.apply(new ShardCommand.PayloadChunk(transaction, 9, 0, Arrays.copyOf(payload, 100)));
+    shard.apply(new ShardCommand.PayloadChunk(transaction, 9, 0, Arrays.copyOf(payload, 100), 0));
     assertThat(shard.apply(prepare)).isEqualTo(CommandResult.ACCEPTED);
     shard.commit(transaction);
     assertSameRows(shard.scan(requestAll(TABLE)), createKeys(0, 5000));

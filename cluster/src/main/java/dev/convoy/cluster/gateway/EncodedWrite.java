@@ -24,7 +24,8 @@ record EncodedWrite(
               transaction,
               writeNumber,
               chunkIndex,
-              Arrays.copyOfRange(payload, offset, offset + ShardCommand.MAX_CHUNK_BYTES)));
+              Arrays.copyOfRange(payload, offset, offset + ShardCommand.MAX_CHUNK_BYTES),
+              statementNumber));
     }
     return chunks;
   }

@@ -8,15 +8,16 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
+import dev.convoy.types.HeapShare;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,8 +33,11 @@ final class RowReservations {
           "gateway.checkReservations", TrafficClass.CONTROL, Check.class, CheckReply.class);
   private static final String PROPERTY_PREFIX = "reservation/";
 
-  /** A reservation takes 16 MB, and with 5 million rows it covers 4% of the others. */
+  /** A reservation takes at most 17 MB, and with 5 million rows it covers 4% of the others. */
   private static final int HASH_BITS = 27;
+
+  /** The memory of all reservations of this node. */
+  private static final long MAX_BYTES = Math.max(17 << 20, HeapShare.UNRESERVED.getBytes() / 8);
 
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
@@ -42,6 +46,7 @@ final class RowReservations {
   private final Transport transport;
   private final Gateway gateway;
   private final Set<Reservation> published = ConcurrentHashMap.newKeySet();
+  private final AtomicLong availableBytes = new AtomicLong(MAX_BYTES);
 
   record Check(long tableId, int[] keyHashes) {}
 
@@ -112,20 +117,19 @@ final class RowReservations {
 
   private final class Reservation implements RowReservation {
     private final long tableId;
-    private final BitSet keyHashes = new BitSet(1 << HASH_BITS);
+    private final ReservedKeys keys = new ReservedKeys(availableBytes);
 
     Reservation(long tableId) {
       this.tableId = tableId;
     }
 
     @Override
-    public synchronized void addRows(Vector shardKeys) {
-      Arrays.stream(hashKeys(shardKeys)).forEach(keyHashes::set);
+    public void addRows(Vector shardKeys) {
+      keys.addHashes(hashKeys(shardKeys));
     }
 
-    synchronized boolean containsAny(Check check) {
-      return check.tableId() == tableId
-          && Arrays.stream(check.keyHashes()).anyMatch(keyHashes::get);
+    boolean containsAny(Check check) {
+      return check.tableId() == tableId && keys.containsAny(check.keyHashes());
     }
 
     @Override
@@ -141,7 +145,9 @@ final class RowReservations {
 
     @Override
     public void close() {
-      if (published.remove(this)) {
+      boolean isPublished = published.remove(this);
+      keys.close();
+      if (isPublished) {
         removeUnusedProperty(tableId);
       }
     }

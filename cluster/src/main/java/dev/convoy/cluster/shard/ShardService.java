@@ -14,6 +14,7 @@ import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -106,20 +107,25 @@ public final class ShardService {
     writeMemory.updateUsage(List.of());
   }
 
-  /** Logs the compactions that the shards led by this node need. Call about once a second. */
+  /**
+   * Logs the compactions and removals that the shards led by this node need. Call about once a
+   * second.
+   */
   public void proposeCompactions() {
     Collection<RunningReplica<ShardState>> running = getRunningReplicas().values();
     writeMemory.updateUsage(
         running.stream().map(replica -> replica.getState().getStore()).toList());
     for (RunningReplica<ShardState> replica : running) {
-      List<ShardCommand> compactions =
-          replica.isLeader()
-              ? List.copyOf(replica.getState().getStore().planCompactions())
-              : List.of();
-      if (!compactions.isEmpty()) {
+      if (!replica.isLeader()) {
+        continue;
+      }
+      ReplicaStore store = replica.getState().getStore();
+      List<ShardCommand> commands = new ArrayList<>(store.planCompactions());
+      commands.addAll(store.planTableRemovals());
+      if (!commands.isEmpty()) {
         var _ =
             replica.propose(
-                RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), compactions)),
+                RecordCodec.encode(new ShardEntry(Resolution.NONE, List.of(), commands)),
                 ShardReply.class);
       }
     }

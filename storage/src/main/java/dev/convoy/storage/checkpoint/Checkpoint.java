@@ -48,6 +48,7 @@ public final class Checkpoint implements AutoCloseable {
   private record TableCapture(
       StoredTable table,
       TableDescriptor descriptor,
+      long lastCommitVersion,
       SegmentIndex segments,
       RecentRows recentRows,
       List<@Nullable WriteStamp> deleteStamps) {}
@@ -69,6 +70,7 @@ public final class Checkpoint implements AutoCloseable {
                     new TableCapture(
                         table,
                         table.getDescriptor(),
+                        table.getLastCommitVersion(),
                         table.getSegmentIndex(),
                         table.getRecentRows(),
                         table.getRecentRows().copyDeleteStamps()))
@@ -121,7 +123,7 @@ public final class Checkpoint implements AutoCloseable {
       manifest.writeEntry(entry);
     }
     for (TableCapture table : tables) {
-      manifest.writeEntry(new ManifestEntry.Table(table.descriptor()));
+      manifest.writeEntry(new ManifestEntry.Table(table.descriptor(), table.lastCommitVersion()));
       for (StoredSegment stored : table.segments().listSegments()) {
         File file = new File(getSegmentFileName(stored.id()), stored.checksum());
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));

@@ -1,6 +1,7 @@
 package dev.convoy.storage.checkpoint;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
@@ -94,7 +95,8 @@ public final class CheckpointLoader {
         TransactionState transaction = state.getOrCreateTransaction(write.transaction());
         transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
         if (write.widerTable() != null) {
-          transaction.widerTables.put(write.writeNumber(), write.widerTable());
+          transaction.widerTables.put(
+              write.writeNumber(), StoredColumns.intern(write.widerTable()));
         }
         if (stamp.isPending()) {
           pendingStamps.add(stamp);
@@ -102,9 +104,10 @@ public final class CheckpointLoader {
       }
       case ManifestEntry.Chunk(ShardCommand.PayloadChunk chunk) ->
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
-      case ManifestEntry.Table(TableDescriptor descriptor) -> {
+      case ManifestEntry.Table(TableDescriptor descriptor, Long lastCommitVersion) -> {
         currentTable = new StoredTable(descriptor, state.files);
         currentTable.widenTo(descriptor);
+        currentTable.recordCommit(requireNonNullElse(lastCommitVersion, 0L));
         state.tables.put(descriptor.tableId(), currentTable);
         segmentsByTable.put(currentTable, new ArrayList<>());
       }
@@ -158,6 +161,9 @@ public final class CheckpointLoader {
             : StoredColumns.describe(table.getDescriptor(), entry.columnCount());
     Batch rows = PayloadEncoder.readRowList(entry.rows(), StoredTable.getTypesWithRowId(columns));
     for (int row = 0; row < rows.getRowCount(); row++) {
+      if (entry.insertStamps()[row] == Outcome.ABORTED) {
+        continue;
+      }
       long deleteStamp = entry.deleteStamps()[row];
       table
           .getRecentRows()

@@ -88,7 +88,7 @@ record Manifest(
     }
     while (!tables.isEmpty()) {
       TableEntry table = tables.removeLast();
-      consumer.accept(new ManifestEntry.Table(table.descriptor()));
+      consumer.accept(new ManifestEntry.Table(table.descriptor(), null));
       for (SegmentEntry segment : table.segments()) {
         consumer.accept(
             new ManifestEntry.SegmentFile(

@@ -47,7 +47,8 @@ sealed interface ManifestEntry {
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */
-  record Table(TableDescriptor descriptor) implements ManifestEntry {}
+  record Table(TableDescriptor descriptor, @Appended @Nullable Long lastCommitVersion)
+      implements ManifestEntry {}
 
   record SegmentFile(
       long id,

@@ -58,6 +58,8 @@ public final class ReplicaStore implements AutoCloseable {
   // Measured in journal/storage_memory.md.
   private static final int HEAP_BYTES_PER_SEGMENT = 512;
 
+  private static final int MAX_REMOVAL_COUNT = 2048;
+
   // Beyond this multiple of the limit, commands wait for the logged flushes.
   private static final int STALL_FACTOR = 4;
 
@@ -249,6 +251,18 @@ public final class ReplicaStore implements AutoCloseable {
             isFruitless ? 1 : 0,
             MAX_SEARCH_PAUSE);
     return merge.stream().toList();
+  }
+
+  /** Returns the removals of empty tables for the leader to log. */
+  public List<ShardCommand.RemoveEmptyTable> planTableRemovals() {
+    synchronized (commandLock) {
+      ReplicaState current = state;
+      return current.tables.entrySet().stream()
+          .filter(entry -> entry.getValue().isEmpty())
+          .limit(MAX_REMOVAL_COUNT)
+          .map(entry -> new ShardCommand.RemoveEmptyTable(entry.getKey(), current.resolvedVersion))
+          .toList();
+    }
   }
 
   private static Optional<ShardCommand.Compact> planMerge(

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,10 @@ public final class RecentRows {
 
   long getRowId(int row) {
     return columns.getLast().getLong(row);
+  }
+
+  boolean hasInsert(Predicate<WriteStamp> predicate) {
+    return insertStamps.stream().anyMatch(predicate);
   }
 
   public WriteStamp getInsertStamp(int row) {

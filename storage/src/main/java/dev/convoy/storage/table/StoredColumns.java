@@ -1,5 +1,7 @@
 package dev.convoy.storage.table;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import dev.convoy.plan.catalog.ColumnDescriptor;
 import dev.convoy.plan.catalog.ColumnHistory;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -17,7 +19,14 @@ import java.util.List;
  * column is stored as NULL. Older rows lack the added columns.
  */
 public final class StoredColumns {
+  private static final Interner<TableDescriptor> DESCRIPTORS = Interners.newWeakInterner();
+
   private StoredColumns() {}
+
+  /** Returns a descriptor equal to {@code table} that all replicas of this process share. */
+  public static TableDescriptor intern(TableDescriptor table) {
+    return DESCRIPTORS.intern(table);
+  }
 
   /** Returns {@code table} with its dropped columns. */
   public static TableDescriptor describe(TableDescriptor table) {

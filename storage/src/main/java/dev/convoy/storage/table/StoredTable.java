@@ -20,9 +20,10 @@ public final class StoredTable {
   private SegmentIndex segments = SegmentIndex.EMPTY;
   private RecentRows recentRows;
   private volatile long recentBytes;
+  private long lastCommitVersion;
 
   public StoredTable(TableDescriptor table, SegmentFiles files) {
-    descriptor = StoredColumns.describeOriginal(table);
+    descriptor = StoredColumns.intern(StoredColumns.describeOriginal(table));
     this.files = files;
     this.recentRows = new RecentRows(descriptor);
   }
@@ -38,9 +39,36 @@ public final class StoredTable {
   /** Adopts the further columns of {@code committed}, which has no dropped ones. */
   public synchronized void widenTo(TableDescriptor committed) {
     if (committed.columns().size() > descriptor.columns().size()) {
-      descriptor = committed;
-      recentRows = recentRows.widenTo(committed);
+      descriptor = StoredColumns.intern(committed);
+      recentRows = recentRows.widenTo(descriptor);
       recentBytes = recentRows.estimateHeapBytes();
+    }
+  }
+
+  /** Returns 0 if there was no commit since the checkpoint of an earlier release. */
+  public long getLastCommitVersion() {
+    return lastCommitVersion;
+  }
+
+  public void recordCommit(long version) {
+    lastCommitVersion = Math.max(lastCommitVersion, version);
+  }
+
+  /** Returns whether the table has no segment, and no recent row that is not aborted. */
+  public boolean isEmpty() {
+    return segments.getTotals().segmentCount() == 0
+        && !recentRows.hasInsert(stamp -> !stamp.isAborted());
+  }
+
+  public boolean hasPendingRows() {
+    return recentRows.hasInsert(WriteStamp::isPending)
+        || getSegments().stream().anyMatch(stored -> stored.stamp().isPending());
+  }
+
+  /** Drops the recent rows if all are aborted. Otherwise a running flush needs their indexes. */
+  public void clearAbortedRecentRows() {
+    if (recentRows.getRowCount() > 0 && !recentRows.hasInsert(stamp -> !stamp.isAborted())) {
+      replaceContents(List.of(), List.of(), new RecentRows(descriptor));
     }
   }
 

@@ -73,6 +73,7 @@ public final class ReplicaState {
         dropVersions.putIfAbsent(drop.tableId(), drop.version());
         removeDroppedTables();
       }
+      case ShardCommand.RemoveEmptyTable removal -> applyRemoval(removal);
       case ShardCommand.Compact compact -> applyCompact(compact);
     }
     return CommandResult.ACCEPTED;
@@ -161,7 +162,7 @@ public final class ReplicaState {
     }
     // The transaction may have added the columns itself. Until it commits, only its segments have
     // them.
-    transaction.widerTables.put(prepare.writeNumber(), columns);
+    transaction.widerTables.put(prepare.writeNumber(), StoredColumns.intern(columns));
     return insertSegment(
         table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
   }
@@ -210,13 +211,7 @@ public final class ReplicaState {
     if (!transaction.isPending() || transaction.rollbacks.contains(rollback)) {
       return;
     }
-    transaction.rollbacks.add(rollback);
-    for (WriteStamp stamp : transaction.stampsByWriteNumber.values()) {
-      if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
-          && stamp.getStatementNumber() <= rollback.lastStatementNumber()) {
-        stamp.decide(Outcome.ABORTED);
-      }
-    }
+    transaction.rollBack(rollback);
     removeAbortedWrites(transaction);
   }
 
@@ -226,6 +221,7 @@ public final class ReplicaState {
             findTable(tableId).ifPresent(table -> table.removeAbortedSegments(firstSegmentId)));
     transaction.markCounts.forEach(
         (tableId, markCount) -> {
+          findTable(tableId).ifPresent(StoredTable::clearAbortedRecentRows);
           if (markCount >= MIN_SWEPT_MARK_COUNT) {
             findTable(tableId).ifPresent(StoredTable::removeAbortedMarks);
           }
@@ -265,6 +261,9 @@ public final class ReplicaState {
       transaction.version = outcome.version();
       transaction.chunksByWriteNumber.clear();
       widenTables(transaction);
+      for (long tableId : transaction.markCounts.keySet()) {
+        findTable(tableId).ifPresent(table -> table.recordCommit(outcome.version()));
+      }
     } else {
       transactions.remove(outcome.transaction());
       removeAbortedWrites(transaction);
@@ -298,13 +297,31 @@ public final class ReplicaState {
               if (drop.getValue() > horizon) {
                 return false;
               }
-              compactionJobs.removeIf(job -> job.command().tableId() == drop.getKey());
-              StoredTable table = tables.remove(drop.getKey());
-              if (table != null) {
-                table.removeAllSegments();
-              }
+              removeTable(drop.getKey());
               return true;
             });
+  }
+
+  /** Emptiness is not checked again: this replica may not yet have dropped the deleted rows. */
+  private void applyRemoval(ShardCommand.RemoveEmptyTable removal) {
+    StoredTable table = tables.get(removal.tableId());
+    if (table != null
+        && table.getLastCommitVersion() <= removal.resolvedVersion()
+        && !table.hasPendingRows()) {
+      removeTable(removal.tableId());
+      for (TransactionState transaction : transactions.values()) {
+        transaction.firstSegmentIds.remove(removal.tableId());
+        transaction.markCounts.remove(removal.tableId());
+      }
+    }
+  }
+
+  private void removeTable(long tableId) {
+    compactionJobs.removeIf(job -> job.command().tableId() == tableId);
+    StoredTable table = tables.remove(tableId);
+    if (table != null) {
+      table.removeAllSegments();
+    }
   }
 
   private void applyCompact(ShardCommand.Compact compact) {

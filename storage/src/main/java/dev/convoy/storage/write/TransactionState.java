@@ -1,6 +1,7 @@
 package dev.convoy.storage.write;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.table.WriteStamp;
 import java.nio.ByteBuffer;
@@ -32,7 +33,7 @@ public final class TransactionState {
   /** For each table that has segments of this transaction, a lower bound of their ids. */
   public final Map<Long, Long> firstSegmentIds = new TreeMap<>();
 
-  /** The number of its delete marks, by table id. */
+  /** The number of its delete marks in each table that it has written to, by table id. */
   public final Map<Long, Long> markCounts = new TreeMap<>();
 
   /** The stored columns of each write that has some which its table lacks, by write number. */
@@ -61,8 +62,30 @@ public final class TransactionState {
                     && statementNumber <= rollback.lastStatementNumber());
   }
 
+  private boolean isRolledBack(ShardCommand.PayloadChunk chunk) {
+    return chunk.statementNumber() != null && isRolledBack(chunk.statementNumber());
+  }
+
+  /** Aborts the writes of the statements in {@code rollback}, and releases what they hold. */
+  void rollBack(ShardCommand.Rollback rollback) {
+    rollbacks.add(rollback);
+    stampsByWriteNumber.forEach(
+        (writeNumber, stamp) -> {
+          if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
+              && stamp.getStatementNumber() <= rollback.lastStatementNumber()) {
+            stamp.decide(Outcome.ABORTED);
+            widerTables.remove(writeNumber);
+          }
+        });
+    chunksByWriteNumber
+        .values()
+        .removeIf(chunks -> chunks.values().stream().anyMatch(this::isRolledBack));
+  }
+
   public void addChunk(ShardCommand.PayloadChunk chunk) {
-    if (isPending() && !stampsByWriteNumber.containsKey(chunk.writeNumber())) {
+    if (isPending()
+        && !stampsByWriteNumber.containsKey(chunk.writeNumber())
+        && !isRolledBack(chunk)) {
       chunksByWriteNumber
           .computeIfAbsent(chunk.writeNumber(), _ -> new TreeMap<>())
           .put(chunk.chunkIndex(), chunk);
