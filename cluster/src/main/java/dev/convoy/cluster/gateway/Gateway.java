@@ -75,7 +75,9 @@ public final class Gateway {
     lease = new GatewayLease(localNode, metadata, topology);
     committer = new Committer(metadata, lease);
     writeMemory = new WriteMemory(memoryPool);
-    deadlockBreaker = new DeadlockBreaker(transport);
+    deadlockBreaker =
+        new DeadlockBreaker(
+            transport, () -> getTopology().nodes().stream().map(NodeDescriptor::nodeId).toList());
     reservations = new RowReservations(transport, this);
   }
 

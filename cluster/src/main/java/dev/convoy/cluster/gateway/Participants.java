@@ -13,7 +13,6 @@ import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -39,10 +39,19 @@ final class Participants {
 
   private static final long MAX_BACKOFF_MILLIS = 50;
 
+  /**
+   * How long requests may still take after a failure. One that is abandoned may hold its locks
+   * until the orphan sweep, if it reaches the shard after the abort.
+   */
+  private static final long ABANDONMENT_DELAY_MILLIS = 500;
+
   private final Gateway gateway;
   private final TransactionId transaction;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
+
+  /** The results of the prepares and rollbacks that are being sent. */
+  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
 
   private volatile boolean isDeadlockVictim;
   private long lockWaitNanos;
@@ -135,14 +144,14 @@ final class Participants {
   }
 
   private CompletableFuture<ShardChannel.Result> sendPrepare(
-      ShardChannel channel, ShardCommand prepare) {
+      ShardChannel channel, ShardCommand prepare, CompletableFuture<?> result) {
     synchronized (this) {
       if (deferringChannels != null && ShardChannel.isSmall(prepare)) {
         deferringChannels.add(channel);
         return channel.defer(prepare);
       }
     }
-    return channel.send(prepare);
+    return channel.send(prepare, result);
   }
 
   /** Waits for writes. A cancellation stops them, and fails the transaction until a rollback. */
@@ -157,7 +166,31 @@ final class Participants {
 
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
   void fail(SqlException cause) {
-    failure.compareAndSet(null, cause);
+    if (failure.compareAndSet(null, cause) && !pendingResults.isEmpty()) {
+      List<CompletableFuture<?>> results = List.copyOf(pendingResults);
+      var _ =
+          Futures.delay(ABANDONMENT_DELAY_MILLIS)
+              .thenRun(() -> results.forEach(result -> abandonResult(result, cause)));
+    }
+  }
+
+  /** Returns a result that a later failure completes. Throws an earlier failure. */
+  private <T> CompletableFuture<T> registerResult() {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    pendingResults.add(result);
+    SqlException cause = failure.get();
+    if (cause != null) {
+      pendingResults.remove(result);
+      throw cause;
+    }
+    return result;
+  }
+
+  /** Does nothing if a reply is being recorded, so that no rollback can overtake that. */
+  private void abandonResult(CompletableFuture<?> result, Throwable cause) {
+    if (pendingResults.remove(result)) {
+      result.completeExceptionally(cause);
+    }
   }
 
   void checkFailure() {
@@ -226,21 +259,30 @@ final class Participants {
     cancelWrites();
     Futures.await(drain());
     ShardCommand rollback = new ShardCommand.Rollback(transaction, firstStatement, lastStatement);
-    List<CompletableFuture<Void>> replies = new ArrayList<>();
+    isDeadlockVictim = false;
+    // Cleared first, so that a cancellation ends the wait for the shards.
+    failure.set(null);
+    CompletableFuture<Void> result = registerResult();
+    Map<Shard, CompletableFuture<ShardChannel.Result>> replies = new HashMap<>();
     copyShards()
         .forEach(
             (shardId, shard) -> {
               if (shard.lastSentStatement >= firstStatement) {
-                replies.add(
-                    gateway
-                        .getChannel(shardId)
-                        .send(rollback)
-                        .thenAccept(reply -> recordRollback(shard, firstStatement, reply.entry())));
+                replies.put(shard, gateway.getChannel(shardId).send(rollback, result));
               }
             });
-    Futures.await(Futures.collectAll(replies));
-    isDeadlockVictim = false;
-    failure.set(null);
+    var _ =
+        Futures.collectAll(List.copyOf(replies.values()))
+            .whenComplete(
+                (_, cause) -> {
+                  if (cause != null) {
+                    abandonResult(result, cause);
+                  } else if (pendingResults.remove(result)) {
+                    result.complete(null);
+                  }
+                });
+    await(result);
+    replies.forEach((shard, reply) -> recordRollback(shard, firstStatement, reply.join().entry()));
   }
 
   /** Discards all writes. The transaction must be unable to commit. */
@@ -270,13 +312,18 @@ final class Participants {
   }
 
   private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write) {
-    checkFailure();
+    CompletableFuture<EncodedWrite> result = registerResult();
     ShardChannel channel = gateway.getChannel(shardId);
-    CompletableFuture<EncodedWrite> result = new CompletableFuture<>();
     Attempts attempts = new Attempts(channel, shard, write, result);
-    var _ =
-        Futures.collectAll(write.createChunks(transaction).stream().map(channel::send).toList())
-            .whenComplete((_, cause) -> attempts.sendUnlessFailed(cause));
+    List<CompletableFuture<ShardChannel.Result>> chunks =
+        write.createChunks(transaction).stream()
+            .map(
+                chunk ->
+                    channel
+                        .send(chunk, result)
+                        .whenComplete((_, cause) -> attempts.failIfPresent(cause)))
+            .toList();
+    var _ = Futures.collectAll(chunks).thenRun(() -> attempts.sendUnlessFailed(null));
     return result;
   }
 
@@ -342,30 +389,35 @@ final class Participants {
       this.result = result;
     }
 
+    void failIfPresent(@Nullable Throwable cause) {
+      if (cause != null) {
+        abandonResult(result, cause);
+      }
+    }
+
     void sendUnlessFailed(@Nullable Throwable cause) {
       if (backoffMillis > 0) {
         recordLockWait(firstBlockedNanos);
       }
-      Throwable reason = cause == null ? failure.get() : cause;
-      if (reason != null) {
-        result.completeExceptionally(reason);
-        return;
+      failIfPresent(cause == null ? failure.get() : cause);
+      if (!result.isDone()) {
+        var _ =
+            sendPrepare(channel, write.createPrepare(transaction), result)
+                .thenAccept(this::handleReply)
+                .whenComplete((_, rejection) -> failIfPresent(rejection));
       }
-      var _ =
-          sendPrepare(channel, write.createPrepare(transaction))
-              .thenAccept(this::handleReply)
-              .exceptionally(
-                  rejection -> {
-                    result.completeExceptionally(rejection);
-                    return null;
-                  });
     }
 
     private void handleReply(ShardChannel.Result reply) {
+      if (result.isDone()) {
+        return;
+      }
       switch (reply.result()) {
         case CommandResult.Accepted _ -> {
-          recordPrepare(shard, write, reply.entry());
-          result.complete(write);
+          if (pendingResults.remove(result)) {
+            recordPrepare(shard, write, reply.entry());
+            result.complete(write);
+          }
         }
         case CommandResult.Failed(SqlState state, String message) ->
             throw new SqlException(state, message);

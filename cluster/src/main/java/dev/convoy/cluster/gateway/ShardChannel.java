@@ -24,7 +24,10 @@ final class ShardChannel {
   private final ShardClient shards;
   private final ViewReader views;
   private final Batcher<ShardCommand, Result> batcher =
-      new Batcher<>(this::append, ShardChannel::estimateBytes, ShardClient.MAX_CONTROL_BYTES / 2);
+      new Batcher<>(
+          commands -> append(commands, new CompletableFuture<>()),
+          ShardChannel::estimateBytes,
+          ShardClient.MAX_CONTROL_BYTES / 2);
 
   /** The resolved version of the shard's last reply; commits through it need not be sent again. */
   private volatile long resolvedVersion;
@@ -38,9 +41,10 @@ final class ShardChannel {
     this.views = views;
   }
 
-  CompletableFuture<Result> send(ShardCommand command) {
+  /** A large command is no longer queued or repeated once {@code cancellation} is done. */
+  CompletableFuture<Result> send(ShardCommand command, CompletableFuture<?> cancellation) {
     if (!isSmall(command)) {
-      return append(List.of(command)).thenApply(List::getFirst);
+      return append(List.of(command), cancellation).thenApply(List::getFirst);
     }
     return batcher.submit(command);
   }
@@ -63,17 +67,21 @@ final class ShardChannel {
     return shards.append(shardId, new ShardEntry(Resolution.NONE, List.of(transaction), List.of()));
   }
 
-  private CompletableFuture<List<Result>> append(List<ShardCommand> commands) {
+  private CompletableFuture<List<Result>> append(
+      List<ShardCommand> commands, CompletableFuture<?> cancellation) {
     Resolution resolution = views.getLatestView().getResolution(shardId);
     return shards
         .append(
-            shardId, new ShardEntry(resolution.removeThrough(resolvedVersion), List.of(), commands))
+            shardId,
+            new ShardEntry(resolution.removeThrough(resolvedVersion), List.of(), commands),
+            cancellation)
         // A fence can drop the entry of the last reply. The shard then refuses, and changes
         // nothing.
         .exceptionallyCompose(
             failure ->
                 SqlException.from(failure).getState() == SqlState.DATA_CORRUPTED
-                    ? shards.append(shardId, new ShardEntry(resolution, List.of(), commands))
+                    ? shards.append(
+                        shardId, new ShardEntry(resolution, List.of(), commands), cancellation)
                     : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (reply, failure) -> resolvedVersion = failure == null ? reply.resolvedVersion() : 0)

@@ -54,8 +54,10 @@ final class ByteWindow {
     }
   }
 
+  /** Also withdraws a waiting ticket whose admission the caller has failed. */
   void release(long ticketId) {
     synchronized (this) {
+      waiting.computeIfPresent(ticketId, (_, queued) -> queued.admission.isDone() ? null : queued);
       Ticket ticket = admitted.remove(ticketId);
       admittedBytes -= ticket == null ? 0 : ticket.byteCount;
     }

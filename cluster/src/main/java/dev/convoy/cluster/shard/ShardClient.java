@@ -5,11 +5,16 @@ import dev.convoy.cluster.raft.LeaderClient;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of shards. */
 public final class ShardClient {
@@ -26,6 +31,10 @@ public final class ShardClient {
   private static final long WINDOW_BYTES = 16 << 20;
 
   private final ByteWindow window = new ByteWindow(WINDOW_BYTES);
+
+  /** The admissions that large entries wait for, and their shard ids. */
+  private final Map<CompletableFuture<Void>, Integer> waitingAdmissions = new ConcurrentHashMap<>();
+
   private final LeaderClient leaders;
 
   public ShardClient(LeaderClient leaders) {
@@ -40,6 +49,15 @@ public final class ShardClient {
 
   /** Logs {@code entry} on a majority. It may be logged more than once, also after a failure. */
   public CompletableFuture<ShardReply.Applied> append(int shardId, ShardEntry entry) {
+    return append(shardId, entry, new CompletableFuture<>());
+  }
+
+  /**
+   * As {@link #append(int, ShardEntry)}, but a large entry is no longer queued or repeated once
+   * {@code cancellation} is done.
+   */
+  public CompletableFuture<ShardReply.Applied> append(
+      int shardId, ShardEntry entry, CompletableFuture<?> cancellation) {
     boolean hasInserts =
         entry.commands().stream().anyMatch(command -> countPayloadBytes(command) > 0);
     byte[] bytes = RecordCodec.encodeSharing(entry);
@@ -50,7 +68,8 @@ public final class ShardClient {
                     shardId,
                     ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE),
                     hasInserts,
-                    bytes))
+                    bytes),
+                cancellation)
             : leaders.callQueued(
                 shardId,
                 TIMEOUT,
@@ -68,18 +87,52 @@ public final class ShardClient {
   }
 
   /** Waits for room on this node and then on the leader, so that overload cannot cause resends. */
-  private CompletableFuture<ShardReply> appendLarge(ShardProtocol.Append request) {
+  private CompletableFuture<ShardReply> appendLarge(
+      ShardProtocol.Append request, CompletableFuture<?> cancellation) {
     ShardProtocol.Reserve reservation =
         new ShardProtocol.Reserve(request.shardId(), request.ticketId(), request.entry().length);
     Function<LeaderClient.Attempt, CompletableFuture<ShardReply>> requests =
         attempt ->
-            attempt
-                .send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT)
-                .thenCompose(_ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
-    return window
-        .request(request.ticketId(), request.entry().length)
-        .thenCompose(_ -> leaders.callQueued(request.shardId(), BULK_TIMEOUT, requests))
+            cancellation.isDone()
+                ? CompletableFuture.failedFuture(createCancellationFailure())
+                : attempt
+                    .send(ShardProtocol.RESERVE, reservation, QUEUE_TIMEOUT)
+                    .thenCompose(
+                        _ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
+    CompletableFuture<Void> admission = window.request(request.ticketId(), request.entry().length);
+    waitingAdmissions.put(admission, request.shardId());
+    var _ =
+        cancellation.whenComplete(
+            (_, _) -> {
+              if (!admission.isDone()) {
+                admission.completeExceptionally(createCancellationFailure());
+              }
+            });
+    return admission
+        .whenComplete((_, _) -> waitingAdmissions.remove(admission))
+        .thenCompose(
+            _ ->
+                leaders
+                    .callQueued(request.shardId(), BULK_TIMEOUT, requests)
+                    .whenComplete(
+                        (_, failure) -> rejectWaitingIfUnavailable(request.shardId(), failure)))
         .whenComplete((_, _) -> window.release(request.ticketId()));
+  }
+
+  /** Each waiting entry of a shard without a leader would hold the window for another timeout. */
+  private void rejectWaitingIfUnavailable(int shardId, @Nullable Throwable failure) {
+    if (failure != null && SqlException.from(failure).getState() == SqlState.CANNOT_CONNECT_NOW) {
+      waitingAdmissions.forEach(
+          (admission, waitingShardId) -> {
+            if (waitingShardId == shardId) {
+              admission.completeExceptionally(failure);
+            }
+          });
+    }
+  }
+
+  private static SqlException createCancellationFailure() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the write was abandoned by its transaction");
   }
 
   /** Returns the statistics of the resolved rows of {@code table} on one shard. */

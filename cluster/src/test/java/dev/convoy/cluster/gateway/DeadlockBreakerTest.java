@@ -31,7 +31,7 @@ final class DeadlockBreakerTest {
         Transport.start(
             new TransportConfiguration(
                 1, "test", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null))) {
-      DeadlockBreaker breaker = new DeadlockBreaker(transport);
+      DeadlockBreaker breaker = new DeadlockBreaker(transport, List::of);
       Set<Long> victims = new HashSet<>();
       for (int round = 0; round < 10; round++) {
         for (int i = 0; i + 1 < chain.size(); i++) {

@@ -1,0 +1,120 @@
+package dev.convoy.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.RowReservation;
+import dev.convoy.cluster.Transaction;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.FlatVector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The waits of a write end long before the timeouts of 60 s. */
+final class WriteWaitTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(25);
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  /** Runs {@code action} on another thread. The result is its SQLSTATE. */
+  private static CompletableFuture<SqlState> start(Runnable action) {
+    return CompletableFuture.runAsync(action, Thread::startVirtualThread)
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? SqlState.SUCCESSFUL_COMPLETION
+                    : SqlException.from(failure).getState());
+  }
+
+  /** Inserts {@code id} and commits. A failure releases the transaction's locks. */
+  private static CompletableFuture<SqlState> startLastInsert(
+      Accounts accounts, Transaction transaction, long id) {
+    return start(
+        () -> {
+          try (transaction) {
+            accounts.insert(transaction, id, id + 1, _ -> 0);
+            transaction.commit();
+          }
+        });
+  }
+
+  private static Transaction beginWithKey(Accounts accounts, int nodeId, long id) {
+    Transaction transaction = accounts.begin(nodeId);
+    accounts.insert(transaction, id, id + 1, _ -> 0);
+    transaction.acquireSnapshot().close();
+    return transaction;
+  }
+
+  @Test
+  void cancelsBulkWriteToShardWithoutMajority() {
+    cluster = new TestCluster(directory, 3, 1, 3);
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    try (Transaction transaction = beginWithKey(accounts, 1, -1)) {
+      cluster.stop(2, 3);
+      CompletableFuture<SqlState> load =
+          start(
+              () -> {
+                accounts.insert(transaction, 0, 200_000, id -> new SplittableRandom(id).nextLong());
+                transaction.flush();
+              });
+      TestCluster.waitUntil(
+          "the write is in flight",
+          () -> cluster.getNode(1).getMetrics().get("convoy_leader_retries_total") > 200);
+      transaction.cancelWrites(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
+      assertThat(load).succeedsWithin(TIMEOUT).isEqualTo(SqlState.QUERY_CANCELED);
+    }
+  }
+
+  @Test
+  void breaksDeadlockAcrossFailedLink() {
+    cluster = new TestCluster(directory, 3, 1, 3);
+    Accounts accounts = Accounts.create(cluster, "accounts");
+    Transaction older = beginWithKey(accounts, 1, 0);
+    Transaction younger = beginWithKey(accounts, 2, 1);
+    cluster.cutLink(1, 2);
+    CompletableFuture<SqlState> olderCommit = startLastInsert(accounts, older, 1);
+    assertThat(startLastInsert(accounts, younger, 0))
+        .succeedsWithin(TIMEOUT)
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(olderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+  }
+
+  /** The holder of a reservation waits for a key of the transaction that waits for it. */
+  @Test
+  void ignoresReservationThatClosesCycle() {
+    cluster = new TestCluster(directory, 1, 1, 1);
+    Accounts reserved = Accounts.create(cluster, "reserved");
+    Accounts other = Accounts.create(cluster, "other");
+    reserved.commitInsert(1, 0, 1);
+    try (Transaction writer = beginWithKey(other, 1, 0);
+        RowReservation reservation = cluster.getNode(1).reserveRows(reserved.table())) {
+      Transaction holder = reserved.begin(1);
+      reservation.addRows(FlatVector.of(SqlType.BIGINT, List.of(0L)));
+      reservation.publish(holder);
+      CompletableFuture<SqlState> holderCommit = startLastInsert(other, holder, 0);
+      CompletableFuture<SqlState> update =
+          start(
+              () -> {
+                reserved.addToBalance(writer, 0, 5);
+                writer.commit();
+              });
+      assertThat(update).succeedsWithin(TIMEOUT).isEqualTo(SqlState.SUCCESSFUL_COMPLETION);
+      assertThat(holderCommit).succeedsWithin(TIMEOUT).isEqualTo(SqlState.UNIQUE_VIOLATION);
+    }
+    assertThat(reserved.read(1)).isEqualTo(Map.of(0L, 5L));
+  }
+}
