@@ -1,6 +1,8 @@
 package dev.convoy.cluster.metadata;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.schema.Schema;
@@ -8,11 +10,14 @@ import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.storage.Outcome;
+import dev.convoy.storage.table.StoredColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's immutable copy of the metadata at one version. */
@@ -25,6 +30,8 @@ public record ClusterView(
     Map<Integer, ShardView> shards) {
   public static final ClusterView EMPTY =
       new ClusterView(0, 0, 0, new SchemaCatalog(Schema.EMPTY, Map.of()), Map.of(), Map.of());
+
+  private static final Interner<Object> CATALOG_OBJECTS = Interners.newWeakInterner();
 
   /** {@code outcomes} are the shard's commits above {@code resolvedVersion}, ascending. */
   public record ShardView(LogPosition position, long resolvedVersion, List<Outcome> outcomes) {
@@ -62,7 +69,7 @@ public record ClusterView(
         Maps.transformValues(changes.statistics(), encoded -> Suppliers.memoize(encoded::decode));
     SchemaCatalog newCatalog =
         new SchemaCatalog(
-            schema == null ? catalog.schema() : schema,
+            schema == null ? catalog.schema() : shareObjects(schema),
             merge(catalog.statistics(), statistics, schema));
     return new ClusterView(
         update.index(),
@@ -71,6 +78,26 @@ public record ClusterView(
         newCatalog,
         merge(tableVersions, changes.tableVersions(), schema),
         newShards);
+  }
+
+  /** Every open transaction keeps a view, and each schema change sends the whole schema. */
+  private static Schema shareObjects(Schema decoded) {
+    return new Schema(
+        shareEntries(decoded.tables(), StoredColumns::intern),
+        shareEntries(decoded.views(), ClusterView::intern),
+        shareEntries(decoded.properties(), ClusterView::intern),
+        shareEntries(decoded.indexes(), ClusterView::intern));
+  }
+
+  private static <K, V> Map<K, V> shareEntries(Map<K, V> map, UnaryOperator<V> valueInterner) {
+    Map<K, V> shared = LinkedHashMap.newLinkedHashMap(map.size());
+    map.forEach((key, value) -> shared.put(intern(key), valueInterner.apply(value)));
+    return shared;
+  }
+
+  @SuppressWarnings("unchecked") // Records, strings and numbers equal only those of their class.
+  private static <T> T intern(T object) {
+    return (T) CATALOG_OBJECTS.intern(object);
   }
 
   private static <V> Map<Long, V> merge(

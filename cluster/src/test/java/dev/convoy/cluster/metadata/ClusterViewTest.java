@@ -1,0 +1,61 @@
+package dev.convoy.cluster.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.cluster.schema.Schema;
+import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.ColumnDescriptor;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableDistribution;
+import dev.convoy.types.SqlType;
+import dev.convoy.types.io.RecordCodec;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class ClusterViewTest {
+  private static SchemaChange createTable(long tableId) {
+    return new SchemaChange.CreateTable(
+        new TableDescriptor(
+            tableId,
+            "public",
+            "t" + tableId,
+            List.of(new ColumnDescriptor("id", SqlType.BIGINT, true, null)),
+            TableDistribution.SHARDED,
+            0,
+            List.of(),
+            List.of()));
+  }
+
+  private static ClusterView receiveSchema(ClusterView view, Schema schema) {
+    long index = view.index() + 1;
+    Schema decoded = RecordCodec.decode(RecordCodec.encode(schema), Schema.class);
+    return view.applyUpdate(
+        new ViewUpdate(
+            index,
+            index,
+            null,
+            new ViewUpdate.CatalogUpdate(index, decoded, Map.of(), Map.of()),
+            List.of()));
+  }
+
+  /** Each open transaction keeps a view, so views must not each have a copy of the catalog. */
+  @Test
+  void sharesUnchangedObjectsWithPreviousView() {
+    Schema first =
+        Schema.EMPTY.applyChanges(
+            List.of(
+                createTable(1),
+                new SchemaChange.SetProperty("unchanged", "value"),
+                new SchemaChange.SetProperty("changed", "old")));
+    Schema second =
+        first.applyChanges(List.of(createTable(2), new SchemaChange.SetProperty("changed", "new")));
+    ClusterView firstView = receiveSchema(ClusterView.EMPTY, first);
+    Schema previous = firstView.catalog().schema();
+    Schema current = receiveSchema(firstView, second).catalog().schema();
+    assertThat(current).isEqualTo(second);
+    assertThat(current.findTable(1).orElseThrow()).isSameAs(previous.findTable(1).orElseThrow());
+    assertThat(current.properties().get("unchanged"))
+        .isSameAs(previous.properties().get("unchanged"));
+  }
+}
