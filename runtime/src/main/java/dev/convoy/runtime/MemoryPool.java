@@ -19,6 +19,8 @@ public final class MemoryPool {
   private static final int MAX_REPLICA_WRITE_PERCENTAGE = 25;
   // Segments cannot be refused, and must not leave queries without memory.
   private static final int MAX_SEGMENT_PERCENTAGE = 15;
+  // A write cannot wait for this memory, so it is refused only when the heap is about to run out.
+  private static final int MAX_CHUNK_PERCENTAGE = 50;
 
   private final long heapBytes;
   private final Budget queries;
@@ -61,6 +63,16 @@ public final class MemoryPool {
         getSharedBytes() - queries.getUsed() - toBytes(MIN_BUFFER_PERCENTAGE),
         toBytes(MIN_REPLICA_WRITE_PERCENTAGE),
         toBytes(MAX_REPLICA_WRITE_PERCENTAGE));
+  }
+
+  /** Returns the limit on the heap that replicas take for their tables, apart from the rows. */
+  public long getTableLimitBytes() {
+    return toBytes(MAX_SEGMENT_PERCENTAGE);
+  }
+
+  /** Returns the limit on the parts of large writes that replicas hold until the rest arrives. */
+  public long getChunkLimitBytes() {
+    return toBytes(MAX_CHUNK_PERCENTAGE);
   }
 
   /**

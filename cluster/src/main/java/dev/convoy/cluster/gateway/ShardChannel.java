@@ -10,6 +10,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ShardChannel {
   private static final int COMMAND_OVERHEAD_BYTES = 64;
+  private static final Set<SqlState> REFUSAL_STATES =
+      Set.of(SqlState.OUT_OF_MEMORY, SqlState.DISK_FULL);
 
   private final int shardId;
   private final ShardClient shards;
@@ -46,7 +49,7 @@ final class ShardChannel {
     if (!isSmall(command)) {
       return append(List.of(command), cancellation).thenApply(List::getFirst);
     }
-    return batcher.submit(command);
+    return repeatAloneIfRefused(batcher.submit(command), command);
   }
 
   static boolean isSmall(ShardCommand command) {
@@ -55,7 +58,17 @@ final class ShardChannel {
 
   /** Queues a small command for the next entry. The caller then calls {@link #sendDeferred}. */
   CompletableFuture<Result> defer(ShardCommand command) {
-    return batcher.enqueue(command);
+    return repeatAloneIfRefused(batcher.enqueue(command), command);
+  }
+
+  /** A leader refuses a whole entry, perhaps for the command of another transaction. */
+  private CompletableFuture<Result> repeatAloneIfRefused(
+      CompletableFuture<Result> result, ShardCommand command) {
+    return result.exceptionallyCompose(
+        failure ->
+            REFUSAL_STATES.contains(SqlException.from(failure).getState())
+                ? append(List.of(command), new CompletableFuture<>()).thenApply(List::getFirst)
+                : CompletableFuture.failedFuture(failure));
   }
 
   void sendDeferred() {

@@ -7,59 +7,123 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 
 /**
- * Bounds the heap that the recent rows and delete marks of a node's replicas take. Committed rows
- * are flushed; what cannot be flushed makes large transactions fail. Thread-safe.
+ * Bounds the heap that writes take on a node's replicas. Committed rows are flushed; what cannot be
+ * flushed makes a leader refuse writes before it logs them. Thread-safe.
  */
 final class WriteMemory {
-  /** A transaction with less heap on a shard is never refused. */
+  /** A transaction with less heap on a shard is never refused for its rows. */
   private static final int SMALL_TRANSACTION_BYTES = 64 << 10;
 
+  /** A NULL takes one byte in an entry, and up to this many in a vector that has just grown. */
+  private static final int HEAP_BYTES_PER_ENTRY_BYTE = 16;
+
+  private static final int MIN_UNMEASURED_BYTES = 128 << 10;
+
   private final MemoryPool pool;
-  private volatile long usedBytes;
-  private long segmentBytes;
+
+  /** The size of the entries since the last measurement. */
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
+
+  private List<ReplicaStore> stores = List.of();
+  private volatile Usage usage = new Usage(0, 0, 0, 0);
+
+  private record Usage(long writeBytes, long chunkBytes, long segmentBytes, long tableBytes) {}
 
   WriteMemory(MemoryPool pool) {
     this.pool = pool;
   }
 
-  /** Measures {@code stores}, and gives each an equal share of the limit for recent rows. */
-  synchronized void updateUsage(List<ReplicaStore> stores) {
+  /** Measures {@code newStores}, and gives each an equal share of the limit for recent rows. */
+  synchronized void updateUsage(List<ReplicaStore> newStores) {
+    stores = newStores;
     stores.forEach(
         store ->
             store.setRecentByteLimit(
                 Math.min(
                     ReplicaStore.MAX_RECENT_BYTES, pool.getRecentRowLimitBytes() / stores.size())));
-    long newUsedBytes = stores.stream().mapToLong(ReplicaStore::estimateWriteHeapBytes).sum();
-    long newSegmentBytes = stores.stream().mapToLong(ReplicaStore::estimateSegmentHeapBytes).sum();
-    pool.addReplicaBytes(newUsedBytes - usedBytes, newSegmentBytes - segmentBytes);
-    usedBytes = newUsedBytes;
-    segmentBytes = newSegmentBytes;
+    measureUsage();
   }
 
-  /**
-   * Raises 53200 if the limit is exceeded, and the encoded {@code entry} adds to a large
-   * transaction.
-   */
+  private synchronized void measureUsage() {
+    unmeasuredBytes.set(0);
+    Usage previous = usage;
+    usage =
+        new Usage(
+            sumOverStores(ReplicaStore::estimateWriteHeapBytes)
+                + sumOverStores(ReplicaStore::estimateWriteOverheadBytes),
+            sumOverStores(ReplicaStore::getChunkBytes),
+            sumOverStores(ReplicaStore::estimateSegmentHeapBytes),
+            sumOverStores(ReplicaStore::estimateTableHeapBytes));
+    pool.addReplicaBytes(
+        usage.writeBytes() + usage.chunkBytes() - previous.writeBytes() - previous.chunkBytes(),
+        usage.segmentBytes() - previous.segmentBytes());
+  }
+
+  private long sumOverStores(ToLongFunction<ReplicaStore> measure) {
+    return stores.stream().mapToLong(measure).sum();
+  }
+
+  /** Raises 53200 if the encoded {@code entry} for {@code store} adds to an exceeded limit. */
   void checkEntry(ReplicaStore store, byte[] entry) {
-    long limitBytes = pool.getReplicaWriteLimitBytes();
-    if (usedBytes <= limitBytes) {
+    long writeLimitBytes = pool.getReplicaWriteLimitBytes();
+    long headroomBytes = writeLimitBytes - usage.writeBytes();
+    if (unmeasuredBytes.addAndGet(entry.length)
+        > Math.max(MIN_UNMEASURED_BYTES, headroomBytes / HEAP_BYTES_PER_ENTRY_BYTE)) {
+      measureUsage();
+    }
+    Usage current = usage;
+    // A replica copies the chunks of a write into one array, so one write may have half the limit.
+    if (current.writeBytes() <= writeLimitBytes
+        && current.chunkBytes() <= pool.getChunkLimitBytes() / 2
+        && current.tableBytes() <= pool.getTableLimitBytes()) {
       return;
     }
     for (ShardCommand command : RecordCodec.decode(entry, ShardEntry.class).commands()) {
-      if (command instanceof ShardCommand.Prepare prepare
-          && store.estimateHeapBytes(prepare.transaction())
-                  + (long) Long.BYTES * prepare.deletedRowIds().length
-              > SMALL_TRANSACTION_BYTES) {
-        throw new SqlException(
-            SqlState.OUT_OF_MEMORY,
-            "uncommitted rows and delete marks take "
-                + (usedBytes >> 20)
-                + " MB on one node, more than the limit of "
-                + (limitBytes >> 20)
-                + " MB: commit more often, use COPY, or end old transactions");
+      if (command instanceof ShardCommand.Prepare prepare) {
+        checkPrepare(store, prepare, current);
+      } else if (command instanceof ShardCommand.PayloadChunk chunk) {
+        String remedy = "load with fewer sessions or smaller rows";
+        requireWithinLimit(
+            "the unfinished large writes", current.chunkBytes(), pool.getChunkLimitBytes(), remedy);
+        requireWithinLimit(
+            "the rows of one write",
+            (chunk.chunkIndex() + 1L) * ShardCommand.MAX_CHUNK_BYTES,
+            pool.getChunkLimitBytes() / 2,
+            remedy);
       }
+    }
+  }
+
+  private void checkPrepare(ReplicaStore store, ShardCommand.Prepare prepare, Usage current) {
+    if (!store.containsTable(prepare.table().tableId())) {
+      requireWithinLimit(
+          "the tables and indexes that have rows",
+          current.tableBytes(),
+          pool.getTableLimitBytes(),
+          "drop some, or raise --memory");
+    }
+    if (store.estimateHeapBytes(prepare.transaction())
+            + (long) Long.BYTES * prepare.deletedRowIds().length
+        > SMALL_TRANSACTION_BYTES) {
+      requireWithinLimit(
+          "uncommitted rows and delete marks",
+          current.writeBytes(),
+          pool.getReplicaWriteLimitBytes(),
+          "commit more often, use COPY, or end old transactions");
+    }
+  }
+
+  private static void requireWithinLimit(
+      String subject, long byteCount, long limitBytes, String remedy) {
+    if (byteCount > limitBytes) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "%s take %d MB on one node, more than the limit of %d MB: %s"
+              .formatted(subject, byteCount >> 20, limitBytes >> 20, remedy));
     }
   }
 }

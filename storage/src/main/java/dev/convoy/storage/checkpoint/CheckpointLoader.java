@@ -94,9 +94,8 @@ public final class CheckpointLoader {
             new WriteStamp(write.transaction(), write.statementNumber(), write.version());
         TransactionState transaction = state.getOrCreateTransaction(write.transaction());
         transaction.stampsByWriteNumber.put(write.writeNumber(), stamp);
-        if (write.widerTable() != null) {
-          transaction.widerTables.put(
-              write.writeNumber(), StoredColumns.intern(write.widerTable()));
+        if (write.widerTable() != null && !stamp.isAborted()) {
+          transaction.addWiderTable(write.writeNumber(), write.widerTable());
         }
         if (stamp.isPending()) {
           pendingStamps.add(stamp);

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +55,6 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** The most heap that the committed recent rows of one replica should take. */
   public static final long MAX_RECENT_BYTES = 16 << 20;
-
-  // Measured in journal/storage_memory.md.
-  private static final int HEAP_BYTES_PER_SEGMENT = 512;
 
   private static final int MAX_REMOVAL_COUNT = 2048;
 
@@ -144,29 +142,51 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   private long getRecentBytes() {
-    return state.tables.values().stream().mapToLong(StoredTable::getRecentBytes).sum();
+    return sumOverTables(StoredTable::getRecentBytes);
   }
 
   /** Returns the heap that recent rows and delete marks take. */
   public long estimateWriteHeapBytes() {
     return getRecentBytes()
-        + state.tables.values().stream()
-            .mapToLong(table -> table.getSegmentIndex().getTotals().markBytes())
-            .sum();
+        + sumOverTables(table -> table.getSegmentIndex().getTotals().markBytes());
+  }
+
+  /** Returns the heap that unresolved writes take besides their rows, marks and chunks. */
+  public long estimateWriteOverheadBytes() {
+    return sumOverTransactions(TransactionState::estimateOverheadBytes);
   }
 
   /** Returns the heap that the descriptions of the segments take. */
   public long estimateSegmentHeapBytes() {
-    return HEAP_BYTES_PER_SEGMENT
-        * state.tables.values().stream()
-            .mapToLong(table -> table.getSegmentIndex().getTotals().segmentCount())
-            .sum();
+    return sumOverTables(StoredTable::estimateSegmentBytes);
+  }
+
+  /** Returns the heap that the tables take however few rows they have. */
+  public long estimateTableHeapBytes() {
+    return sumOverTables(StoredTable::estimateMinimumBytes);
+  }
+
+  /** Returns the size of the chunks whose prepares have not been accepted. */
+  public long getChunkBytes() {
+    return sumOverTransactions(TransactionState::getChunkBytes);
+  }
+
+  private long sumOverTables(ToLongFunction<StoredTable> measure) {
+    return state.tables.values().stream().mapToLong(measure).sum();
+  }
+
+  private long sumOverTransactions(ToLongFunction<TransactionState> measure) {
+    return state.transactions.values().stream().mapToLong(measure).sum();
   }
 
   /** Returns the heap that the small writes of {@code transaction} take. */
   public long estimateHeapBytes(TransactionId transaction) {
     TransactionState found = state.transactions.get(transaction);
-    return found == null ? 0 : found.heapBytes;
+    return found == null ? 0 : found.heapBytes + found.getWiderSegmentBytes();
+  }
+
+  public boolean containsTable(long tableId) {
+    return state.tables.containsKey(tableId);
   }
 
   public Set<Long> getTableIds() {

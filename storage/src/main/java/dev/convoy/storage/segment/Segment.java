@@ -83,6 +83,14 @@ public final class Segment implements AutoCloseable {
     rowIdRanges = decoded.rowIdRanges();
   }
 
+  /**
+   * Returns the heap that a segment takes without its decoded header; see
+   * journal/storage_memory.md.
+   */
+  public static long estimateHeapBytes(int columnCount) {
+    return 416 + 32L * columnCount;
+  }
+
   public static Path getPath(Path directory, long fileNumber) {
     return directory.resolve(Long.toHexString(fileNumber) + ".segment");
   }

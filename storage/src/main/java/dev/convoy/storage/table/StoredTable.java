@@ -1,6 +1,7 @@
 package dev.convoy.storage.table;
 
 import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  * writes have used.
  */
 public final class StoredTable {
+  private static final int OVERHEAD_BYTES = 512;
+
   private volatile TableDescriptor descriptor;
   private final SegmentFiles files;
   private final SketchCache sketchCache = new SketchCache();
@@ -130,6 +133,18 @@ public final class StoredTable {
       recentRows.appendRow(rows, row, stamp, null);
     }
     recentBytes = recentRows.estimateHeapBytes();
+  }
+
+  /** Returns the heap of the segments' descriptions. */
+  public long estimateSegmentBytes() {
+    return getSegmentIndex().getTotals().segmentCount()
+        * Segment.estimateHeapBytes(descriptor.columns().size());
+  }
+
+  /** Returns the heap that stays after all compactions: this object, a segment and its ranges. */
+  public long estimateMinimumBytes() {
+    int columnCount = descriptor.columns().size();
+    return OVERHEAD_BYTES + Segment.estimateHeapBytes(columnCount) + 2L * Long.BYTES * columnCount;
   }
 
   public long getRecentBytes() {

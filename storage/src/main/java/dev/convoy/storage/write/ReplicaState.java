@@ -127,7 +127,7 @@ public final class ReplicaState {
       transaction.heapBytes = heapBytes;
       transaction.markCounts.merge(
           prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
-      transaction.chunksByWriteNumber.remove(prepare.writeNumber());
+      transaction.removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());
       transactions.put(prepare.transaction(), transaction);
     } else {
       stamp.decide(Outcome.ABORTED);
@@ -162,9 +162,12 @@ public final class ReplicaState {
     }
     // The transaction may have added the columns itself. Until it commits, only its segments have
     // them.
-    transaction.widerTables.put(prepare.writeNumber(), StoredColumns.intern(columns));
-    return insertSegment(
-        table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
+    CommandResult result =
+        insertSegment(table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
+    if (result instanceof CommandResult.Accepted) {
+      transaction.addWiderTable(prepare.writeNumber(), columns);
+    }
+    return result;
   }
 
   private static CommandResult insertRows(
@@ -259,7 +262,7 @@ public final class ReplicaState {
         .forEach(stamp -> stamp.decide(isCommit ? outcome.version() : Outcome.ABORTED));
     if (isCommit) {
       transaction.version = outcome.version();
-      transaction.chunksByWriteNumber.clear();
+      transaction.removeChunks(_ -> true);
       widenTables(transaction);
       for (long tableId : transaction.markCounts.keySet()) {
         findTable(tableId).ifPresent(table -> table.recordCommit(outcome.version()));

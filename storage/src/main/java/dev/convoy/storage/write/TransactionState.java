@@ -3,6 +3,8 @@ package dev.convoy.storage.write;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.table.StoredColumns;
 import dev.convoy.storage.table.WriteStamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,10 @@ public final class TransactionState {
   /** An estimate of the heap that the accepted writes take. */
   public volatile long heapBytes;
 
+  // Unlike heapBytes, these decide no command.
+  private final AtomicLong chunkBytes = new AtomicLong();
+  private final AtomicLong widerSegmentBytes = new AtomicLong();
+
   static long estimateHeapBytes(byte[] payload) {
     return WRITE_OVERHEAD_BYTES
         + (payload.length == 0 || PayloadEncoder.isSegment(payload) ? 0 : 2L * payload.length);
@@ -74,21 +82,55 @@ public final class TransactionState {
           if (stamp.getStatementNumber() >= rollback.firstStatementNumber()
               && stamp.getStatementNumber() <= rollback.lastStatementNumber()) {
             stamp.decide(Outcome.ABORTED);
-            widerTables.remove(writeNumber);
+            TableDescriptor columns = widerTables.remove(writeNumber);
+            if (columns != null) {
+              widerSegmentBytes.addAndGet(-Segment.estimateHeapBytes(columns.columns().size()));
+            }
           }
         });
-    chunksByWriteNumber
-        .values()
-        .removeIf(chunks -> chunks.values().stream().anyMatch(this::isRolledBack));
+    removeChunks(this::isRolledBack);
+  }
+
+  /** Records an accepted write with {@code columns}, some of which its table lacks. */
+  public void addWiderTable(int writeNumber, TableDescriptor columns) {
+    widerTables.put(writeNumber, StoredColumns.intern(columns));
+    widerSegmentBytes.addAndGet(Segment.estimateHeapBytes(columns.columns().size()));
+  }
+
+  /** Returns the heap of the segments that hold writes with added columns, however small. */
+  public long getWiderSegmentBytes() {
+    return widerSegmentBytes.get();
+  }
+
+  public long getChunkBytes() {
+    return chunkBytes.get();
+  }
+
+  /** Returns the heap of the writes, without their recent rows, delete marks and chunks. */
+  public long estimateOverheadBytes() {
+    return (long) WRITE_OVERHEAD_BYTES * stampsByWriteNumber.size() + getWiderSegmentBytes();
+  }
+
+  /** Removes the chunks of the writes that have a chunk which passes {@code isRemoved}. */
+  void removeChunks(Predicate<ShardCommand.PayloadChunk> isRemoved) {
+    for (var writes = chunksByWriteNumber.values().iterator(); writes.hasNext(); ) {
+      Collection<ShardCommand.PayloadChunk> chunks = writes.next().values();
+      if (chunks.stream().anyMatch(isRemoved)) {
+        chunks.forEach(chunk -> chunkBytes.addAndGet(-chunk.bytes().length));
+        writes.remove();
+      }
+    }
   }
 
   public void addChunk(ShardCommand.PayloadChunk chunk) {
     if (isPending()
         && !stampsByWriteNumber.containsKey(chunk.writeNumber())
         && !isRolledBack(chunk)) {
-      chunksByWriteNumber
-          .computeIfAbsent(chunk.writeNumber(), _ -> new TreeMap<>())
-          .put(chunk.chunkIndex(), chunk);
+      ShardCommand.PayloadChunk duplicate =
+          chunksByWriteNumber
+              .computeIfAbsent(chunk.writeNumber(), _ -> new TreeMap<>())
+              .put(chunk.chunkIndex(), chunk);
+      chunkBytes.addAndGet(duplicate == null ? chunk.bytes().length : 0);
     }
   }
 
