@@ -14,6 +14,7 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.Batch;
@@ -191,8 +192,10 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
-  void ignoreReservations(long tableId) {
+  /** Returns this transaction's id, for which other writers of the table then wait. */
+  TransactionId ignoreReservations(long tableId) {
     reservedTableIds.add(tableId);
+    return getParticipants().getTransaction();
   }
 
   private IndexedTableWriter getWriter(TableDescriptor table) {

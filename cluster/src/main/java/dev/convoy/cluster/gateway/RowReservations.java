@@ -5,6 +5,7 @@ import dev.convoy.cluster.Transaction;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.storage.TransactionId;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -14,7 +15,8 @@ import dev.convoy.types.vector.Vector;
 import dev.convoy.types.vector.VectorHasher;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,12 +47,15 @@ final class RowReservations {
 
   private final Transport transport;
   private final Gateway gateway;
-  private final Set<Reservation> published = ConcurrentHashMap.newKeySet();
+
+  /** The published reservations, and the transactions of their statements. */
+  private final Map<Reservation, TransactionId> published = new ConcurrentHashMap<>();
+
   private final AtomicLong availableBytes = new AtomicLong(MAX_BYTES);
 
   record Check(long tableId, int[] keyHashes) {}
 
-  record CheckReply(boolean isReserved) {}
+  record CheckReply(List<TransactionId> holders) {}
 
   RowReservations(Transport transport, Gateway gateway) {
     this.transport = transport;
@@ -65,37 +70,53 @@ final class RowReservations {
     return new Reservation(tableId);
   }
 
-  /** Waits while one of {@code shardKeys} is reserved, or until {@code writer} fails. */
+  /**
+   * Waits while one of {@code shardKeys} is reserved, until {@code writer} fails or the wait closes
+   * a deadlock.
+   */
   void awaitRelease(Schema schema, long tableId, Supplier<Vector> shardKeys, Participants writer) {
     String nodeId = schema.properties().get(PROPERTY_PREFIX + tableId);
     if (nodeId != null) {
       Check check = new Check(tableId, hashKeys(shardKeys.get()));
       long startNanos = System.nanoTime();
-      while (System.nanoTime() - startNanos < MAX_WAIT.toNanos()
-          && isReserved(Integer.parseInt(nodeId), check)) {
+      while (System.nanoTime() - startNanos < MAX_WAIT.toNanos()) {
+        List<TransactionId> holders = listHolders(Integer.parseInt(nodeId), check);
+        if (holders.isEmpty()
+            || holders.stream()
+                .anyMatch(
+                    holder ->
+                        gateway
+                            .getDeadlockBreaker()
+                            .reportReservationWait(writer.getTransaction(), holder))) {
+          return;
+        }
         writer.await(Futures.delay(CHECK_INTERVAL.toMillis()));
       }
     }
   }
 
-  private boolean isReserved(int nodeId, Check check) {
+  private List<TransactionId> listHolders(int nodeId, Check check) {
     return transport.isReachable(nodeId)
-        && Futures.await(
+        ? Futures.await(
             transport
                 .call(nodeId, CHECK, check, CHECK_TIMEOUT)
-                .thenApply(CheckReply::isReserved)
-                .exceptionally(_ -> false));
+                .thenApply(CheckReply::holders)
+                .exceptionally(_ -> List.of()))
+        : List.of();
   }
 
   private CheckReply serveCheck(Check check) {
     // The property may be left from before a restart.
     removeUnusedProperty(check.tableId());
     return new CheckReply(
-        published.stream().anyMatch(reservation -> reservation.containsAny(check)));
+        published.entrySet().stream()
+            .filter(entry -> entry.getKey().containsAny(check))
+            .map(Map.Entry::getValue)
+            .toList());
   }
 
   private void removeUnusedProperty(long tableId) {
-    if (published.stream().noneMatch(reservation -> reservation.tableId == tableId)) {
+    if (published.keySet().stream().noneMatch(reservation -> reservation.tableId == tableId)) {
       try {
         gateway.changeSchema(new SchemaChange.SetProperty(PROPERTY_PREFIX + tableId, null));
       } catch (SqlException failure) {
@@ -134,8 +155,7 @@ final class RowReservations {
 
     @Override
     public void publish(Transaction holder) {
-      ((GatewayTransaction) holder).ignoreReservations(tableId);
-      published.add(this);
+      published.put(this, ((GatewayTransaction) holder).ignoreReservations(tableId));
       gateway.changeSchema(
           new SchemaChange.SetProperty(
               PROPERTY_PREFIX + tableId, Integer.toString(transport.getLocalNodeId())));
@@ -145,7 +165,7 @@ final class RowReservations {
 
     @Override
     public void close() {
-      boolean isPublished = published.remove(this);
+      boolean isPublished = published.remove(this) != null;
       keys.close();
       if (isPublished) {
         removeUnusedProperty(tableId);
