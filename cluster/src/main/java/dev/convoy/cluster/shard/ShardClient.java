@@ -32,10 +32,12 @@ public final class ShardClient {
 
   private final ByteWindow window = new ByteWindow(WINDOW_BYTES);
 
-  /** The admissions that large entries wait for, and their shard ids. */
-  private final Map<CompletableFuture<Void>, Integer> waitingAdmissions = new ConcurrentHashMap<>();
+  /** The admissions that large entries wait for, by ticket id. */
+  private final Map<Long, Admission> waitingAdmissions = new ConcurrentHashMap<>();
 
   private final LeaderClient leaders;
+
+  private record Admission(int shardId, CompletableFuture<Void> future) {}
 
   public ShardClient(LeaderClient leaders) {
     this.leaders = leaders;
@@ -100,7 +102,7 @@ public final class ShardClient {
                     .thenCompose(
                         _ -> attempt.send(ShardProtocol.BULK_APPEND, request, QUEUE_TIMEOUT));
     CompletableFuture<Void> admission = window.request(request.ticketId(), request.entry().length);
-    waitingAdmissions.put(admission, request.shardId());
+    waitingAdmissions.put(request.ticketId(), new Admission(request.shardId(), admission));
     var _ =
         cancellation.whenComplete(
             (_, _) -> {
@@ -109,7 +111,7 @@ public final class ShardClient {
               }
             });
     return admission
-        .whenComplete((_, _) -> waitingAdmissions.remove(admission))
+        .whenComplete((_, _) -> waitingAdmissions.remove(request.ticketId()))
         .thenCompose(
             _ ->
                 leaders
@@ -123,9 +125,9 @@ public final class ShardClient {
   private void rejectWaitingIfUnavailable(int shardId, @Nullable Throwable failure) {
     if (failure != null && SqlException.from(failure).getState() == SqlState.CANNOT_CONNECT_NOW) {
       waitingAdmissions.forEach(
-          (admission, waitingShardId) -> {
-            if (waitingShardId == shardId) {
-              admission.completeExceptionally(failure);
+          (_, admission) -> {
+            if (admission.shardId() == shardId) {
+              admission.future().completeExceptionally(failure);
             }
           });
     }

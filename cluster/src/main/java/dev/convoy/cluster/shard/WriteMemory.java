@@ -78,7 +78,7 @@ final class WriteMemory {
     Usage current = usage;
     // A replica copies the chunks of a write into one array, so one write may have half the limit.
     if (current.writeBytes() <= writeLimitBytes
-        && current.chunkBytes() <= pool.getChunkLimitBytes() / 2
+        && current.chunkBytes() < pool.getChunkLimitBytes() / 2
         && current.tableBytes() <= pool.getTableLimitBytes()) {
       return;
     }

@@ -36,7 +36,7 @@ public final class SegmentWriter {
 
   /** As {@link #estimateDecodedBytes(Batch)}, for the rows {@code [start, end)} of one column. */
   public static long estimateDecodedBytes(FlatVector vector, int start, int end) {
-    long rowCount = end - start;
+    long rowCount = (long) end - start;
     return switch (vector) {
       case TextVector text -> 4 * rowCount + text.getOffsets()[end] - text.getOffsets()[start];
       case ObjectVector arrays when arrays.getType().kind() == TypeKind.ARRAY ->
