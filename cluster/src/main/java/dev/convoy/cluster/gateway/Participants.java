@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -39,19 +38,11 @@ final class Participants {
 
   private static final long MAX_BACKOFF_MILLIS = 50;
 
-  /**
-   * How long requests may still take after a failure. One that is abandoned may hold its locks
-   * until the orphan sweep, if it reaches the shard after the abort.
-   */
-  private static final long ABANDONMENT_DELAY_MILLIS = 500;
-
   private final Gateway gateway;
   private final TransactionId transaction;
   private final Map<Integer, Shard> shards = new TreeMap<>();
   private final AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
-
-  /** The results of the prepares and rollbacks that are being sent. */
-  private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+  private final PendingRequests requests = new PendingRequests();
 
   private volatile boolean isDeadlockVictim;
   private long lockWaitNanos;
@@ -144,14 +135,14 @@ final class Participants {
   }
 
   private CompletableFuture<ShardChannel.Result> sendPrepare(
-      ShardChannel channel, ShardCommand prepare, CompletableFuture<?> result) {
+      ShardChannel channel, ShardCommand prepare, CompletableFuture<?> cancellation) {
     synchronized (this) {
       if (deferringChannels != null && ShardChannel.isSmall(prepare)) {
         deferringChannels.add(channel);
         return channel.defer(prepare);
       }
     }
-    return channel.send(prepare, result);
+    return channel.send(prepare, cancellation);
   }
 
   /** Waits for writes. A cancellation stops them, and fails the transaction until a rollback. */
@@ -166,31 +157,20 @@ final class Participants {
 
   /** Makes the queued writes stop, and later calls throw {@code cause}, until a rollback. */
   void fail(SqlException cause) {
-    if (failure.compareAndSet(null, cause) && !pendingResults.isEmpty()) {
-      List<CompletableFuture<?>> results = List.copyOf(pendingResults);
-      var _ =
-          Futures.delay(ABANDONMENT_DELAY_MILLIS)
-              .thenRun(() -> results.forEach(result -> abandonResult(result, cause)));
+    if (failure.compareAndSet(null, cause)) {
+      requests.abandonRequests(cause);
     }
   }
 
-  /** Returns a result that a later failure completes. Throws an earlier failure. */
-  private <T> CompletableFuture<T> registerResult() {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    pendingResults.add(result);
+  /** Returns a request that a later failure abandons. Throws an earlier failure. */
+  private PendingRequests.Request startRequest() {
+    PendingRequests.Request request = requests.startRequest();
     SqlException cause = failure.get();
     if (cause != null) {
-      pendingResults.remove(result);
+      request.fail(cause);
       throw cause;
     }
-    return result;
-  }
-
-  /** Does nothing if a reply is being recorded, so that no rollback can overtake that. */
-  private void abandonResult(CompletableFuture<?> result, Throwable cause) {
-    if (pendingResults.remove(result)) {
-      result.completeExceptionally(cause);
-    }
+    return request;
   }
 
   void checkFailure() {
@@ -262,27 +242,30 @@ final class Participants {
     isDeadlockVictim = false;
     // Cleared first, so that a cancellation ends the wait for the shards.
     failure.set(null);
-    CompletableFuture<Void> result = registerResult();
+    PendingRequests.Request request = startRequest();
     Map<Shard, CompletableFuture<ShardChannel.Result>> replies = new HashMap<>();
     copyShards()
         .forEach(
             (shardId, shard) -> {
               if (shard.lastSentStatement >= firstStatement) {
-                replies.put(shard, gateway.getChannel(shardId).send(rollback, result));
+                replies.put(shard, gateway.getChannel(shardId).send(rollback, request.getResult()));
               }
             });
+    Runnable recordReplies =
+        () ->
+            replies.forEach(
+                (shard, reply) -> recordRollback(shard, firstStatement, reply.join().entry()));
     var _ =
         Futures.collectAll(List.copyOf(replies.values()))
             .whenComplete(
                 (_, cause) -> {
-                  if (cause != null) {
-                    abandonResult(result, cause);
-                  } else if (pendingResults.remove(result)) {
-                    result.complete(null);
+                  if (cause == null) {
+                    request.succeed(recordReplies);
+                  } else {
+                    request.fail(cause);
                   }
                 });
-    await(result);
-    replies.forEach((shard, reply) -> recordRollback(shard, firstStatement, reply.join().entry()));
+    await(request.getResult());
   }
 
   /** Discards all writes. The transaction must be unable to commit. */
@@ -312,19 +295,19 @@ final class Participants {
   }
 
   private CompletableFuture<EncodedWrite> prepare(int shardId, Shard shard, EncodedWrite write) {
-    CompletableFuture<EncodedWrite> result = registerResult();
+    PendingRequests.Request request = startRequest();
     ShardChannel channel = gateway.getChannel(shardId);
-    Attempts attempts = new Attempts(channel, shard, write, result);
+    Attempts attempts = new Attempts(channel, shard, write, request);
     List<CompletableFuture<ShardChannel.Result>> chunks =
         write.createChunks(transaction).stream()
             .map(
                 chunk ->
                     channel
-                        .send(chunk, result)
+                        .send(chunk, request.getResult())
                         .whenComplete((_, cause) -> attempts.failIfPresent(cause)))
             .toList();
     var _ = Futures.collectAll(chunks).thenRun(() -> attempts.sendUnlessFailed(null));
-    return result;
+    return request.getResult().thenApply(_ -> write);
   }
 
   private synchronized void recordPrepare(
@@ -374,24 +357,21 @@ final class Participants {
     private final ShardChannel channel;
     private final Shard shard;
     private final EncodedWrite write;
-    private final CompletableFuture<EncodedWrite> result;
+    private final PendingRequests.Request request;
     private long firstBlockedNanos;
     private long backoffMillis;
 
     Attempts(
-        ShardChannel channel,
-        Shard shard,
-        EncodedWrite write,
-        CompletableFuture<EncodedWrite> result) {
+        ShardChannel channel, Shard shard, EncodedWrite write, PendingRequests.Request request) {
       this.channel = channel;
       this.shard = shard;
       this.write = write;
-      this.result = result;
+      this.request = request;
     }
 
     void failIfPresent(@Nullable Throwable cause) {
       if (cause != null) {
-        abandonResult(result, cause);
+        request.fail(cause);
       }
     }
 
@@ -400,25 +380,21 @@ final class Participants {
         recordLockWait(firstBlockedNanos);
       }
       failIfPresent(cause == null ? failure.get() : cause);
-      if (!result.isDone()) {
+      if (!request.getResult().isDone()) {
         var _ =
-            sendPrepare(channel, write.createPrepare(transaction), result)
+            sendPrepare(channel, write.createPrepare(transaction), request.getResult())
                 .thenAccept(this::handleReply)
                 .whenComplete((_, rejection) -> failIfPresent(rejection));
       }
     }
 
     private void handleReply(ShardChannel.Result reply) {
-      if (result.isDone()) {
+      if (request.getResult().isDone()) {
         return;
       }
       switch (reply.result()) {
-        case CommandResult.Accepted _ -> {
-          if (pendingResults.remove(result)) {
-            recordPrepare(shard, write, reply.entry());
-            result.complete(write);
-          }
-        }
+        case CommandResult.Accepted _ ->
+            request.succeed(() -> recordPrepare(shard, write, reply.entry()));
         case CommandResult.Failed(SqlState state, String message) ->
             throw new SqlException(state, message);
         case CommandResult.Conflict _ ->
