@@ -156,6 +156,33 @@ class SchemaRaceTest {
   }
 
   @Test
+  void keepsThePrivilegesOfARetainedSnapshot() throws SQLException {
+    administrator.execute(
+        "GRANT SELECT ON salaries TO anna; CREATE VIEW report AS TABLE salaries; ALTER TABLE report OWNER TO anna");
+    administrator.execute("SELECT convoy_retain_snapshot(1)");
+    administrator.execute(
+        "DROP TABLE salaries CASCADE; CREATE TABLE salaries (id integer); GRANT SELECT ON salaries TO ben");
+    otherAdministrator.execute("SET convoy.snapshot_id = 1");
+    assertThat(
+            otherAdministrator.queryValue(
+                "SELECT definition FROM convoy.definitions WHERE kind = 'privileges' AND name = 'salaries'"))
+        .contains("TO \"anna\"")
+        .doesNotContain("ben");
+    assertThat(otherAdministrator.queryValue("TABLE report")).isEqualTo("1|10");
+    administrator.execute("SELECT convoy_release_snapshot(1)");
+  }
+
+  @Test
+  void deniesARetainedSnapshotToAFormerSuperuser() throws SQLException {
+    administrator.execute("ALTER ROLE anna SUPERUSER");
+    administrator.execute("SELECT convoy_retain_snapshot(2)");
+    anna.execute("SET convoy.snapshot_id = 2; BEGIN; TABLE salaries");
+    administrator.execute("ALTER ROLE anna NOSUPERUSER");
+    anna.assertFails("42501", "TABLE salaries");
+    administrator.execute("SELECT convoy_release_snapshot(2)");
+  }
+
+  @Test
   void readsAViewOnlyIfItsNewestOwnerMay() throws SQLException {
     administrator.execute("CREATE VIEW report AS TABLE salaries; GRANT SELECT ON report TO anna");
     anna.execute(BEGIN_SNAPSHOT);

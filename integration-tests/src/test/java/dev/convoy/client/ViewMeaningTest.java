@@ -126,6 +126,21 @@ class ViewMeaningTest {
   }
 
   @Test
+  void restoresAViewOfAllColumnsOfAnEarlierReleasesSystemTable() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW meaning_logins (oid, rolname, rolsuper, rolcanlogin, rolcanwrite, rolconfig, rolinherit, rolcreaterole,
+          rolcreatedb, rolreplication, rolbypassrls, rolconnlimit, rolpassword, rolvaliduntil) AS SELECT * FROM pg_roles;
+        CREATE VIEW meaning_swapped (oid, rolname) AS SELECT rolname, oid FROM meaning_logins""");
+    assertThat(
+            client.queryValue(
+                "SELECT rolcanwrite, rolconnlimit, rolinherit FROM meaning_logins WHERE rolname = 'convoy'"))
+        .isEqualTo("t|-1|t");
+    assertThat(client.queryValue("SELECT oid FROM meaning_swapped WHERE rolname = 10"))
+        .isEqualTo("convoy");
+  }
+
+  @Test
   void prefersACatalogViewToATableOfItsName() throws SQLException {
     client.execute("CREATE TABLE pg_user AS SELECT 'nobody' AS usename");
     assertThat(client.queryRows("SELECT usename FROM pg_user")).contains("convoy");

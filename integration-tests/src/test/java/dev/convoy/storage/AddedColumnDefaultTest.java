@@ -5,10 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.testing.SqlClient;
 import dev.convoy.testing.TestCluster;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The value that ADD COLUMN gives the existing rows. */
 class AddedColumnDefaultTest {
+  @Test
+  void refusesADefaultOutsideTheRangeOfItsType() throws SQLException {
+    for (String column :
+        List.of(
+            "date DEFAULT DATE '290000-12-31' + 5",
+            "date[] DEFAULT ARRAY[DATE '290000-12-31' + 5]",
+            "timestamp DEFAULT TIMESTAMP '290000-12-31' + INTERVAL '5 days'")) {
+      try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {
+        client.execute("BEGIN; CREATE TABLE added_default_parcels AS SELECT 1 AS id");
+        client.assertFails("22008", "ALTER TABLE added_default_parcels ADD due " + column);
+      }
+    }
+  }
+
   @Test
   void givesExistingRowsTheFirstDefaultInARewrite() throws SQLException {
     try (SqlClient client = TestCluster.getShared().connectAs(1, "convoy")) {

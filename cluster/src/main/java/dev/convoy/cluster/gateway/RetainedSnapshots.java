@@ -10,7 +10,6 @@ import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
-import java.util.Map;
 
 /** Creates, reads and releases {@link RetainedSnapshot}s. */
 public record RetainedSnapshots(Gateway gateway) {
@@ -35,7 +34,7 @@ public record RetainedSnapshots(Gateway gateway) {
                   new RetainedSnapshot(
                       pinned.view().version(),
                       0,
-                      schema.withProperties(Map.of()),
+                      RetainedSnapshot.removeSnapshots(schema),
                       pinned.view().tableVersions()));
       long expiryMillis = System.currentTimeMillis() + LIFETIME.toMillis();
       if (expiryMillis - snapshot.expiryMillis() > EXTENSION_INTERVAL.toMillis()) {
@@ -68,9 +67,7 @@ public record RetainedSnapshots(Gateway gateway) {
           SqlState.SNAPSHOT_TOO_OLD,
           "snapshot " + snapshotId + " is not retained: it was released, or has expired");
     }
-    SchemaCatalog catalog =
-        new SchemaCatalog(
-            snapshot.schema().withProperties(schema.properties()), latest.catalog().statistics());
+    SchemaCatalog catalog = new SchemaCatalog(snapshot.schema(), latest.catalog().statistics());
     // The catalog version is unique, so that no cached plan has it.
     ClusterView view =
         new ClusterView(

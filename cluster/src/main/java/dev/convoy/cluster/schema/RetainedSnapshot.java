@@ -10,7 +10,7 @@ import java.util.Map;
  * catalog, and holds back the horizon.
  *
  * @param expiryMillis the time since 1970 after which the metadata leader releases it
- * @param schema has no properties: roles and privileges are always the current ones
+ * @param schema has the roles and privileges of {@code version}, and no retained snapshots
  */
 public record RetainedSnapshot(
     long version, long expiryMillis, Schema schema, Map<Long, Long> tableVersions) {
@@ -25,6 +25,12 @@ public record RetainedSnapshot(
     return Maps.transformValues(
         Maps.filterKeys(current.properties(), key -> key.startsWith(PROPERTY_PREFIX)),
         value -> RecordCodec.decode(Base64.getDecoder().decode(value), RetainedSnapshot.class));
+  }
+
+  /** Returns {@code current} without the snapshots that it retains. */
+  public static Schema removeSnapshots(Schema current) {
+    return current.withProperties(
+        Maps.filterKeys(current.properties(), key -> !key.startsWith(PROPERTY_PREFIX)));
   }
 
   public String toPropertyValue() {

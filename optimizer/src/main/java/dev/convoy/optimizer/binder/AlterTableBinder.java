@@ -14,6 +14,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.node.Scan;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.time.TimeRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -188,6 +189,7 @@ final class AlterTableBinder {
     sources.add(TargetTable.bindDefault(context, column));
     if (context.factory.foldConstants(sources.getLast()) instanceof Constant initial
         && (initial.value() != null || column.isNullable())) {
+      TimeRanges.checkValue(column.type(), initial.value());
       history = history.addColumn(column.type(), initial.value());
       rewritesRows |= history.estimateAddedBytes(history.getOriginalCount()) > MAX_ADDED_ROW_BYTES;
     } else {

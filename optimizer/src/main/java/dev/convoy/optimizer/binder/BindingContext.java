@@ -77,6 +77,12 @@ final class BindingContext {
   /** The columns that a name, a {@code *}, a join's USING list or a join's column alias denotes. */
   final Set<Column> usedColumns = new HashSet<>();
 
+  /** The fields of the system relations that FROM clauses name, by identity. */
+  final Set<Namespace.Field> systemFields = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The columns of {@link #systemFields} that a {@code *} denotes, until a view names them. */
+  final Set<Expression> systemStarColumns = new HashSet<>();
+
   /**
    * The result column name of each bound scalar subquery, which its syntax does not show if it
    * selects {@code *}.
@@ -135,6 +141,14 @@ final class BindingContext {
 
   Optional<ViewDescriptor> findView(QualifiedName name) {
     return findInSearchPath(name, catalog::findView);
+  }
+
+  /** Returns whether {@code name} denotes a table or view that each release defines. */
+  boolean isSystemRelation(QualifiedName name) {
+    return findTable(name)
+        .map(table -> table.distribution() == TableDistribution.VIRTUAL)
+        .or(() -> findView(name).map(view -> !view.schema().equals(USER_SCHEMA)))
+        .orElse(false);
   }
 
   /** A relation of either kind hides those of its name in the later schemas. */

@@ -78,8 +78,7 @@ final class FromBinder {
   private Source bindItem(FromItem item, Scope lateralScope) {
     scope.block().clause = Clause.FROM;
     return switch (item) {
-      case FromItem.Table table ->
-          createSource(bindTable(table.name()), table.name().name(), table.alias());
+      case FromItem.Table table -> bindNamedRelation(table);
       // A system view also serves as the table function of its name.
       case FromItem.TableFunction function
           when function.call().arguments().isEmpty()
@@ -103,6 +102,19 @@ final class FromBinder {
       case FromItem.Sample sample -> bindSample(sample, lateralScope);
       case FromItem.Joined join -> bindJoin(join, lateralScope);
     };
+  }
+
+  private Source bindNamedRelation(FromItem.Table table) {
+    QualifiedName name = table.name();
+    Source source = createSource(bindTable(name), name.name(), table.alias());
+    if (findCommonTable(name) == null && context.isSystemRelation(name)) {
+      context.systemFields.addAll(source.namespace().fields());
+    }
+    return source;
+  }
+
+  private CommonTables.@Nullable Entry findCommonTable(QualifiedName name) {
+    return name.schema() == null ? scope.commonTables().get(name.name()) : null;
   }
 
   private Source bindSample(FromItem.Sample sample, Scope lateralScope) {
@@ -173,7 +185,7 @@ final class FromBinder {
   }
 
   private Relation bindTable(QualifiedName name) {
-    CommonTables.Entry entry = name.schema() == null ? scope.commonTables().get(name.name()) : null;
+    CommonTables.Entry entry = findCommonTable(name);
     if (entry != null) {
       return entry.createReference(scope);
     }

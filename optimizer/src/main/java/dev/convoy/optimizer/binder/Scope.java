@@ -84,7 +84,12 @@ record Scope(
   /** Returns the fields of {@code qualifier.*}, or of {@code *} for an empty qualifier. */
   List<Namespace.Field> resolveTable(List<String> qualifier) {
     List<Namespace.Field> fields = getFields(qualifier);
-    fields.forEach(field -> context.usedColumns.add(field.column()));
+    for (Namespace.Field field : fields) {
+      context.usedColumns.add(field.column());
+      if (context.systemFields.contains(field)) {
+        context.systemStarColumns.add(field.column());
+      }
+    }
     return fields;
   }
 

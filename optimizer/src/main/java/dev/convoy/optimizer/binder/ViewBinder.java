@@ -31,9 +31,10 @@ final class ViewBinder {
     List<String> names = view.columnNames();
     if (!view.schema().equals(BindingContext.USER_SCHEMA)
         || names.size() == relation.names().size()) {
-      return relation.renameColumns(view.name(), names);
+      return applyColumnNames(context, relation, view.name(), names);
     }
-    // An earlier release could change the columns below a view with *.
+    // An earlier release, or an upgrade, has changed the columns below a view with *.
+    context.systemStarColumns.removeAll(relation.values());
     return selectByName(relation, names)
         .orElseThrow(
             () ->
@@ -41,6 +42,20 @@ final class ViewBinder {
                     SqlState.INVALID_TABLE_DEFINITION,
                     "view \"%s\" has %d columns, but its query now returns %d; drop the view and create it again"
                         .formatted(view.name(), names.size(), relation.names().size())));
+  }
+
+  /**
+   * Applies the column list of a view by position. The columns of a system relation differ between
+   * releases, so a list that repeats the names of its {@code *}, as a backup's does, selects by
+   * name.
+   */
+  private static Relation applyColumnNames(
+      BindingContext context, Relation relation, String viewName, List<String> names) {
+    boolean hasSystemStar = context.systemStarColumns.removeAll(relation.values());
+    boolean isPositional =
+        !hasSystemStar || Collections.indexOfSubList(relation.names(), names) == 0;
+    return (isPositional ? Optional.<Relation>empty() : selectByName(relation, names))
+        .orElseGet(() -> relation.renameColumns(viewName, names));
   }
 
   /** Returns nothing unless each of {@code names} is that of exactly one column. */
@@ -56,8 +71,11 @@ final class ViewBinder {
   BoundStatement bindCreateView(Statement.CreateView create) {
     String name = DefinitionBinder.getNewName(create.name());
     Relation relation =
-        QueryBinder.bindQuery(Scope.createRoot(context), create.query())
-            .renameColumns(name, create.columnNames());
+        applyColumnNames(
+            context,
+            QueryBinder.bindQuery(Scope.createRoot(context), create.query()),
+            name,
+            create.columnNames());
     DefinitionBinder.rejectDuplicateNames(relation.names());
     ViewDescriptor view =
         new ViewDescriptor(

@@ -21,10 +21,13 @@ import java.util.Locale;
 public final class PlanExplainer {
   private final OptimizedPlan plan;
   private final List<OperatorProfile> profiles;
+  private final boolean hidesConstants;
   private final List<String> lines = new ArrayList<>();
   private int nodeIndex;
 
-  private PlanExplainer(OptimizedPlan plan, List<OperatorProfile> profiles) {
+  private PlanExplainer(
+      OptimizedPlan plan, List<OperatorProfile> profiles, boolean hidesConstants) {
+    this.hidesConstants = hidesConstants;
     this.plan = plan;
     this.profiles = profiles;
   }
@@ -36,7 +39,20 @@ public final class PlanExplainer {
    */
   public static List<String> explainPlan(
       OptimizedPlan plan, boolean listsAlternatives, List<OperatorProfile> profiles) {
-    PlanExplainer explainer = new PlanExplainer(plan, profiles);
+    return explainPlan(plan, listsAlternatives, profiles, false);
+  }
+
+  /**
+   * As {@link #explainPlan(OptimizedPlan, boolean, List)}. A plan's constants include values from
+   * the statistics and indexes of its tables; {@code hidesConstants} replaces all by question
+   * marks.
+   */
+  public static List<String> explainPlan(
+      OptimizedPlan plan,
+      boolean listsAlternatives,
+      List<OperatorProfile> profiles,
+      boolean hidesConstants) {
+    PlanExplainer explainer = new PlanExplainer(plan, profiles, hidesConstants);
     explainer.addNode(plan.plan().root(), new Placement.Coordinator(), 0);
     if (plan.plan().shardIds() != null) {
       explainer.lines.add("Shards: " + plan.plan().shardIds());
@@ -110,8 +126,8 @@ public final class PlanExplainer {
         node instanceof Exchange ? " bytes=" + profile.networkBytes() : "");
   }
 
-  private static String describeNode(PlanNode node, Placement placement) {
-    String description = PlanPrinter.describe(node);
+  private String describeNode(PlanNode node, Placement placement) {
+    String description = PlanPrinter.describe(node, hidesConstants);
     return switch (node) {
       case Exchange exchange when exchange.routing() instanceof Routing.Relayed relayed ->
           "Exchange "
@@ -136,7 +152,7 @@ public final class PlanExplainer {
     };
   }
 
-  private static String describeRouting(Routing routing, Placement target) {
+  private String describeRouting(Routing routing, Placement target) {
     return switch (routing) {
       case Routing.Broadcast _ ->
           target instanceof Placement.Coordinator || target.equals(new Placement.SomeWorkers(1))
@@ -154,7 +170,9 @@ public final class PlanExplainer {
               + skewed.key().name()
               + "], "
               + (skewed.replicatesFrequent() ? "replicating " : "spreading ")
-              + skewed.frequentValues().stream().map(ExpressionFormatter::format).toList();
+              + skewed.frequentValues().stream()
+                  .map(value -> ExpressionFormatter.format(value, Column::name, hidesConstants))
+                  .toList();
       case Routing.Hash hash -> "hash " + hash.keys().stream().map(Column::name).toList();
     };
   }

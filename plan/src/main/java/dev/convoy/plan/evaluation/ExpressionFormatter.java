@@ -26,23 +26,27 @@ public final class ExpressionFormatter {
   private static final int MAX_LIST_LENGTH = 20;
 
   private final Function<Column, String> columnNames;
+  private final boolean hidesConstants;
 
-  private ExpressionFormatter(Function<Column, String> columnNames) {
+  private ExpressionFormatter(Function<Column, String> columnNames, boolean hidesConstants) {
     this.columnNames = columnNames;
+    this.hidesConstants = hidesConstants;
   }
 
   public static String format(Expression expression) {
-    return format(expression, Column::name);
+    return format(expression, Column::name, false);
   }
 
-  public static String format(Expression expression, Function<Column, String> columnNames) {
-    return new ExpressionFormatter(columnNames).formatNode(expression);
+  /** If {@code hidesConstants}, writes each constant as a question mark. */
+  public static String format(
+      Expression expression, Function<Column, String> columnNames, boolean hidesConstants) {
+    return new ExpressionFormatter(columnNames, hidesConstants).formatNode(expression);
   }
 
   private String formatNode(Expression expression) {
     return switch (expression) {
       case Column column -> columnNames.apply(column);
-      case Constant constant -> formatConstant(constant);
+      case Constant constant -> hidesConstants ? "?" : formatConstant(constant);
       case Call call when !isOperator(call) ->
           call.function().name() + "(" + formatList(call.arguments()) + ")";
       case Call call ->

@@ -17,9 +17,11 @@ public final class PlanPrinter {
   private final StringBuilder text = new StringBuilder();
   private final Set<PlanNode> printed = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Function<Column, String> columnNames;
+  private final boolean hidesConstants;
 
-  private PlanPrinter(Function<Column, String> columnNames) {
+  private PlanPrinter(Function<Column, String> columnNames, boolean hidesConstants) {
     this.columnNames = columnNames;
+    this.hidesConstants = hidesConstants;
   }
 
   /** Writes each column as its name. */
@@ -28,14 +30,19 @@ public final class PlanPrinter {
   }
 
   public static String print(PlanNode plan, Function<Column, String> columnNames) {
-    PlanPrinter printer = new PlanPrinter(columnNames);
+    PlanPrinter printer = new PlanPrinter(columnNames, false);
     printer.appendNode(plan, 0);
     return printer.text.toString();
   }
 
   /** Returns the line for {@code node} alone. */
   public static String describe(PlanNode node) {
-    return new PlanPrinter(Column::name).formatLine(node);
+    return describe(node, false);
+  }
+
+  /** If {@code hidesConstants}, writes each constant as a question mark. */
+  public static String describe(PlanNode node, boolean hidesConstants) {
+    return new PlanPrinter(Column::name, hidesConstants).formatLine(node);
   }
 
   private String formatLine(PlanNode node) {
@@ -266,6 +273,6 @@ public final class PlanPrinter {
   }
 
   private String format(Expression expression) {
-    return ExpressionFormatter.format(expression, columnNames);
+    return ExpressionFormatter.format(expression, columnNames, hidesConstants);
   }
 }

@@ -18,10 +18,11 @@ public record PlanSummary(
   private static final int MAX_TOTAL_LENGTH = 16_000;
   private static final int MAX_SUBQUERY_COUNT = 20;
 
-  static PlanSummary of(OptimizedPlan plan, List<OperatorProfile> profiles) {
+  static PlanSummary of(
+      OptimizedPlan plan, List<OperatorProfile> profiles, boolean hidesConstants) {
     List<String> lines = new ArrayList<>();
     int totalLength = 0;
-    for (String line : PlanExplainer.explainPlan(plan, false, profiles)) {
+    for (String line : PlanExplainer.explainPlan(plan, false, profiles, hidesConstants)) {
       if (totalLength > MAX_TOTAL_LENGTH) {
         lines.add("...");
         break;

@@ -51,6 +51,8 @@ public final class StatementTrace {
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile boolean readsLastQuery;
+  private volatile boolean hidesPlanConstants;
+  private volatile boolean hidesKeyValues;
 
   StatementTrace(long id, int processId, String userName, String sql) {
     this.id = id;
@@ -153,6 +155,24 @@ public final class StatementTrace {
       LoggerFactory.getLogger(StatementTrace.class)
           .error("Internal error in statement: {}", sql, failure);
     }
+  }
+
+  /** Call if the statement uses a table that its role may not select from. */
+  public void hidePlanConstants() {
+    hidesPlanConstants = true;
+  }
+
+  public boolean hidesPlanConstants() {
+    return hidesPlanConstants;
+  }
+
+  /** Call if the statement writes to a table that its role may not select from. */
+  public void hideKeyValues() {
+    hidesKeyValues = true;
+  }
+
+  public boolean hidesKeyValues() {
+    return hidesKeyValues;
   }
 
   public void setPlan(OptimizedPlan plan) {
@@ -265,7 +285,9 @@ public final class StatementTrace {
     if (lastPlan != null && !isRunning()) {
       plan = null;
       try {
-        planSummary = PlanSummary.of(lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles());
+        planSummary =
+            PlanSummary.of(
+                lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles(), hidesPlanConstants);
       } catch (RuntimeException | StackOverflowError failure) {
         // The statement has its outcome, and the caller may be another session.
         planSummary =

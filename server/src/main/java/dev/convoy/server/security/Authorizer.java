@@ -28,7 +28,12 @@ public final class Authorizer {
   private final Role role;
   private final Set<String> inheritedNames;
 
-  private Authorizer(Supplier<Schema> latest, @Nullable Snapshot snapshot, Role role) {
+  /** Whether the statement is a superuser's, also if {@link #role} is the owner of a view. */
+  private final boolean isSuperuserSession;
+
+  private Authorizer(
+      Supplier<Schema> latest, @Nullable Snapshot snapshot, Role role, boolean isSuperuserSession) {
+    this.isSuperuserSession = isSuperuserSession;
     this.latest = latest;
     this.snapshot = snapshot;
     this.role = role;
@@ -40,15 +45,14 @@ public final class Authorizer {
   public static Authorizer create(Transaction transaction, Snapshot snapshot, Role loginRole) {
     Supplier<Schema> latest = Suppliers.memoize(transaction::readLatestSchema);
     // Nothing can take the administrator's privileges away.
-    return new Authorizer(
-        latest,
-        snapshot,
-        loginRole.isAdministrator() ? loginRole : getCatalog(latest).getSessionRole(loginRole));
+    Role role =
+        loginRole.isAdministrator() ? loginRole : getCatalog(latest).getSessionRole(loginRole);
+    return new Authorizer(latest, snapshot, role, role.isSuperuser());
   }
 
   /** Returns the authorizer for a statement that resolves its names in the newest state. */
   public Authorizer forLatestState() {
-    return new Authorizer(latest, null, role);
+    return new Authorizer(latest, null, role, isSuperuserSession);
   }
 
   public String getRoleName() {
@@ -70,7 +74,7 @@ public final class Authorizer {
         .map(
             name ->
                 getCatalog(latest).findRole(name).orElseGet(() -> Role.create(Role.PUBLIC_NAME, 0)))
-        .map(owner -> new Authorizer(latest, snapshot, owner))
+        .map(owner -> new Authorizer(latest, snapshot, owner, isSuperuserSession))
         .toList();
   }
 
@@ -139,7 +143,7 @@ public final class Authorizer {
 
   /** The list of a dropped relation is gone, and with it the revocations since the snapshot. */
   private void checkNotDropped(Securable object) {
-    if (findLatestObject(object).isEmpty()) {
+    if (!isSuperuserSession && findLatestObject(object).isEmpty()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access: %s has been dropped since the transaction began"

@@ -82,6 +82,10 @@ final class DataStatementRunner {
   private StatementContext openContext(StatementTrace trace) {
     flushBatch(trace);
     int snapshotId = getRetainedSnapshotId();
+    if (snapshotId != 0) {
+      // Starts the statement in the transaction, from which the authorizer reads the newest roles.
+      transactions.getTransaction().acquireSnapshot().close();
+    }
     Snapshot snapshot =
         snapshotId == 0
             ? trace.measurePhase(Phase.SNAPSHOT, transactions.getTransaction()::acquireSnapshot)
@@ -176,6 +180,8 @@ final class DataStatementRunner {
               trace,
               successor,
               context -> runAttempt(statement, parameters, context, reservation, resultCheck));
+    } catch (SqlException failure) {
+      throw trace.hidesKeyValues() ? DuplicateKeyErrors.removeKeyValues(failure) : failure;
     }
     if (createdIndex != null) {
       new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)

@@ -9,6 +9,7 @@ import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
+import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.activity.TemporarySchema;
 import dev.convoy.server.security.Authorizer;
 import dev.convoy.server.security.Privilege;
@@ -20,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises 42501 for a statement that the session's role may not run. A session has every privilege
- * on its temporary tables.
+ * on its temporary tables. If the statement may use a table that the role may not select from, its
+ * trace hides that table's values.
  */
-record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindable statement)
+record PrivilegeChecker(
+    Authorizer authorizer, Catalog catalog, Statement.Bindable statement, StatementTrace trace)
     implements ReadListener {
   private static final Set<String> OPEN_SCHEMAS =
       Set.of("public", "pg_catalog", "information_schema", "convoy");
@@ -42,6 +45,9 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
         authorizer
             .forViewOwners(enclosingView.name())
             .forEach(owner -> owner.checkPrivilege(Securable.ofRelation(name), Privilege.SELECT));
+        if (!isSelectable(name)) {
+          trace.hidePlanConstants();
+        }
       }
     }
   }
@@ -50,9 +56,14 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
   void checkChanges(BoundStatement bound) {
     switch (bound) {
       case BoundQuery _, BoundStatement.CopyTo _, BoundStatement.Skipped _ -> {}
-      case BoundStatement.Write write ->
-          listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
-      case BoundStatement.CopyFrom copy -> checkTable(copy.table(), Privilege.INSERT);
+      case BoundStatement.Write write -> {
+        listWritePrivileges().forEach(privilege -> checkTable(write.table(), privilege));
+        hideValuesUnlessSelectable(write.table());
+      }
+      case BoundStatement.CopyFrom copy -> {
+        checkTable(copy.table(), Privilege.INSERT);
+        hideValuesUnlessSelectable(copy.table());
+      }
       case BoundStatement.Truncate truncate ->
           truncate.tables().forEach(table -> checkTable(table, Privilege.TRUNCATE));
       case BoundStatement.Analyze analyze ->
@@ -161,6 +172,17 @@ record PrivilegeChecker(Authorizer authorizer, Catalog catalog, Statement.Bindab
     if (OwnershipWriter.isPermanent(table)) {
       checkRelation(table.name(), privilege);
     }
+  }
+
+  private void hideValuesUnlessSelectable(TableDescriptor target) {
+    if (OwnershipWriter.isPermanent(target) && !isSelectable(target.name())) {
+      trace.hidePlanConstants();
+      trace.hideKeyValues();
+    }
+  }
+
+  private boolean isSelectable(String name) {
+    return authorizer.hasPrivilege(Securable.ofRelation(name), Privilege.SELECT);
   }
 
   private void checkRelation(String name, Privilege privilege) {

@@ -13,6 +13,7 @@ import dev.convoy.optimizer.physical.AggregatedScans;
 import dev.convoy.optimizer.planner.Optimizer;
 import dev.convoy.parser.syntax.Option;
 import dev.convoy.plan.expression.IdAllocator;
+import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
@@ -95,7 +96,7 @@ public final class QueryRunner {
     List<String> lines =
         isAnalyze
             ? analyzePlan(plan, listsAlternatives)
-            : PlanExplainer.explainPlan(plan.getCurrent(), listsAlternatives, List.of());
+            : explainPlan(plan, listsAlternatives, List.of());
     return StatementResult.Rows.of(
         EXPLAIN_COLUMNS, lines.stream().map(List::of).toList(), "EXPLAIN");
   }
@@ -137,6 +138,12 @@ public final class QueryRunner {
     };
   }
 
+  private List<String> explainPlan(
+      AdaptivePlan plan, boolean listsAlternatives, List<OperatorProfile> profiles) {
+    return PlanExplainer.explainPlan(
+        plan.getCurrent(), listsAlternatives, profiles, context.trace().hidesPlanConstants());
+  }
+
   private List<String> analyzePlan(AdaptivePlan plan, boolean listsAlternatives) {
     long startNanos = System.nanoTime();
     long rowCount = 0;
@@ -148,8 +155,7 @@ public final class QueryRunner {
     long executionNanos = System.nanoTime() - startNanos;
     QueryStatistics statistics = context.trace().awaitStatistics();
     List<String> lines =
-        new ArrayList<>(
-            PlanExplainer.explainPlan(plan.getCurrent(), listsAlternatives, statistics.profiles()));
+        new ArrayList<>(explainPlan(plan, listsAlternatives, statistics.profiles()));
     lines.add("Rows: " + rowCount);
     if (statistics.replanCount() > 0) {
       lines.add("Replans: " + statistics.replanCount());

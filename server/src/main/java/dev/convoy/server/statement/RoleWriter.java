@@ -140,7 +140,7 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
           role.password =
               option.values().isEmpty() || option.getValue().isEmpty()
                   ? null
-                  : PasswordVerifier.parse(option.getValue());
+                  : parsePassword(option.getValue());
       case "in_role" -> addGroups(roleName, option.values(), role);
       case "connection_limit" -> {
         role.connectionLimit = Integer.parseInt(option.getValue());
@@ -156,6 +156,17 @@ record RoleWriter(StatementContext context, AccessStore store, RoleNames names) 
       case "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls" -> {}
       default -> throw SqlException.createUnsupported("the role attribute " + option.name());
     }
+  }
+
+  /**
+   * The HTTP port derives a key for every request. A superuser must be able to restore any role.
+   */
+  private PasswordVerifier parsePassword(String text) {
+    PasswordVerifier verifier = PasswordVerifier.parse(text);
+    if (!context.authorizer().isSuperuser()) {
+      verifier.checkCost();
+    }
+    return verifier;
   }
 
   private void addGroups(String memberName, List<String> groupNames, Role.Builder member) {

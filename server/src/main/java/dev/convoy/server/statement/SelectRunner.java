@@ -61,7 +61,9 @@ public final class SelectRunner {
     }
     context.trace().setParameters(parameters);
     plan.get()
-        .reportReads(new PrivilegeChecker(context.authorizer(), context.getCatalog(), statement));
+        .reportReads(
+            new PrivilegeChecker(
+                context.authorizer(), context.getCatalog(), statement, context.trace()));
     return runner.runSelect(plan.get(), query);
   }
 

@@ -52,7 +52,7 @@ public record StatementContext(
 
   public BoundStatement bindStatement(Statement.Bindable statement, List<Constant> parameters) {
     long startNanos = System.nanoTime();
-    PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement);
+    PrivilegeChecker checker = new PrivilegeChecker(authorizer, getCatalog(), statement, trace);
     BoundStatement bound =
         callInSlices(
             () ->

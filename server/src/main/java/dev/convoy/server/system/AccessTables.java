@@ -35,7 +35,11 @@ final class AccessTables {
 
   private static final SqlType TEXT_ARRAY = SqlType.createArray(TEXT);
 
-  private record RoleRow(long oid, Role role) {}
+  private record RoleRow(long oid, Role role) {
+    boolean canWrite() {
+      return role.isSuperuser() || role.groupNames().contains(PredefinedRole.WRITER.getRoleName());
+    }
+  }
 
   private record Membership(Role member, String roleName) {}
 
@@ -56,7 +60,9 @@ final class AccessTables {
             .addColumn("rolvaliduntil", TIMESTAMPTZ, row -> row.role().validUntil())
             .addConstants("rolinherit", BOOLEAN, true)
             .addConstants("rolcreaterole rolcreatedb rolreplication rolbypassrls", BOOLEAN, false)
-            .addConstants("rolpassword", TEXT, "********"),
+            .addConstants("rolpassword", TEXT, "********")
+            // The views and backups of release 0.1.0 may name this column.
+            .addColumn("rolcanwrite", BOOLEAN, RoleRow::canWrite),
         new VirtualTable<>("convoy", "role_memberships", AccessTables::listMemberships)
             .addColumn("member_name", TEXT, row -> row.member().name())
             .addColumn("role_name", TEXT, Membership::roleName)

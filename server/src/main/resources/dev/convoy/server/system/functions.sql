@@ -94,27 +94,52 @@ CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
   WHEN abs($1) < 10994579406848 THEN round($1 / 1073741824.0)::text || ' GB'
   ELSE round($1 / 1099511627776.0)::text || ' TB' END;
 
--- Privileges. A table may be given by name or by OID. The arguments of the first are a role, an object's kind and name, and privileges.
-CREATE FUNCTION convoy_has_privilege(text, text, text, text) RETURN convoy_is_superuser($1)
-  OR EXISTS (SELECT FROM convoy.privileges p JOIN convoy.role_memberships m ON m.role_name = p.grantee_name
-    WHERE m.member_name = $1 AND p.object_kind = $2 AND p.object_name = $3
-      AND $4 ~* replace(array_to_string(p.privileges, '|'), 'TEMPORARY', 'TEMP'));
+-- Privileges. A role and an object may be given by name or by OID. An unknown OID of a role has the privileges of PUBLIC.
+CREATE FUNCTION convoy_resolve_role(text) RETURN convoy_require(
+  (SELECT coalesce(max(rolname) FILTER (WHERE rolname = $1), max(rolname) FILTER (WHERE oid::text = $1),
+     CASE WHEN $1 ~ '^(public|[0-9]+)$' THEN 'public' END) FROM pg_catalog.pg_roles),
+  'UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist');
+-- The arguments are a list of privileges, and the pattern of a valid one.
+CREATE FUNCTION convoy_check_privileges(text, text) RETURN convoy_require(
+  CASE WHEN $1 || ',' ~* ('^(\s*(' || $2 || ')( with grant option)?\s*,)+$') THEN $1 END,
+  'INVALID_PARAMETER_VALUE', 'unrecognized privilege type: "' || $1 || '"');
+CREATE FUNCTION convoy_lists_privilege(text, text) RETURN $1 ~* ('(^|,)\s*(' || $2 || ')\s*(,|$)');
 CREATE FUNCTION convoy_is_superuser(text) RETURN EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolsuper);
-CREATE FUNCTION has_table_privilege(text, text, text) RETURN
+CREATE FUNCTION convoy_is_member(text, text) RETURN $2 IN ($1, 'public')
+  OR EXISTS (SELECT FROM convoy.role_memberships WHERE member_name = $1 AND role_name = $2);
+-- The arguments are a role's name, an object's kind and name, and a list of privileges. Only owners may grant.
+CREATE FUNCTION convoy_has_privilege(text, text, text, text) RETURN convoy_is_superuser($1)
+  OR EXISTS (SELECT FROM convoy.privileges p WHERE p.object_kind = $2 AND p.object_name = $3 AND convoy_is_member($1, p.grantee_name)
+    AND (convoy_lists_privilege($4, replace(array_to_string(p.privileges, '|'), 'TEMPORARY', 'TEMPORARY|TEMP'))
+      OR (strpos(lower($4), 'option') > 0 AND (p.grantee_name = p.owner_name OR ($2 = 'relation' AND p.grantee_name = 'convoy_own_all_tables')))));
+CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 || $3 IS NOT NULL THEN
   (SELECT bool_or(CASE c.relnamespace WHEN 2200 THEN convoy_has_privilege($1, 'relation', c.relname, $3)
-     WHEN 13002 THEN $1 = current_user ELSE $3 ~* 'select' END)
-   FROM pg_catalog.pg_class c WHERE c.oid = regclassin($2));
+     WHEN 13002 THEN $1 = current_user ELSE convoy_lists_privilege($3, 'select') END)
+   FROM pg_catalog.pg_class c WHERE c.oid = $2) END;
+CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), regclassin($2),
+  convoy_check_privileges($3, 'select|insert|update|delete|truncate|references|trigger'));
 CREATE FUNCTION has_table_privilege(text, text) RETURN has_table_privilege(current_user, $1, $2);
-CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_table_privilege($1, $2);
-CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN has_table_privilege($1, $2, $3);
-CREATE FUNCTION has_schema_privilege(text, text, text) RETURN
-  CASE WHEN $2 IN ('public', '2200') THEN convoy_has_privilege($1, 'schema', 'public', $3) ELSE $3 ~* 'usage' END;
+CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN
+  has_table_privilege($1, $2, convoy_check_privileges($3, 'select|insert|update|references'));
+CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_any_column_privilege(current_user, $1, $2);
+CREATE FUNCTION convoy_has_schema_privilege(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NULL THEN NULL
+  WHEN $2 = 'public' THEN convoy_has_privilege($1, 'schema', $2, $3) ELSE convoy_lists_privilege($3, 'usage') END;
+CREATE FUNCTION has_schema_privilege(text, text, text) RETURN convoy_has_schema_privilege(convoy_resolve_role($1),
+  convoy_require((SELECT max(nspname) FROM pg_catalog.pg_namespace WHERE $2 IN (nspname, oid::text)),
+    'INVALID_SCHEMA_NAME', CASE WHEN $2 !~ '^[0-9]+$' THEN 'schema "' || $2 || '" does not exist' END),
+  convoy_check_privileges($3, 'usage|create'));
 CREATE FUNCTION has_schema_privilege(text, text) RETURN has_schema_privilege(current_user, $1, $2);
-CREATE FUNCTION has_database_privilege(text, text, text) RETURN convoy_has_privilege($1, 'database', 'convoy', $3);
+CREATE FUNCTION convoy_has_database_privilege(text, text, text) RETURN
+  CASE WHEN $1 || $2 || $3 IS NOT NULL THEN convoy_has_privilege($1, 'database', $2, $3) END;
+CREATE FUNCTION has_database_privilege(text, text, text) RETURN convoy_has_database_privilege(convoy_resolve_role($1),
+  convoy_require((SELECT max(datname) FROM pg_catalog.pg_database WHERE $2 IN (datname, oid::text)),
+    'INVALID_CATALOG_NAME', CASE WHEN $2 !~ '^[0-9]+$' THEN 'database "' || $2 || '" does not exist' END),
+  convoy_check_privileges($3, 'create|connect|temporary|temp'));
 CREATE FUNCTION has_database_privilege(text, text) RETURN has_database_privilege(current_user, $1, $2);
-CREATE FUNCTION pg_has_role(text, text, text) RETURN convoy_is_superuser($1)
-  OR EXISTS (SELECT FROM convoy.role_memberships m JOIN pg_catalog.pg_roles r ON r.rolname = m.role_name
-    WHERE m.member_name = $1 AND $2 IN (r.rolname, r.oid::text));
+CREATE FUNCTION convoy_has_role(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NOT NULL THEN convoy_is_superuser($1)
+  OR ($2 <> 'public' AND convoy_is_member($1, $2) AND convoy_lists_privilege($3, 'member|usage')) END;
+CREATE FUNCTION pg_has_role(text, text, text) RETURN convoy_has_role(convoy_resolve_role($1), convoy_resolve_role($2),
+  convoy_check_privileges($3, 'member|usage|member with admin option|usage with admin option'));
 CREATE FUNCTION pg_has_role(text, text) RETURN pg_has_role(current_user, $1, $2);
 
 -- Connection pools call this. No session has an advisory lock.
