@@ -119,6 +119,30 @@ class StatusPageTest {
   }
 
   @Test
+  void hidesTheStatementsAndSessionsOfADroppedRoleFromItsNamesake() throws SQLException {
+    try (SqlClient administrator = new SqlClient(cluster.connect(1))) {
+      administrator.execute("CREATE USER page_contractor");
+      try (SqlClient dropped = cluster.connectAs(1, "page_contractor")) {
+        String processId = dropped.queryValue("SELECT pg_backend_pid()");
+        administrator.execute("DROP USER page_contractor");
+        administrator.execute("CREATE USER page_contractor");
+        try (SqlClient namesake = cluster.connectAs(1, "page_contractor")) {
+          for (String table :
+              List.of("convoy.query_log", "convoy.slow_queries", "pg_stat_activity")) {
+            assertThat(
+                    namesake.queryRows("SELECT query FROM " + table + " WHERE pid = " + processId))
+                .isEmpty();
+          }
+          assertThat(namesake.queryValue("SELECT pg_terminate_backend(" + processId + ")"))
+              .isEqualTo("f");
+        }
+      } finally {
+        administrator.execute("DROP USER page_contractor");
+      }
+    }
+  }
+
+  @Test
   void countsTheLockWaitOfABatch() throws SQLException {
     try (SqlClient holder = new SqlClient(cluster.connect(2));
         SqlClient waiter = new SqlClient(cluster.connect(1))) {

@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the query logs of all nodes on demand, so that a statement itself sends nothing. A null
- * user name stands for all users.
+ * owner stands for all users.
  */
 public final class ClusterQueryLog {
   /** The slowest statements, slowest first, of the nodes that have answered. */
   public record Ranking(List<StatementRecord> statements, List<Integer> unreachableNodeIds) {}
 
-  record SlowestRequest(@Nullable String userName, int maxCount) {}
+  record SlowestRequest(@Nullable RoleIdentity owner, int maxCount) {}
 
-  record LookupRequest(@Nullable String userName, long statementId) {}
+  record LookupRequest(@Nullable RoleIdentity owner, long statementId) {}
 
   record DurationsReply(List<Long> serverNanos) {}
 
@@ -69,10 +69,10 @@ public final class ClusterQueryLog {
   }
 
   /** Asks for the durations first, so that at most {@code maxCount} records are sent in all. */
-  public Ranking rankStatements(List<Integer> nodeIds, @Nullable String userName, int maxCount) {
+  public Ranking rankStatements(List<Integer> nodeIds, @Nullable RoleIdentity owner, int maxCount) {
     Map<Integer, DurationsReply> durations =
         NodeCalls.callNodes(
-            transport, nodeIds, DURATIONS, _ -> new SlowestRequest(userName, maxCount));
+            transport, nodeIds, DURATIONS, _ -> new SlowestRequest(owner, maxCount));
     Map<Integer, Integer> counts =
         durations.entrySet().stream()
             .flatMap(
@@ -87,7 +87,7 @@ public final class ClusterQueryLog {
             transport,
             counts.keySet(),
             SLOWEST,
-            nodeId -> new SlowestRequest(userName, counts.getOrDefault(nodeId, 0)));
+            nodeId -> new SlowestRequest(owner, counts.getOrDefault(nodeId, 0)));
     return new Ranking(
         records.values().stream()
             .flatMap(reply -> reply.statements().stream())
@@ -100,12 +100,12 @@ public final class ClusterQueryLog {
   }
 
   /** Returns a statement with its plan, unless its node no longer has it or does not answer. */
-  public Optional<StatementRecord> findStatement(long statementId, @Nullable String userName) {
+  public Optional<StatementRecord> findStatement(long statementId, @Nullable RoleIdentity owner) {
     return NodeCalls.callNodes(
             transport,
             List.of(StatementIds.getNodeId(statementId)),
             LOOKUP,
-            _ -> new LookupRequest(userName, statementId))
+            _ -> new LookupRequest(owner, statementId))
         .values()
         .stream()
         .flatMap(reply -> reply.statements().stream())
@@ -113,7 +113,7 @@ public final class ClusterQueryLog {
   }
 
   private Stream<StatementTrace> listLocalSlowest(SlowestRequest request) {
-    return localLog.listSlowTraces(request.userName()).stream()
+    return localLog.listSlowTraces(request.owner()).stream()
         .sorted(Comparator.comparingLong(StatementTrace::getServerNanos).reversed())
         .limit(request.maxCount());
   }
@@ -121,8 +121,8 @@ public final class ClusterQueryLog {
   private RecordsReply findLocalStatement(LookupRequest request) {
     return new RecordsReply(
         Stream.concat(
-                localLog.listRecentTraces(request.userName()).stream(),
-                localLog.listSlowTraces(request.userName()).stream())
+                localLog.listRecentTraces(request.owner()).stream(),
+                localLog.listSlowTraces(request.owner()).stream())
             .filter(trace -> trace.getId() == request.statementId())
             .limit(1)
             .map(trace -> trace.toRecord(true))

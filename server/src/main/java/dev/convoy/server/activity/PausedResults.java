@@ -52,7 +52,7 @@ public final class PausedResults {
       return true;
     }
     traces.removeIf(other -> other.getQueryEnd().isDone());
-    long userCount = traces.stream().filter(other -> other.belongsTo(trace.getUserName())).count();
+    long userCount = traces.stream().filter(other -> other.belongsTo(trace.getOwner())).count();
     return traces.size() < maxCount && userCount < getMaxUserCount() && traces.add(trace);
   }
 

@@ -66,21 +66,19 @@ public final class QueryLog {
             .register(registry);
   }
 
-  /**
-   * Returns the recent statements, oldest first: those of {@code userName}, or all if it is null.
-   */
-  public List<StatementTrace> listRecentTraces(@Nullable String userName) {
-    return copyRecentTraces().stream().filter(trace -> trace.belongsTo(userName)).toList();
+  /** Returns the recent statements, oldest first: those of {@code owner}, or all if it is null. */
+  public List<StatementTrace> listRecentTraces(@Nullable RoleIdentity owner) {
+    return copyRecentTraces().stream().filter(trace -> trace.belongsTo(owner)).toList();
   }
 
-  synchronized List<StatementTrace> listSlowTraces(@Nullable String userName) {
+  synchronized List<StatementTrace> listSlowTraces(@Nullable RoleIdentity owner) {
     return slowTraces.listStatements(System.nanoTime()).stream()
-        .filter(trace -> trace.belongsTo(userName))
+        .filter(trace -> trace.belongsTo(owner))
         .toList();
   }
 
-  StatementTrace startTrace(int processId, String userName, String sql) {
-    return new StatementTrace(ids.allocateId(), processId, userName, sql);
+  StatementTrace startTrace(int processId, RoleIdentity owner, String sql) {
+    return new StatementTrace(ids.allocateId(), processId, owner, sql);
   }
 
   /**

@@ -90,6 +90,10 @@ public final class SessionActivity {
     return loginRole.name();
   }
 
+  public RoleIdentity getOwner() {
+    return RoleIdentity.of(loginRole);
+  }
+
   /** Returns the role as it was when the session started. */
   public Role getLoginRole() {
     return loginRole;
@@ -114,7 +118,7 @@ public final class SessionActivity {
   }
 
   public StatementTrace startTrace(String sql) {
-    StatementTrace trace = queryLog.startTrace(processId, getUserName(), sql);
+    StatementTrace trace = queryLog.startTrace(processId, getOwner(), sql);
     resumeTrace(trace);
     return trace;
   }

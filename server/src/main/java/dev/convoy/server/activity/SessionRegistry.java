@@ -27,19 +27,17 @@ public final class SessionRegistry {
   /** The largest node id that fits in a process id. */
   public static final int MAX_NODE_ID = Integer.MAX_VALUE >> SEQUENCE_BITS;
 
-  /**
-   * Authorized by {@code secretKey}, or by being from {@code userName}; a superuser sends neither.
-   */
+  /** Authorized by {@code secretKey}, or by being from {@code owner}; a superuser sends neither. */
   record Signal(
       int processId,
       boolean isTermination,
       @Nullable Integer secretKey,
-      @Nullable String userName) {}
+      @Nullable RoleIdentity owner) {}
 
   record SignalReply(boolean isDelivered) {}
 
-  /** A null {@code userName} asks for the sessions of all users. */
-  record ListRequest(@Nullable String userName) {}
+  /** A null {@code owner} asks for the sessions of all users. */
+  record ListRequest(@Nullable RoleIdentity owner) {}
 
   record ListReply(List<SessionStatus> sessions) {}
 
@@ -64,8 +62,7 @@ public final class SessionRegistry {
     transport.registerHandler(
         LIST,
         (_, request) ->
-            CompletableFuture.completedFuture(
-                new ListReply(listLocalSessions(request.userName()))));
+            CompletableFuture.completedFuture(new ListReply(listLocalSessions(request.owner()))));
   }
 
   /** Adds a session. {@code disconnector} closes its connection, without blocking. */
@@ -109,17 +106,17 @@ public final class SessionRegistry {
   /**
    * Cancels the statement of a session, or ends the session, and returns whether it was found.
    *
-   * @param ownerName the user whom the session must belong to, or null for any
+   * @param owner the user whom the session must belong to, or null for any
    */
-  public boolean signalSession(int processId, boolean isTermination, @Nullable String ownerName) {
-    return sendSignal(new Signal(processId, isTermination, null, ownerName));
+  public boolean signalSession(int processId, boolean isTermination, @Nullable RoleIdentity owner) {
+    return sendSignal(new Signal(processId, isTermination, null, owner));
   }
 
   /**
-   * Returns the sessions of the nodes that answer in time: those of {@code userName}, or all if it
-   * is null.
+   * Returns the sessions of the nodes that answer in time: those of {@code owner}, or all if it is
+   * null.
    */
-  public List<SessionStatus> listSessions(ClusterStatus cluster, @Nullable String userName) {
+  public List<SessionStatus> listSessions(ClusterStatus cluster, @Nullable RoleIdentity owner) {
     List<CompletableFuture<ListReply>> replies =
         cluster.nodes().stream()
             .filter(status -> status.state() != NodeState.DOWN)
@@ -127,7 +124,7 @@ public final class SessionRegistry {
             .map(
                 nodeId ->
                     transport
-                        .call(nodeId, LIST, new ListRequest(userName), TIMEOUT)
+                        .call(nodeId, LIST, new ListRequest(owner), TIMEOUT)
                         .exceptionally(_ -> new ListReply(List.of())))
             .toList();
     return replies.stream().flatMap(reply -> reply.join().sessions().stream()).toList();
@@ -143,9 +140,9 @@ public final class SessionRegistry {
         .collect(Collectors.toSet());
   }
 
-  private List<SessionStatus> listLocalSessions(@Nullable String userName) {
+  private List<SessionStatus> listLocalSessions(@Nullable RoleIdentity owner) {
     return sessions.values().stream()
-        .filter(session -> userName == null || userName.equals(session.getUserName()))
+        .filter(session -> owner == null || owner.equals(session.getOwner()))
         .map(session -> session.getStatus(transport.getLocalNodeId()))
         .toList();
   }
@@ -161,7 +158,7 @@ public final class SessionRegistry {
     SessionActivity session = sessions.get(signal.processId());
     if (session == null
         || (signal.secretKey() != null && signal.secretKey() != session.getSecretKey())
-        || (signal.userName() != null && !signal.userName().equals(session.getUserName()))) {
+        || (signal.owner() != null && !signal.owner().equals(session.getOwner()))) {
       return false;
     }
     if (signal.isTermination()) {

@@ -33,7 +33,7 @@ public final class StatementTrace {
 
   private final long id;
   private final int processId;
-  private final String userName;
+  private final RoleIdentity owner;
   private final String sql;
   private final Instant startTime = Instant.now();
   private final long startNanos = System.nanoTime();
@@ -54,10 +54,10 @@ public final class StatementTrace {
   private volatile boolean hidesPlanConstants;
   private volatile boolean hidesKeyValues;
 
-  StatementTrace(long id, int processId, String userName, String sql) {
+  StatementTrace(long id, int processId, RoleIdentity owner, String sql) {
     this.id = id;
     this.processId = processId;
-    this.userName = userName;
+    this.owner = owner;
     this.sql = truncateText(sql, MAX_SQL_LENGTH);
   }
 
@@ -208,7 +208,7 @@ public final class StatementTrace {
     return new StatementRecord(
         id,
         processId,
-        userName,
+        owner.name(),
         sql,
         SessionActivity.toMicroseconds(startTime),
         totalNanos,
@@ -227,8 +227,8 @@ public final class StatementTrace {
     return id;
   }
 
-  String getUserName() {
-    return userName;
+  RoleIdentity getOwner() {
+    return owner;
   }
 
   /** Completes shortly after the statement's query has ended on all nodes. */
@@ -244,9 +244,9 @@ public final class StatementTrace {
     return state;
   }
 
-  /** A null {@code visibleUserName} stands for all users. */
-  boolean belongsTo(@Nullable String visibleUserName) {
-    return visibleUserName == null || visibleUserName.equals(userName);
+  /** A null {@code visibleOwner} stands for all users. */
+  boolean belongsTo(@Nullable RoleIdentity visibleOwner) {
+    return visibleOwner == null || visibleOwner.equals(owner);
   }
 
   boolean isRunning() {

@@ -29,7 +29,7 @@ public final class Workload {
       long executionCount,
       long durationNanos) {}
 
-  record Request(@Nullable String userName) {}
+  record Request(@Nullable RoleIdentity owner) {}
 
   record Reply(List<StatementGroup> groups) {}
 
@@ -47,20 +47,19 @@ public final class Workload {
         LIST,
         (_, request) ->
             CompletableFuture.supplyAsync(
-                () -> new Reply(listLocalGroups(queryLog, request.userName)),
+                () -> new Reply(listLocalGroups(queryLog, request.owner)),
                 Thread::startVirtualThread));
   }
 
   /**
    * Returns the groups that took the most time on the nodes that answer in time: those of {@code
-   * userName}, or all if it is null.
+   * owner}, or all if it is null.
    */
-  public List<StatementGroup> listGroups(ClusterStatus cluster, @Nullable String userName) {
+  public List<StatementGroup> listGroups(ClusterStatus cluster, @Nullable RoleIdentity owner) {
     List<CompletableFuture<Reply>> replies =
         cluster.nodes().stream()
             .map(
-                status ->
-                    transport.call(status.node().nodeId(), LIST, new Request(userName), TIMEOUT))
+                status -> transport.call(status.node().nodeId(), LIST, new Request(owner), TIMEOUT))
             .toList();
     return mergeGroups(
         replies.stream()
@@ -69,9 +68,9 @@ public final class Workload {
   }
 
   private static List<StatementGroup> listLocalGroups(
-      QueryLog queryLog, @Nullable String userName) {
+      QueryLog queryLog, @Nullable RoleIdentity owner) {
     List<StatementGroup> groups = new ArrayList<>();
-    for (StatementTrace trace : queryLog.listRecentTraces(userName)) {
+    for (StatementTrace trace : queryLog.listRecentTraces(owner)) {
       StatementRecord statement = trace.toRecord(false);
       List<Constant> parameters = trace.getParameters();
       if (parameters != null && statement.state() == SqlState.SUCCESSFUL_COMPLETION) {

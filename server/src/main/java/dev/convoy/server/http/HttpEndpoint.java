@@ -15,6 +15,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.security.AccessPolicy;
 import dev.convoy.server.security.Credentials;
 import dev.convoy.server.security.Role;
@@ -178,9 +179,9 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private Response routeRequest(HttpExchange exchange, String path, Role viewer)
       throws IOException {
-    String visibleUserName = viewer.isSuperuser() ? null : viewer.name();
+    RoleIdentity visibleOwner = viewer.isSuperuser() ? null : RoleIdentity.of(viewer);
     if (path.equals("/")) {
-      return new Response(new OverviewPage(node, nodeStates, visibleUserName).renderPage());
+      return new Response(new OverviewPage(node, nodeStates, visibleOwner).renderPage());
     }
     if (path.equals("/metrics")) {
       ByteArrayOutputStream body = new ByteArrayOutputStream();
@@ -189,8 +190,7 @@ public final class HttpEndpoint implements AutoCloseable {
     }
     if (path.matches(StatementPage.PATH + "[1-8]?\\d{1,18}")) {
       return node.queryLog()
-          .findStatement(
-              Long.parseLong(path.substring(StatementPage.PATH.length())), visibleUserName)
+          .findStatement(Long.parseLong(path.substring(StatementPage.PATH.length())), visibleOwner)
           .map(statement -> new Response(new StatementPage(statement).renderPage()))
           .orElseGet(
               () ->

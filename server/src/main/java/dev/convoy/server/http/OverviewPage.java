@@ -9,6 +9,7 @@ import dev.convoy.cluster.ClusterStatus;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.server.activity.ClusterQueryLog;
 import dev.convoy.server.activity.Phase;
+import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionStatus;
 import dev.convoy.server.activity.StatementRecord;
@@ -35,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The page that shows the cluster and its statements.
  *
- * @param visibleUserName the user whose statements are shown, or null for all
+ * @param visibleOwner the user whose statements are shown, or null for all
  */
-record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable String visibleUserName) {
+record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable RoleIdentity visibleOwner) {
   static final Duration REFRESH_PERIOD = Duration.ofSeconds(5);
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
   private static final int RUNNING_STATEMENT_COUNT = 10;
@@ -56,8 +57,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable String v
         CompletableFuture.supplyAsync(
             () -> nodeStates.observeStatus(members), Thread::startVirtualThread);
     ClusterQueryLog.Ranking ranking =
-        node.queryLog()
-            .rankStatements(members.listNodeIds(), visibleUserName, SLOW_STATEMENT_COUNT);
+        node.queryLog().rankStatements(members.listNodeIds(), visibleOwner, SLOW_STATEMENT_COUNT);
     Optional<ClusterStatus> status = request.join();
     ClusterStatus observed = observation.join();
     return Pages.renderPage(
@@ -76,7 +76,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable String v
         renderNodes(status.orElse(observed)),
         renderStatements(
             "Recent statements on this node",
-            node.queryLog().getLocalLog().listRecentTraces(visibleUserName).reversed().stream()
+            node.queryLog().getLocalLog().listRecentTraces(visibleOwner).reversed().stream()
                 .limit(RECENT_STATEMENT_COUNT)
                 .map(trace -> trace.toRecord(false))));
   }
@@ -137,7 +137,7 @@ record OverviewPage(NodeServices node, NodeStates nodeStates, @Nullable String v
 
   private Html renderRunningStatements(ClusterStatus cluster) {
     List<SessionStatus> sessions =
-        node.sessions().listSessions(cluster, visibleUserName).stream()
+        node.sessions().listSessions(cluster, visibleOwner).stream()
             .filter(session -> session.state().equals("active"))
             .toList();
     long now = SessionActivity.toMicroseconds(Instant.now());

@@ -1,5 +1,6 @@
 package dev.convoy.server.protocol;
 
+import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.AccessPolicy;
@@ -163,7 +164,7 @@ final class ClientConnection {
   private void checkConnectionLimit(Role role) {
     if (role.connectionLimit() >= 0
         && !role.isSuperuser()
-        && node.sessions().listSessions(node.cluster().getStatus(), role.name()).size()
+        && node.sessions().listSessions(node.cluster().getStatus(), RoleIdentity.of(role)).size()
             > role.connectionLimit()) {
       throw new SqlException(
           SqlState.TOO_MANY_CONNECTIONS,

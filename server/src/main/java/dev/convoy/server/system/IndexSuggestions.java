@@ -42,9 +42,7 @@ final class IndexSuggestions {
     // Without the system functions, binding another user's query cannot act for this session.
     Binder binder = new Binder(catalog, evaluation, SqlFunctionProvider.NONE);
     for (Workload.StatementGroup group :
-        context
-            .workload()
-            .listGroups(context.cluster().getStatus(), context.getVisibleUserName())) {
+        context.workload().listGroups(context.cluster().getStatus(), context.getVisibleOwner())) {
       try {
         BoundQuery query =
             (BoundQuery)

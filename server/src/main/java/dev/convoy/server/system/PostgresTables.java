@@ -295,7 +295,7 @@ final class PostgresTables {
   private static List<SessionStatus> listSessions(SystemContext context) {
     return context
         .sessions()
-        .listSessions(context.cluster().getStatus(), context.getVisibleUserName());
+        .listSessions(context.cluster().getStatus(), context.getVisibleOwner());
   }
 
   private static VirtualTable<String> createCursorTable() {

@@ -31,7 +31,7 @@ final class StatementTables {
                 context
                     .queryLog()
                     .getLocalLog()
-                    .listRecentTraces(context.getVisibleUserName())
+                    .listRecentTraces(context.getVisibleOwner())
                     .stream()
                     .map(trace -> trace.toRecord(false))
                     .toList()),
@@ -42,7 +42,7 @@ final class StatementTables {
                     .queryLog()
                     .rankStatements(
                         context.cluster().getStatus().listNodeIds(),
-                        context.getVisibleUserName(),
+                        context.getVisibleOwner(),
                         MAX_SLOW_QUERY_COUNT)
                     .statements()));
   }

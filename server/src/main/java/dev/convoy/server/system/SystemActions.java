@@ -1,6 +1,7 @@
 package dev.convoy.server.system;
 
 import dev.convoy.cluster.Cluster;
+import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.security.AccessCatalog;
 import dev.convoy.server.security.Role;
@@ -25,7 +26,9 @@ public record SystemActions(Cluster cluster, SessionRegistry sessions)
     return switch (action) {
       case "cancel_backend", "terminate_backend" ->
           sessions.signalSession(
-              target, action.equals("terminate_backend"), isSuperuser ? null : role.name());
+              target,
+              action.equals("terminate_backend"),
+              isSuperuser ? null : RoleIdentity.of(role));
       case "remove_node" ->
           runAsSuperuser(isSuperuser, "remove a node", () -> cluster.removeNode(target));
       case "retain_snapshot" ->

@@ -6,6 +6,7 @@ import dev.convoy.optimizer.OptimizerSettings;
 import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.server.activity.ClusterQueryLog;
+import dev.convoy.server.activity.RoleIdentity;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.SessionRegistry;
 import dev.convoy.server.activity.StatementTrace;
@@ -45,7 +46,7 @@ public record SystemContext(
   }
 
   /** Returns the user whose statements the session may see, or null if it may see all. */
-  @Nullable String getVisibleUserName() {
-    return authorizer.isSuperuser() ? null : session.getUserName();
+  @Nullable RoleIdentity getVisibleOwner() {
+    return authorizer.isSuperuser() ? null : session.getOwner();
   }
 }

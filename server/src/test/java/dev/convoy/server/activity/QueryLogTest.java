@@ -7,6 +7,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class QueryLogTest {
+  private static final RoleIdentity OWNER = new RoleIdentity("user", 1);
+
   private final QueryLog log = new QueryLog(7, new PrometheusRegistry());
 
   @Test
@@ -15,11 +17,11 @@ class QueryLogTest {
     assertThat(log.listRecentTraces(null)).hasSize(1000);
     addStatements("x".repeat(100_000));
     assertThat(log.listRecentTraces(null)).hasSizeBetween(500, 999);
-    assertThat(log.listRecentTraces("other")).isEmpty();
-    assertThat(log.listRecentTraces("user").getFirst().toRecord(false).getNodeId()).isEqualTo(7);
+    assertThat(log.listRecentTraces(new RoleIdentity("user", 2))).isEmpty();
+    assertThat(log.listRecentTraces(OWNER).getFirst().toRecord(false).getNodeId()).isEqualTo(7);
   }
 
   private void addStatements(String sql) {
-    IntStream.range(0, 1500).forEach(_ -> log.finishTrace(log.startTrace(1, "user", sql)));
+    IntStream.range(0, 1500).forEach(_ -> log.finishTrace(log.startTrace(1, OWNER, sql)));
   }
 }
