@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -96,8 +97,8 @@ final class AdminCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var _ = endpoint.sendCommand("abandon-node/" + nodeId);
-      System.out.println("Node " + nodeId + " is abandoned. Its id cannot be used again.");
+      String risk = endpoint.sendCommand("abandon-node/" + nodeId);
+      System.out.println("Node " + nodeId + " is abandoned. Its id cannot be used again. " + risk);
       return 0;
     }
   }
@@ -107,13 +108,20 @@ final class AdminCommand {
       description =
           "Declare that no running node was restored from a backup, so that a majority of the metadata group stops waiting for the other members. They can return later.")
   static final class ConfirmDisks implements Callable<Integer> {
+    @Option(
+        names = "--force",
+        description =
+            "Continue although a data directory was copied or is old. Commits that only the missing members hold are discarded.")
+    private boolean isForced;
+
     @Mixin private AdminEndpoint endpoint = new AdminEndpoint();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var _ = endpoint.sendCommand("confirm-disks");
+      String risk = endpoint.sendCommand(isForced ? "confirm-disks/force" : "confirm-disks");
       System.out.println(
-          "The disks are confirmed. A replica keeps waiting if its disk is empty, or lacks entries that a node has seen.");
+          "The disks are confirmed. A replica keeps waiting if its disk is empty, or lacks entries that a node has seen. "
+              + risk);
       return 0;
     }
   }
@@ -130,7 +138,7 @@ final class AdminCommand {
       System.out.println(
           "These groups continue without their lost writes: "
               + endpoint.sendCommand("accept-data-loss")
-              + ".");
+              + ". A transaction is discarded where no remaining disk has both its rows and its commit, so it can remain on only some of its shards.");
       return 0;
     }
   }

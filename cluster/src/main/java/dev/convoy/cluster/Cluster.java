@@ -58,15 +58,17 @@ public interface Cluster extends AutoCloseable {
 
   /**
    * Declares the disk of {@code nodeId} lost for good, so that replicas stop waiting for it. It is
-   * refused while any node reaches {@code nodeId}.
+   * refused while any node reaches {@code nodeId}. Returns a description of what may be lost.
    */
-  void abandonNode(int nodeId);
+  String abandonNode(int nodeId);
 
   /**
    * Declares that no running node was restored from a backup, so that a majority of the metadata
-   * group stops waiting for the other members. Those can return later.
+   * group stops waiting for the other members. Those can return later. Unless {@code isForced}, it
+   * is refused if that majority needs a copied or old disk. Returns a description of what may be
+   * lost.
    */
-  void confirmDisks();
+  String confirmDisks(boolean isForced);
 
   /** Lets the groups that have lost committed entries continue. Returns their names. */
   List<String> acceptDataLoss();

@@ -2,11 +2,13 @@ package dev.convoy.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -175,6 +177,11 @@ class RecoveryScenarioTest {
       scenario.assertServes(survivorIds);
       scenario.killNodes(survivorIds);
       scenario.startNodes(survivorIds);
+      if (roles.startsWith("all")) {
+        // These disks could as well be backups, which lack commits of the dead member.
+        scenario.assertRefuses(restartedId, "57P03", "convoy admin confirm-disks");
+        scenario.getCluster().runAdminCommand(restartedId, "confirm-disks").getCheckedOutput();
+      }
       scenario.assertServes(survivorIds);
       scenario.startNodes(deadId);
       scenario.assertServes(deadId);
@@ -199,7 +206,11 @@ class RecoveryScenarioTest {
       scenario.assertRefuses(3, "57P03", "waiting for the nodes [1]");
       assertThat(cluster.runAdminCommand(3, "accept-data-loss").output())
           .contains("no group has lost data");
-      cluster.runAdminCommand(3, "confirm-disks").getCheckedOutput();
+      assertThat(cluster.runAdminCommand(3, "confirm-disks").output())
+          .contains("the nodes [2] were copied");
+      scenario.assertRefuses(3, "57P03", "waiting for the nodes [1]");
+      assertThat(cluster.runAdminCommand(3, "confirm-disks", "--force").getCheckedOutput())
+          .contains("any commit that only the nodes [1] hold is discarded");
       scenario.assertServes(2, 3);
       scenario.startNodes(1);
       scenario.assertServes(1);
@@ -258,6 +269,33 @@ class RecoveryScenarioTest {
       scenario.insertRows(1);
       assertThat(scenario.queryLong(3, "SELECT count(*) FROM t WHERE id NOT BETWEEN 101 AND 300"))
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void showsNoValuesOfALostColumnInANewOne() throws Exception {
+    try (Scenario scenario = new Scenario(directory, "metadata data", 2)) {
+      FaultyCluster cluster = scenario.getCluster();
+      cluster.stopNodes(List.of(1));
+      cluster.saveBackup(1);
+      scenario.startNodes(1);
+      scenario.waitUntilUp(1, 2);
+      scenario.execute(2, "ALTER TABLE t ADD COLUMN salary int");
+      scenario.execute(2, "UPDATE t SET salary = 1000");
+      // Only a resolved update outlasts the loss of its commit record.
+      scenario.execute(2, "UPDATE t SET salary = 2000");
+      scenario.killNodes(1);
+      cluster.restoreBackup(1);
+      scenario.startNodes(1);
+      scenario.assertRefuses(2, "XX001", "accept-data-loss");
+      cluster.runAdminCommand(2, "accept-data-loss").getCheckedOutput();
+      scenario.waitUntilUp(1, 2);
+      Scenario.waitUntil(
+          "the table is readable",
+          () -> catchThrowableOfType(SQLException.class, () -> scenario.countRows(2)) == null);
+      scenario.execute(2, "ALTER TABLE t ADD COLUMN accident_count int");
+      assertThat(scenario.queryLong(2, "SELECT count(accident_count) FROM t")).isZero();
+      scenario.assertServes(2);
     }
   }
 

@@ -39,7 +39,8 @@ class StoredLayoutTest {
           "server.security.Role",
           "server.security.RoleCodec$Format1$Role",
           "storage.checkpoint.Manifest",
-          "storage.checkpoint.ManifestEntry");
+          "storage.checkpoint.ManifestEntry",
+          "transport.ProcessTable");
 
   private final Set<Class<?>> visitedTypes = new HashSet<>();
   private final Set<String> layouts = new TreeSet<>();

@@ -5,7 +5,9 @@ import dev.convoy.cluster.membership.TopologyHolder;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.transport.Transport;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ public final class TopologyCache implements TopologyHolder {
   private final Transport transport;
 
   private volatile Topology topology;
+
+  /** The nodes that have told this one of an address which {@link #topology} lacks, by id. */
+  private final Map<Integer, NodeDescriptor> movedNodes = new HashMap<>();
 
   /** The addresses in {@code configuredNodes} override those in {@code topology}. */
   public TopologyCache(
@@ -34,12 +39,24 @@ public final class TopologyCache implements TopologyHolder {
     if (candidate != null && candidate.version() > topology.version()) {
       Set<NodeDescriptor> knownNodes = Set.copyOf(topology.nodes());
       candidate.nodes().stream()
-          .filter(node -> !knownNodes.contains(node))
+          .filter(node -> !knownNodes.contains(node) && !movedNodes.containsKey(node.nodeId()))
           .forEach(this::setAddress);
       candidate.retiredNodeIds().stream()
           .filter(nodeId -> candidate.findNode(nodeId).isEmpty())
           .forEach(transport::removePeer);
+      movedNodes.values().removeAll(candidate.nodes());
       topology = candidate;
+    }
+  }
+
+  /** Takes the address that the current process of {@code node} advertises, if it is a new one. */
+  public synchronized void observeAddress(NodeDescriptor node) {
+    NodeDescriptor registered = topology.findNode(node.nodeId()).orElse(node);
+    // The addresses of version 0 are configured ones, which may differ from the advertised.
+    if (topology.version() > 0
+        && !node.equals(movedNodes.getOrDefault(node.nodeId(), registered))) {
+      movedNodes.compute(node.nodeId(), (_, _) -> node.equals(registered) ? null : node);
+      setAddress(node);
     }
   }
 

@@ -120,6 +120,11 @@ public final class Witness {
     return Map.copyOf(storedPositions);
   }
 
+  /** Records the number that prefixes this process's row ids, so that no later era reuses it. */
+  public void recordRegistration(long number) {
+    learn(new ClusterKnowledge(0, Set.of(), ClusterKnowledge.NONE.metadataFloor(), number));
+  }
+
   public synchronized void recordStoredPosition(int nodeId, LogPosition position) {
     storedPositions.merge(nodeId, position, LogPosition::max);
   }

@@ -78,19 +78,6 @@ public abstract class WitnessedMembership implements Membership {
     return groupId == Topology.METADATA_GROUP_ID ? witness.getStoredPositions() : Map.of();
   }
 
-  /**
-   * Members that store shards too tolerate as many old disks as a shard does. Dedicated members
-   * tolerate any number, as long as one disk has the entry.
-   */
-  @Override
-  public int getOldDiskTolerance() {
-    Topology topology = witness.getTopology();
-    List<Integer> memberIds = topology.metadataGroup().nodeIds();
-    return topology.getShardCount() > 0 && listDataNodeIds().stream().anyMatch(memberIds::contains)
-        ? Math.max(1, (topology.getGroup(0).nodeIds().size() - 1) / 2)
-        : memberIds.size();
-  }
-
   @Override
   public Optional<String> findAwaitedWitnesses(boolean hasLeader) {
     if (hasLeader) {

@@ -150,8 +150,10 @@ final class CommitLog {
    * so a shard with steady writes needs one only for its horizon.
    *
    * @param overdueVersion the outcomes through this version have waited long enough for a prepare
+   * @param archive has the outcomes that the shard needs again after a loss
    */
-  Optional<ShardEntry> findDueEntry(int shardId, long overdueVersion, boolean isHorizonDue) {
+  Optional<ShardEntry> findDueEntry(
+      int shardId, long overdueVersion, boolean isHorizonDue, OutcomeArchive archive) {
     Shard shard = shards.get(shardId);
     List<ShardCommand> commands =
         List.copyOf(drops.stream().filter(drop -> drop.version() > shard.pushedVersion).toList());
@@ -163,8 +165,13 @@ final class CommitLog {
     if (commands.isEmpty() && !isLossAccepted && !isOverdue && !isHorizonBehind) {
       return Optional.empty();
     }
-    Resolution resolution =
-        new Resolution(shard.resolvedVersion, version, List.copyOf(shard.outcomes));
+    List<Outcome> outcomes = new ArrayList<>(shard.outcomes);
+    if (isLossAccepted) {
+      outcomes.addAll(0, archive.listSurvivors(shardId, shard.resolvedVersion));
+    }
+    // The shard's own resolved version then decides which of the outcomes it lacks.
+    long baseVersion = isLossAccepted ? 0 : shard.resolvedVersion;
+    Resolution resolution = new Resolution(baseVersion, version, outcomes);
     return Optional.of(new ShardEntry(resolution, isLossAccepted, horizon, List.of(), commands));
   }
 

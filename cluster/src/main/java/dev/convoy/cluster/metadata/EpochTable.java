@@ -50,6 +50,10 @@ final class EpochTable {
     lastRegistrationNumber += count;
   }
 
+  void skipRegistrationsThrough(long number) {
+    lastRegistrationNumber = Math.max(lastRegistrationNumber, number);
+  }
+
   void expire(long epoch) {
     epochs.computeIfPresent(
         epoch, (_, old) -> new Epoch(epoch, old.nonce(), false, old.batchNumber(), old.results()));

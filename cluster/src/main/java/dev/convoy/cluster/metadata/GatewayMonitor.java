@@ -169,7 +169,30 @@ final class GatewayMonitor {
                   ? report.heartbeat().oldestVersion()
                   : 0);
     }
+    // An epoch can end early to break a lock. Its snapshots still last for the whole lease.
+    for (NodeDescriptor node : state.getTopology().nodes()) {
+      if (!isSilent(node.nodeId(), LEASE)) {
+        Report report = reports.get(node.nodeId());
+        horizon = Math.min(horizon, report == null ? 0 : report.heartbeat().oldestVersion());
+      }
+    }
     return horizon;
+  }
+
+  /** Returns a version that every member of the shard has reported as resolved, or 0. */
+  long computeLowestResolvedVersion(int shardId) {
+    Topology topology = state.getTopology();
+    return topology.getGroup(shardId).nodeIds().stream()
+        .filter(nodeId -> !topology.retiredNodeIds().contains(nodeId))
+        .mapToLong(
+            nodeId -> {
+              Report report = reports.get(nodeId);
+              return report == null
+                  ? 0
+                  : report.heartbeat().health().resolvedVersions().getOrDefault(shardId, 0L);
+            })
+        .min()
+        .orElse(0);
   }
 
   /** Returns the nodes that are not down, by id. */

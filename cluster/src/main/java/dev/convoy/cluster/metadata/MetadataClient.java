@@ -54,6 +54,9 @@ public final class MetadataClient {
               if (reply instanceof MetadataReply.Rejected rejected) {
                 throw rejected.toException();
               }
+              if (reply instanceof MetadataReply.Registered registered) {
+                witness.recordRegistration(Epochs.getRegistrationNumber(registered.epoch()));
+              }
               return replyType.cast(reply);
             });
   }

@@ -4,7 +4,10 @@ import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.membership.HistoryMark;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.LogPosition;
+import dev.convoy.types.io.Appended;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata log. Applying one a second time does no harm. */
 public sealed interface MetadataCommand {
@@ -52,14 +55,24 @@ public sealed interface MetadataCommand {
    * Precedes every answer of a leader. The first one names the cluster.
    *
    * @param acceptedEra an operator has accepted the loss of entries from the eras before this one
+   * @param registrationNumber the highest that the leader's node has heard of; null in the logs of
+   *     earlier releases, whose new eras skip fewer numbers
    */
-  record BeginTerm(long clusterId, long termId, long acceptedEra) implements MetadataCommand {}
+  record BeginTerm(
+      long clusterId, long termId, long acceptedEra, @Appended @Nullable Long registrationNumber)
+      implements MetadataCommand {}
 
   /**
    * Stops all service if this history lacks the {@code mark} or {@code version} that {@code nodeId}
    * has seen. A deposed leader can lack them without any loss, but it cannot commit this entry.
    */
   record CheckEvidence(int nodeId, HistoryMark mark, long version) implements MetadataCommand {}
+
+  /** Every replica of each shard has resolved its version in {@code resolvedVersions}. */
+  record ReleaseOutcomes(Map<Integer, Long> resolvedVersions) implements MetadataCommand {}
+
+  /** After an accepted loss, the shard continues from a log that stops at {@code end}. */
+  record RecordSurvivingLog(int shardId, LogPosition end) implements MetadataCommand {}
 
   record AllocateEra() implements MetadataCommand {}
 

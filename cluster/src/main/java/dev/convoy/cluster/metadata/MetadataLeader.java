@@ -11,7 +11,9 @@ import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.types.io.RecordCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +88,7 @@ final class MetadataLeader {
     requireEvidence(
         Epochs.getNodeId(heartbeat.epoch()),
         HistoryMark.NONE,
-        heartbeat.health().resolvedVersion());
+        heartbeat.health().getHighestResolvedVersion());
     return monitor.recordHeartbeat(heartbeat);
   }
 
@@ -144,6 +146,7 @@ final class MetadataLeader {
     if (isSlowRound) {
       var _ = expire(monitor.listExpiredEpochs());
       planRepairs();
+      releaseOutcomes();
     }
   }
 
@@ -197,6 +200,19 @@ final class MetadataLeader {
         "Aborting the open transactions of the silent nodes {}",
         epochs.stream().map(Epochs::getNodeId).toList());
     return execute(new MetadataCommand.ExpireEpochs(epochs));
+  }
+
+  private void releaseOutcomes() {
+    Map<Integer, Long> versions = new HashMap<>();
+    for (int shardId = 0; shardId < state.getTopology().getShardCount(); shardId++) {
+      long version = monitor.computeLowestResolvedVersion(shardId);
+      if (state.hasArchivedOutcome(shardId, version)) {
+        versions.put(shardId, version);
+      }
+    }
+    if (!versions.isEmpty()) {
+      var _ = execute(new MetadataCommand.ReleaseOutcomes(versions));
+    }
   }
 
   private void planRepairs() {

@@ -14,11 +14,13 @@ import dev.convoy.cluster.raft.DurableFiles;
 import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.ReplicatedState;
+import dev.convoy.cluster.schema.LostColumns;
 import dev.convoy.cluster.schema.SchemaChange;
 import dev.convoy.cluster.shard.ShardEntry;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import dev.convoy.types.io.Appended;
 import dev.convoy.types.io.RecordCodec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,6 +41,8 @@ public final class MetadataState implements ReplicatedState {
   private static final String LINEAGE_FILE_NAME = "lineage";
   private static final long SKIPPED_VERSION_COUNT = 1_000_000_000;
   private static final long SKIPPED_ID_COUNT = 10_000;
+  private static final long TABLE_IDS_PER_ERA = 1L << 32;
+  private static final long SHARD_ERAS_PER_ERA = 1_000_000;
   private static final MetadataReply DONE = new MetadataReply.Done();
 
   public static final Factory<MetadataState> FACTORY =
@@ -60,6 +65,7 @@ public final class MetadataState implements ReplicatedState {
   private final EpochTable epochs = new EpochTable();
   private final CommitLog commitLog = new CommitLog();
   private final CatalogState catalog = new CatalogState();
+  private final OutcomeArchive archive = new OutcomeArchive();
   private final Lineage lineage = new Lineage();
   private @Nullable Topology topology;
   private long index;
@@ -69,7 +75,8 @@ public final class MetadataState implements ReplicatedState {
       @Nullable Topology topology,
       EpochTable.Image epochs,
       CommitLog.Image commitLog,
-      CatalogState.Image catalog) {}
+      CatalogState.Image catalog,
+      @Appended OutcomeArchive.@Nullable Image archive) {}
 
   @Override
   public MetadataReply apply(byte[] command, LogPosition position) {
@@ -128,6 +135,10 @@ public final class MetadataState implements ReplicatedState {
       }
       case MetadataCommand.BeginTerm term -> beginTerm(term);
       case MetadataCommand.CheckEvidence evidence -> checkEvidence(evidence);
+      case MetadataCommand.ReleaseOutcomes(var resolvedVersions) ->
+          resolvedVersions.forEach(archive::removeThrough);
+      case MetadataCommand.RecordSurvivingLog(int shardId, LogPosition end) ->
+          archive.retainSurvivors(shardId, end);
       case MetadataCommand.AllocateEra _ -> {
         return new MetadataReply.AllocatedId(lineage.allocateShardEra());
       }
@@ -141,15 +152,30 @@ public final class MetadataState implements ReplicatedState {
     long previousEra = Eras.getEra(lineage.getTerm());
     boolean isLossAccepted = lineage.beginTerm(command);
     long eraCount = Eras.getEra(lineage.getTerm()) - previousEra;
+    Long registrationNumber = command.registrationNumber();
+    if (eraCount > 0 && registrationNumber != null) {
+      skipToRangesOfEra(Eras.getEra(lineage.getTerm()), registrationNumber);
+    }
     if (eraCount > 0) {
       skipNumbers(eraCount);
       lineage.skipShardEras(eraCount * SKIPPED_ID_COUNT);
       topology =
           getTopology().withVersion(getTopology().version() + eraCount * SKIPPED_VERSION_COUNT);
     }
+    if (isLossAccepted && registrationNumber != null) {
+      commitChanges(List.of(LostColumns.planBoundary(catalog.allocateTableId())));
+    }
     if (isLossAccepted) {
       acceptLoss(IntStream.range(0, getTopology().getShardCount()).boxed().toList());
     }
+  }
+
+  /** No count bounds the numbers in the lost entries, so each era gets ranges of its own. */
+  private void skipToRangesOfEra(long era, long knownRegistrationNumber) {
+    catalog.skipTableIds(Math.max(0, era * TABLE_IDS_PER_ERA - catalog.allocateTableId()));
+    lineage.skipShardEras(Math.max(0, era * SHARD_ERAS_PER_ERA - lineage.allocateShardEra()));
+    // A row id has too few bits for such ranges.
+    epochs.skipRegistrationsThrough(knownRegistrationNumber);
   }
 
   /**
@@ -224,14 +250,19 @@ public final class MetadataState implements ReplicatedState {
     }
     List<Long> droppedTableIds = catalog.commit(request, commitLog.getVersion() + 1, index);
     commitLog.commit(request, droppedTableIds, index);
+    archive.addCommit(request, commitLog.getVersion(), getTopology().getShardCount());
     return new MetadataReply.Committed(commitLog.getVersion());
   }
 
   private void acceptLoss(List<Integer> shardIds) {
     commitLog.acceptLoss(shardIds);
-    List<SchemaChange> repairs = catalog.planRepairs(shardIds);
-    if (!repairs.isEmpty()) {
-      var _ = commit(new CommitRequest(new TransactionId(0, 0), List.of(), List.of(), repairs));
+    archive.acceptLoss(shardIds);
+    commitChanges(catalog.planRepairs(shardIds));
+  }
+
+  private void commitChanges(List<SchemaChange> changes) {
+    if (!changes.isEmpty()) {
+      var _ = commit(new CommitRequest(new TransactionId(0, 0), List.of(), List.of(), changes));
     }
   }
 
@@ -282,7 +313,8 @@ public final class MetadataState implements ReplicatedState {
           new MetadataCommand.BeginTerm(
               knowledge.clusterId() == 0 ? randomIds.getAsLong() : knowledge.clusterId(),
               randomIds.getAsLong(),
-              knowledge.metadataFloor().acceptedEra()));
+              knowledge.metadataFloor().acceptedEra(),
+              knowledge.getRegistrationNumber()));
     }
     List<Integer> loggedIds = topology == null ? List.of() : topology.retiredNodeIds();
     knowledge.retiredIds().stream()
@@ -361,7 +393,11 @@ public final class MetadataState implements ReplicatedState {
 
   synchronized Optional<ShardEntry> findDueEntry(
       int shardId, long overdueVersion, boolean isHorizonDue) {
-    return commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue);
+    return commitLog.findDueEntry(shardId, overdueVersion, isHorizonDue, archive);
+  }
+
+  synchronized boolean hasArchivedOutcome(int shardId, long maxVersion) {
+    return archive.hasEntryThrough(shardId, maxVersion);
   }
 
   synchronized boolean hasEnded(long epoch) {
@@ -380,7 +416,13 @@ public final class MetadataState implements ReplicatedState {
   @Override
   public synchronized Capture capture() {
     Image image =
-        new Image(index, topology, epochs.capture(), commitLog.capture(), catalog.capture());
+        new Image(
+            index,
+            topology,
+            epochs.capture(),
+            commitLog.capture(),
+            catalog.capture(),
+            archive.capture());
     Lineage.Image lineageImage = lineage.capture();
     // The mark identifies the content; each file has a checksum of its own.
     String checksum = index + "-" + Long.toHexString(lineage.getMark().termId());
@@ -413,6 +455,7 @@ public final class MetadataState implements ReplicatedState {
     epochs.restore(image.epochs());
     commitLog.restore(image.commitLog());
     catalog.restore(image.catalog());
+    archive.restore(Objects.requireNonNullElse(image.archive(), OutcomeArchive.Image.EMPTY));
   }
 
   private static byte[] readIntactFile(Path file) throws IOException {

@@ -3,11 +3,12 @@ package dev.convoy.cluster.metadata;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.shard.DiskUsage;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a node reports about its replicas.
  *
- * @param resolvedVersion the highest version that any of its shard replicas has resolved
+ * @param resolvedVersions the version that each of its running replicas has resolved, by shard id
  * @param incompleteGroupIds its groups whose committed entries are on no node that it reaches
  */
 public record NodeHealth(
@@ -15,8 +16,12 @@ public record NodeHealth(
     List<Integer> ledGroupIds,
     DiskUsage disk,
     int loadPercent,
-    long resolvedVersion,
+    Map<Integer, Long> resolvedVersions,
     List<Integer> incompleteGroupIds) {
   static final NodeHealth STARTING =
-      new NodeHealth(NodeState.RECOVERING, List.of(), DiskUsage.UNKNOWN, 0, 0, List.of());
+      new NodeHealth(NodeState.RECOVERING, List.of(), DiskUsage.UNKNOWN, 0, Map.of(), List.of());
+
+  long getHighestResolvedVersion() {
+    return resolvedVersions.values().stream().reduce(0L, Math::max);
+  }
 }

@@ -101,7 +101,8 @@ public final class ClusterNode implements Cluster {
             transport, groupId -> topology.getTopology().getGroup(groupId).listHostIds());
     witness = new Witness(new SecureRandom().nextLong(1, Long.MAX_VALUE), evidence, topology);
     metadata = new MetadataClient(leaders, nodeId, witness);
-    peers = new PeerDirectory(transport, witness, directory, metadata);
+    peers =
+        new PeerDirectory(config.localNode(), transport, topology, witness, directory, metadata);
     shards = new ShardClient(leaders);
     this.resources = resources;
     Executor encodingExecutor = threads.createFixedPool("encoding", resources.getCoreCount());
@@ -316,7 +317,7 @@ public final class ClusterNode implements Cluster {
         List.copyOf(replicas.getLeaders().keySet()),
         shardService.measureDiskUsage(host::measureSnapshotBytes),
         resources.measureLoadPercent(),
-        replicas.getResolvedVersion(),
+        replicas.getResolvedVersions(),
         replicas.listIncompleteGroupIds());
   }
 
@@ -401,13 +402,13 @@ public final class ClusterNode implements Cluster {
   }
 
   @Override
-  public void abandonNode(int nodeId) {
-    commands.abandonNode(nodeId);
+  public String abandonNode(int nodeId) {
+    return commands.abandonNode(nodeId);
   }
 
   @Override
-  public void confirmDisks() {
-    commands.confirmDisks();
+  public String confirmDisks(boolean isForced) {
+    return commands.confirmDisks(isForced);
   }
 
   @Override

@@ -125,20 +125,20 @@ final class LocalReplicas {
             .keySet());
   }
 
-  /** Returns the highest version that a shard replica has resolved. */
-  long getResolvedVersion() {
-    return shardService.getRunningReplicas().values().stream()
-        .mapToLong(replica -> replica.getState().getStore().getResolvedVersion())
-        .max()
-        .orElse(0);
+  /** Returns the version that each running shard replica has resolved, by shard id. */
+  Map<Integer, Long> getResolvedVersions() {
+    return Map.copyOf(
+        Maps.transformValues(
+            shardService.getRunningReplicas(),
+            replica -> replica.getState().getStore().getResolvedVersion()));
   }
 
   Optional<LogPosition> findStoredMetadataPosition() {
     return findRunning(Topology.METADATA_GROUP_ID).map(RunningReplica::getStoredPosition);
   }
 
-  void confirmDisk() {
-    host.confirmDisk();
+  void confirmDisk(boolean isForced) {
+    host.confirmDisk(isForced);
   }
 
   int getReplicaCount() {

@@ -1,5 +1,7 @@
 package dev.convoy.cluster.node;
 
+import dev.convoy.cluster.NodeDescriptor;
+import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.membership.Greeting;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.membership.WitnessedMembership;
@@ -9,6 +11,7 @@ import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.ReplicaStatus;
@@ -26,25 +29,37 @@ import java.util.concurrent.Executor;
 final class PeerDirectory extends WitnessedMembership {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final Endpoint<Greeting, Greeting> GREET =
-      new Endpoint<>("node.greet", TrafficClass.CONTROL, Greeting.class, Greeting.class);
+  private static final Endpoint<GreetRequest, Greeting> GREET =
+      new Endpoint<>("node.greet", TrafficClass.CONTROL, GreetRequest.class, Greeting.class);
   private static final Endpoint<PollRequest, PollReply> POLL =
       new Endpoint<>("node.poll", TrafficClass.CONTROL, PollRequest.class, PollReply.class);
 
+  private final NodeDescriptor localNode;
   private final Transport transport;
+  private final TopologyCache topology;
   private final Witness witness;
   private final NodeDirectory directory;
   private final MetadataClient metadata;
   private volatile long startNanos = System.nanoTime();
 
-  private record PollRequest(Greeting greeting, Poll poll) {}
+  /** A node registers its address only with a leader, whose election may be waiting for it. */
+  private record GreetRequest(NodeDescriptor sender, Greeting greeting) {}
+
+  private record PollRequest(NodeDescriptor sender, Greeting greeting, Poll poll) {}
 
   private record PollReply(Greeting greeting, ReplicaStatus status) {}
 
   PeerDirectory(
-      Transport transport, Witness witness, NodeDirectory directory, MetadataClient metadata) {
+      NodeDescriptor localNode,
+      Transport transport,
+      TopologyCache topology,
+      Witness witness,
+      NodeDirectory directory,
+      MetadataClient metadata) {
     super(transport.getLocalNodeId(), witness);
+    this.localNode = localNode;
     this.transport = transport;
+    this.topology = topology;
     this.witness = witness;
     this.directory = directory;
     this.metadata = metadata;
@@ -55,8 +70,9 @@ final class PeerDirectory extends WitnessedMembership {
     startNanos = System.nanoTime();
     transport.registerHandler(
         GREET,
-        (senderId, greeting) -> {
-          witness.acceptGreeting(senderId, greeting);
+        (senderId, request) -> {
+          witness.acceptGreeting(senderId, request.greeting());
+          topology.observeAddress(request.sender());
           return CompletableFuture.completedFuture(witness.createGreeting(senderId));
         });
     transport.registerHandler(
@@ -67,6 +83,7 @@ final class PeerDirectory extends WitnessedMembership {
 
   private PollReply answerPoll(RaftHost host, int senderId, PollRequest request) {
     acceptPollGreeting(senderId, request.greeting());
+    topology.observeAddress(request.sender());
     if (!directory.hasSavedIncarnation(senderId, request.greeting().incarnation())) {
       directory.saveEvidence(witness);
     }
@@ -85,7 +102,11 @@ final class PeerDirectory extends WitnessedMembership {
             nodeIds,
             nodeId ->
                 transport
-                    .call(nodeId, GREET, witness.createGreeting(nodeId), TIMEOUT)
+                    .call(
+                        nodeId,
+                        GREET,
+                        new GreetRequest(localNode, witness.createGreeting(nodeId)),
+                        TIMEOUT)
                     .thenApply(
                         reply -> {
                           witness.acceptGreeting(nodeId, reply);
@@ -104,7 +125,7 @@ final class PeerDirectory extends WitnessedMembership {
                     .call(
                         nodeId,
                         POLL,
-                        new PollRequest(witness.createGreeting(nodeId), poll),
+                        new PollRequest(localNode, witness.createGreeting(nodeId), poll),
                         POLL_TIMEOUT)
                     .thenApply(
                         reply -> {
@@ -133,6 +154,15 @@ final class PeerDirectory extends WitnessedMembership {
     Futures.await(
         metadata.execute(
             new MetadataCommand.FenceShard(shardId, era), MetadataReply.Done.class, TIMEOUT));
+  }
+
+  @Override
+  public void recordSurvivingLog(int shardId, LogPosition end) {
+    Futures.await(
+        metadata.execute(
+            new MetadataCommand.RecordSurvivingLog(shardId, end),
+            MetadataReply.Done.class,
+            TIMEOUT));
   }
 
   @Override

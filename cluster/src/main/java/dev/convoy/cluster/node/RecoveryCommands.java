@@ -10,6 +10,7 @@ import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.Futures;
 import dev.convoy.cluster.raft.RaftHost;
 import dev.convoy.cluster.raft.RecoveryDecision;
+import dev.convoy.cluster.raft.Voters;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import dev.convoy.transport.Transport;
@@ -45,10 +46,21 @@ final class RecoveryCommands {
   private record Inspection(List<Integer> suspectIds) {}
 
   /** {@code waits} is by group id. */
-  private record Report(Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits) {}
+  private record Report(Set<Integer> reachedIds, Map<Integer, RecoveryDecision.Wait> waits) {
+    boolean isMetadataDiskSuspect() {
+      RecoveryDecision.Wait wait = waits.get(Topology.METADATA_GROUP_ID);
+      return wait != null && wait.isDiskSuspect();
+    }
+  }
 
   /** The greeting carries the decision, unless it is a confirmation of the disks. */
-  private record Announcement(String decision, Greeting greeting, boolean isDiskConfirmed) {}
+  private record Announcement(String decision, Greeting greeting, Confirmation confirmation) {}
+
+  private enum Confirmation {
+    NONE,
+    PLAIN,
+    FORCED
+  }
 
   private record Acknowledgement() {}
 
@@ -76,16 +88,19 @@ final class RecoveryCommands {
                   witness.acceptGreeting(senderId, announcement.greeting());
                   LOG.warn("An operator on node {} has {}", senderId, announcement.decision());
                   directory.saveEvidence(witness);
-                  if (announcement.isDiskConfirmed()) {
-                    replicas.confirmDisk();
+                  if (announcement.confirmation() != Confirmation.NONE) {
+                    replicas.confirmDisk(announcement.confirmation() == Confirmation.FORCED);
                   }
                   return new Acknowledgement();
                 },
                 executor));
   }
 
-  /** The survivors of each group poll each other afterwards, so nothing that they hold is lost. */
-  void abandonNode(int lostNodeId) {
+  /**
+   * The survivors of each group poll each other afterwards, so nothing that they hold is lost.
+   * Returns what may be lost.
+   */
+  String abandonNode(int lostNodeId) {
     Map<Integer, Report> reports = inspectNodes(List.of(lostNodeId));
     if (!peers.getRetiredIds().contains(lostNodeId)) {
       witness.getTopology().requireNode(lostNodeId);
@@ -103,7 +118,7 @@ final class RecoveryCommands {
           });
       witness.abandonNode(lostNodeId);
     }
-    announce("declared node " + lostNodeId + " lost for good", false);
+    announce("declared node " + lostNodeId + " lost for good", Confirmation.NONE);
     // A leader that is elected later logs it from its own evidence.
     var _ =
         metadata
@@ -113,16 +128,57 @@ final class RecoveryCommands {
                 LOGGING_TIMEOUT)
             .handle((_, failure) -> failure == null)
             .join();
+    return describeAbandonment();
   }
 
-  void confirmDisks() {
-    if (inspectNodes(List.of()).values().stream()
+  private String describeAbandonment() {
+    Topology topology = witness.getTopology();
+    List<String> groupNames =
+        topology.listGroupIds().stream()
+            .filter(
+                id ->
+                    Voters.isMajority(
+                        topology.getGroup(id).nodeIds(), peers.getRetiredIds()::contains))
+            .map(RaftHost::getGroupName)
+            .toList();
+    return groupNames.isEmpty()
+        ? "No group has lost a majority of its members, so this discards no write that an intact disk acknowledged."
+        : "The groups "
+            + groupNames
+            + " have lost a majority of their members, and with them any write that only those held. Wherever that is possible, statements fail with XX001 until you run 'convoy admin accept-data-loss'.";
+  }
+
+  /** Returns what may be lost. */
+  String confirmDisks(boolean isForced) {
+    Map<Integer, Report> reports = inspectNodes(List.of());
+    if (reports.values().stream()
         .noneMatch(report -> report.waits().containsKey(Topology.METADATA_GROUP_ID))) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "no reachable member of the metadata group is waiting");
     }
-    announce("confirmed that no running node was restored from a backup", true);
+    List<Integer> memberIds = peers.listMemberIds(Topology.METADATA_GROUP_ID);
+    List<Integer> missingIds = memberIds.stream().filter(id -> !reports.containsKey(id)).toList();
+    Set<Integer> suspectIds =
+        new TreeSet<>(Maps.filterValues(reports, Report::isMetadataDiskSuspect).keySet());
+    String risk = "any commit that only the nodes %s hold is discarded".formatted(missingIds);
+    if (!isForced
+        && !suspectIds.isEmpty()
+        && !Voters.isMajority(
+            memberIds, id -> reports.containsKey(id) && !suspectIds.contains(id))) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the data directories of the nodes %s were copied or lack entries, as after a restore from a backup. Start the nodes %s; or pass --force, and %s"
+              .formatted(suspectIds, missingIds, risk));
+    }
+    if (isForced) {
+      announce(
+          "forced the metadata group to continue without the nodes " + missingIds,
+          Confirmation.FORCED);
+    } else {
+      announce("confirmed that no running node was restored from a backup", Confirmation.PLAIN);
+    }
+    return "If a running node was restored from a backup or a volume snapshot, " + risk + ".";
   }
 
   /** Returns the names of the groups that had lost data. */
@@ -145,7 +201,7 @@ final class RecoveryCommands {
       Futures.await(metadata.execute(new MetadataCommand.AcceptShardLoss(List.copyOf(groupIds))));
     }
     List<String> groupNames = groupIds.stream().map(RaftHost::getGroupName).toList();
-    announce("accepted the loss of data in " + groupNames, false);
+    announce("accepted the loss of data in " + groupNames, Confirmation.NONE);
     return groupNames;
   }
 
@@ -164,7 +220,7 @@ final class RecoveryCommands {
             nodeId -> transport.call(nodeId, INSPECT, new Inspection(suspectIds), TIMEOUT)));
   }
 
-  private void announce(String decision, boolean isDiskConfirmed) {
+  private void announce(String decision, Confirmation confirmation) {
     Futures.await(
         Futures.collectSuccesses(
             peers.listNodeIds(),
@@ -172,7 +228,7 @@ final class RecoveryCommands {
                 transport.call(
                     nodeId,
                     ANNOUNCE,
-                    new Announcement(decision, witness.createGreeting(nodeId), isDiskConfirmed),
+                    new Announcement(decision, witness.createGreeting(nodeId), confirmation),
                     TIMEOUT)));
   }
 }

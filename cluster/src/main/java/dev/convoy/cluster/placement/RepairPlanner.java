@@ -105,6 +105,9 @@ public final class RepairPlanner {
     ReplicaSet group = topology.getGroup(groupId);
     if (isMoveObsolete(groupId, group)) {
       topology = topology.withGroup(groupId, ReplicaSet.createStable(group.nodeIds()));
+    } else if (group.isMoving() && topology.retiredNodeIds().containsAll(group.nodeIds())) {
+      // No member is left to carry out the move, so its receiver forms the group.
+      topology = topology.withGroup(groupId, ReplicaSet.createStable(group.targetNodeIds()));
     } else if (!group.isMoving()) {
       group.nodeIds().stream()
           .filter(this::isUnusable)

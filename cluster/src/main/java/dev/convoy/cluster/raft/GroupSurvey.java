@@ -135,16 +135,14 @@ final class GroupSurvey {
   }
 
   /**
-   * Returns whether a majority has lost entries, so that an entry may have been committed on those
-   * alone. If all of them are retired, an operator has declared that loss.
+   * Returns whether a majority has lost entries or is retired, so that an entry may have been
+   * committed on those alone.
    */
   boolean hasLostMajority() {
     return voters.sets().stream()
         .anyMatch(
             nodeIds ->
-                nodeIds.stream().anyMatch(this::hasLostEntries)
-                    && Voters.isMajority(
-                        nodeIds, id -> hasLostEntries(id) || retiredIds.contains(id)));
+                Voters.isMajority(nodeIds, id -> hasLostEntries(id) || retiredIds.contains(id)));
   }
 
   /** Returns whether some majority has no running replica. */
@@ -154,43 +152,27 @@ final class GroupSurvey {
   }
 
   /**
-   * Returns whether every majority contains a replica that has answered, has reached {@code term}
-   * and has forgotten nothing. A running replica has forgotten nothing; of the others, {@code
-   * oldDiskCount} may have.
+   * Returns whether every majority contains a running replica that has reached {@code term}. Any
+   * number of the others may have been restored from backups.
    */
-  boolean coversEveryMajority(int oldDiskCount, long term) {
-    for (List<Integer> nodeIds : possibleVoters.sets()) {
-      List<Integer> answeringIds =
-          nodeIds.stream()
-              .filter(
-                  id ->
-                      !hasLostEntries(id)
-                          && (id == localNodeId || matches(id, status -> status.term() >= term)))
-              .toList();
-      long runningCount = answeringIds.stream().filter(this::isRunning).count();
-      long intactCount = Math.max(runningCount, answeringIds.size() - oldDiskCount);
-      if (nodeIds.size() - intactCount > nodeIds.size() / 2) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns the possible voters that have answered. */
-  List<Integer> listAnsweringIds() {
-    return possibleVoters.listIds().stream().filter(statuses::containsKey).toList();
+  boolean coversEveryMajority(long term) {
+    return possibleVoters.sets().stream()
+        .noneMatch(
+            nodeIds ->
+                Voters.isMajority(
+                    nodeIds,
+                    id ->
+                        hasLostEntries(id)
+                            || !matches(
+                                id, status -> status.isRunning() && status.term() >= term)));
   }
 
   boolean isRunning(int nodeId) {
     return matches(nodeId, ReplicaStatus::isRunning);
   }
 
-  boolean hasVoterWithLostEntries() {
-    return voters.listIds().stream().anyMatch(this::hasLostEntries);
-  }
-
   /** Returns whether the log of {@code nodeId} is empty, or lacks an entry that it once had. */
-  private boolean hasLostEntries(int nodeId) {
+  boolean hasLostEntries(int nodeId) {
     LogPosition stored = storedPositions.getOrDefault(nodeId, LogPosition.START);
     // A running replica may have synced that entry since its reply.
     return isEmpty(nodeId)

@@ -30,9 +30,6 @@ public interface Membership {
   /** Returns, by node id, a committed entry that the node's replica is known to have synced. */
   Map<Integer, LogPosition> getStoredPositions(int groupId);
 
-  /** Returns how many metadata members may have been restored from backups when all restart. */
-  int getOldDiskTolerance();
-
   /**
    * Returns the witnesses that a metadata replica must still hear from, as the object of "waiting
    * for".
@@ -53,4 +50,7 @@ public interface Membership {
 
   /** Makes the commit log refuse the positions of {@code shardId} before {@code era}. Blocks. */
   void fenceShard(int shardId, long era);
+
+  /** Tells the commit log that {@code shardId} continues from {@code end} after a loss. Blocks. */
+  void recordSurvivingLog(int shardId, LogPosition end);
 }

@@ -9,8 +9,4 @@ import java.util.List;
  * @param knownIds the nodes that the sender knows to have, or to have had, a replica of the group;
  *     empty unless the sender is in its recovery gate
  */
-public record Poll(int groupId, long barrierTerm, List<Integer> knownIds) {
-  boolean isFromGate() {
-    return !knownIds.isEmpty();
-  }
-}
+public record Poll(int groupId, long barrierTerm, List<Integer> knownIds) {}

@@ -179,9 +179,12 @@ public final class RaftHost implements AutoCloseable {
     return waits;
   }
 
-  /** Tells the waiting replicas that this disk was not restored from a backup. */
-  public void confirmDisk() {
-    replicas.values().forEach(Replica::confirmDisk);
+  /**
+   * Tells the waiting replicas that this disk was not restored from a backup. See {@link
+   * RecoveryProtocol#confirmDisk}.
+   */
+  public void confirmDisk(boolean isForced) {
+    replicas.values().forEach(replica -> replica.confirmDisk(isForced));
   }
 
   /** Declines leadership transfers from now on, and makes {@link #close} a clean shutdown. */

@@ -20,8 +20,17 @@ public sealed interface RecoveryDecision {
       boolean isLogSuspect)
       implements RecoveryDecision {}
 
-  /** The replica must not start yet. */
-  record Wait(Severity severity, String reason) implements RecoveryDecision {}
+  /**
+   * The replica must not start yet.
+   *
+   * @param isDiskSuspect whether it waits for a member, and its own disk is a copy or known to be
+   *     old
+   */
+  record Wait(Severity severity, String reason, boolean isDiskSuspect) implements RecoveryDecision {
+    public Wait(Severity severity, String reason) {
+      this(severity, reason, false);
+    }
+  }
 
   /** What a wait says about the group. */
   enum Severity {

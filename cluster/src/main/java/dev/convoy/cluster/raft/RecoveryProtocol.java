@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Nothing is forgotten: peers confirm a {@link CleanShutdown}, or an operator the disk.
  *   <li>For a shard, a <em>fence</em>: a quorum enters a new era, and the commit log then refuses
  *       positions of earlier ones. A forgotten entry beyond the floor never becomes a commit.
- *   <li>For the metadata group, a <em>barrier</em>: every majority contains an intact replica that
+ *   <li>For the metadata group, a <em>barrier</em>: every majority contains a running replica that
  *       has moved to a later term. No forgotten promise can complete a quorum afterwards.
  * </ol>
  */
@@ -36,18 +36,19 @@ public final class RecoveryProtocol {
   private final int groupId;
   private final Membership membership;
   private final @Nullable CleanShutdown shutdown;
+  private final DiskOrigin origin;
   private final Set<Integer> namedIds = new ConcurrentSkipListSet<>();
 
-  /** The nodes whose replicas have been in their gates at the same time as this one. */
-  private final Set<Integer> restartedIds = new ConcurrentSkipListSet<>();
-
   private volatile boolean isDiskConfirmed;
+  private volatile boolean isConfirmationForced;
   private long barrierTerm;
 
   /** The nodes that were retired when this replica fenced its shard; null before that. */
   private @Nullable Set<Integer> fencedRetiredIds;
 
-  public RecoveryProtocol(int groupId, Membership membership, @Nullable CleanShutdown shutdown) {
+  public RecoveryProtocol(
+      int groupId, Membership membership, @Nullable CleanShutdown shutdown, DiskOrigin origin) {
+    this.origin = origin;
     this.groupId = groupId;
     this.membership = membership;
     this.shutdown = shutdown;
@@ -62,13 +63,14 @@ public final class RecoveryProtocol {
   public void recordPoll(int senderId, Poll poll) {
     namedIds.add(senderId);
     namedIds.addAll(poll.knownIds());
-    if (poll.isFromGate()) {
-      restartedIds.add(senderId);
-    }
   }
 
-  /** Records an operator's statement that the disk was not restored from a backup. Thread-safe. */
-  public void confirmDisk() {
+  /**
+   * Records an operator's statement that the disk was not restored from a backup. A disk that is a
+   * copy, or known to be old, needs {@code isForced}. Thread-safe.
+   */
+  public void confirmDisk(boolean isForced) {
+    isConfirmationForced = isForced;
     isDiskConfirmed = true;
   }
 
@@ -114,7 +116,9 @@ public final class RecoveryProtocol {
       return decide(local, elapsed);
     }
     return new Wait(
-        Severity.UNPROVEN, "waiting for the nodes " + missingIds + describeRemedies(survey));
+        Severity.UNPROVEN,
+        "waiting for the nodes " + missingIds + describeRemedies(survey),
+        isDiskSuspect(survey));
   }
 
   private boolean isMetadataGroup() {
@@ -122,23 +126,8 @@ public final class RecoveryProtocol {
   }
 
   private GroupSurvey surveyGroup(ReplicaStatus local) {
-    GroupSurvey survey =
-        new GroupSurvey(membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
-    survey.listAnsweringIds().stream()
-        .filter(id -> !survey.isRunning(id))
-        .forEach(restartedIds::add);
-    return survey;
-  }
-
-  /**
-   * Returns how many restarted members may have forgotten promises. A restart of the whole group
-   * leaves no running member, so it has to assume a bound. Nothing else does, and neither does a
-   * restart in which some disk is known to be old.
-   */
-  private int getOldDiskBound(GroupSurvey survey) {
-    return restartedIds.containsAll(survey.listAnsweringIds()) && !survey.hasVoterWithLostEntries()
-        ? membership.getOldDiskTolerance()
-        : survey.listAnsweringIds().size();
+    return new GroupSurvey(
+        membership, new Poll(groupId, barrierTerm, List.copyOf(namedIds)), local);
   }
 
   /** The floor of a shard is exact. That of the metadata group is only what reachable nodes saw. */
@@ -159,8 +148,7 @@ public final class RecoveryProtocol {
     }
     if (isMetadataGroup()) {
       // Abandoning a member has started a new era.
-      return isComplete
-          || (barrierTerm > 0 && survey.coversEveryMajority(getOldDiskBound(survey), barrierTerm));
+      return isComplete || (barrierTerm > 0 && survey.coversEveryMajority(barrierTerm));
     }
     // A majority that has restarted may have forgotten the prepare of a transaction that is open.
     return survey.getRetiredIds().equals(fencedRetiredIds)
@@ -170,7 +158,9 @@ public final class RecoveryProtocol {
   }
 
   private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey) {
-    if (isDiskConfirmed && mayConfirmDisk(survey)) {
+    if (isDiskConfirmed
+        && mayConfirmDisk(survey)
+        && (isConfirmationForced || !isDiskSuspect(survey))) {
       return true;
     }
     if (shutdown == null
@@ -179,11 +169,18 @@ public final class RecoveryProtocol {
       return false;
     }
     // A later process could not have started the replica without polling one of the witnesses.
+    // Those could have been restored together with this disk, unless they run or it is no copy.
     return shutdown.incarnation() == membership.getIncarnation()
         || (survey.isAnsweringQuorum(shutdown.witnessIds())
+            && (origin == DiskOrigin.ORIGINAL
+                || shutdown.witnessIds().stream().allMatch(survey::isRunning))
             && shutdown.witnessIds().stream()
                 .allMatch(
                     nodeId -> membership.getPreviousIncarnation(nodeId) == shutdown.incarnation()));
+  }
+
+  private boolean isDiskSuspect(GroupSurvey survey) {
+    return origin == DiskOrigin.COPY || survey.hasLostEntries(membership.getLocalNodeId());
   }
 
   private boolean mayConfirmDisk(GroupSurvey survey) {
@@ -199,7 +196,7 @@ public final class RecoveryProtocol {
         lastPosition.isBefore(floor.position())
             ? "entry %d was committed, but the reachable logs end at entry %d"
                 .formatted(floor.position().index(), lastPosition.index())
-            : "a majority of the members have lost their logs or were restored from backups";
+            : "a majority of the members have lost their logs, were restored from backups or were abandoned";
     List<Integer> missingIds = survey.listMissingIds();
     if (!missingIds.isEmpty()) {
       return new Wait(Severity.INCOMPLETE, "waiting for the nodes " + missingIds + ": " + loss);
@@ -212,6 +209,9 @@ public final class RecoveryProtocol {
     // The new entries of a shard must come after the lost ones, which the commit log still names.
     boolean isFenced =
         survey.getRetiredIds().equals(fencedRetiredIds) && floor.position().term() < barrierTerm;
+    if (isFenced) {
+      membership.recordSurvivingLog(groupId, lastPosition);
+    }
     if (isMetadataGroup() || isFenced) {
       return createStart(local, survey, floor);
     }
@@ -220,7 +220,7 @@ public final class RecoveryProtocol {
 
   /** Returns whether the next survey has a new barrier. */
   private boolean raiseBarrier(GroupSurvey survey) {
-    if (barrierTerm > 0 || !survey.coversEveryMajority(getOldDiskBound(survey), 0)) {
+    if (barrierTerm > 0 || !survey.coversEveryMajority(0)) {
       return false;
     }
     // A candidate is at most one term ahead of the majority that granted its pre-vote.

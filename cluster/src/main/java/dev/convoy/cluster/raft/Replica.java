@@ -122,8 +122,8 @@ public final class Replica<S extends ReplicatedState> {
     return Optional.ofNullable(lastWait);
   }
 
-  void confirmDisk() {
-    Optional.ofNullable(session).ifPresent(current -> current.recovery().confirmDisk());
+  void confirmDisk(boolean isForced) {
+    Optional.ofNullable(session).ifPresent(current -> current.recovery().confirmDisk(isForced));
   }
 
   /** Blocks. */
@@ -292,11 +292,14 @@ public final class Replica<S extends ReplicatedState> {
       }
       CleanShutdown shutdown = intactState != null ? intactState : disk.takeCleanShutdown();
       intactState = null;
-      RecoveryProtocol recovery = new RecoveryProtocol(groupId, host.getMembership(), shutdown);
+      RecoveryProtocol recovery =
+          new RecoveryProtocol(
+              groupId, host.getMembership(), shutdown, DiskOrigin.readFrom(directory));
       session = new Session<>(disk, recovery, null);
       RecoveryDecision.Start start =
           passGate(recovery, new RecoveryGate(host, groupId, disk, this::isClosed));
       if (start != null) {
+        DiskOrigin.markOriginal(directory);
         runUntilFailure(options, getSession(), start.retiredIds());
       }
     } finally {

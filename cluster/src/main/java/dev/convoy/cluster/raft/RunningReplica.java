@@ -412,6 +412,12 @@ public final class RunningReplica<S extends ReplicatedState> {
       return;
     }
     List<Integer> survivorIds = voters.listIdsExcept(retiredIds);
+    if (survivorIds.isEmpty()) {
+      // The placement has replaced a member, and is the same on every node that it names.
+      survivorIds =
+          new Voters(List.of(host.getMembership().listMemberIds(options.getGroupId())))
+              .listIdsExcept(retiredIds);
+    }
     if (!survivorIds.isEmpty()) {
       LOG.warn(
           "Reducing {} from the nodes {} to {}", node.getGroupId(), voters.listIds(), survivorIds);

@@ -42,7 +42,7 @@ public record Voters(List<List<Integer>> sets) {
         && targetIds.stream().allMatch(isRunning.or(listIds()::contains));
   }
 
-  static boolean isMajority(List<Integer> nodeIds, Predicate<Integer> filter) {
+  public static boolean isMajority(List<Integer> nodeIds, Predicate<Integer> filter) {
     return nodeIds.stream().filter(filter).count() > nodeIds.size() / 2;
   }
 }

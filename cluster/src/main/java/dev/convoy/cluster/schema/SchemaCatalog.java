@@ -50,6 +50,11 @@ public record SchemaCatalog(Schema schema, Map<Long, Supplier<TableStatistics>> 
   }
 
   @Override
+  public boolean mayHaveLostColumns(long tableId) {
+    return LostColumns.mayExistIn(schema, tableId);
+  }
+
+  @Override
   public TableStatistics getStatistics(long tableId) {
     TableStatistics stored = statistics.getOrDefault(tableId, () -> TableStatistics.UNKNOWN).get();
     return schema

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.cluster.NodeDescriptor;
 import dev.convoy.cluster.NodeRole;
 import dev.convoy.cluster.placement.InitialPlacement;
+import dev.convoy.cluster.raft.Eras;
 import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.shard.Resolution;
 import dev.convoy.storage.Outcome;
@@ -143,6 +144,45 @@ final class MetadataStateTest {
     restored.restore(directory);
     assertThat(refresh(ClusterView.EMPTY, restored)).isEqualTo(refresh(ClusterView.EMPTY, state));
     assertThat(restored.listLiveEpochs()).containsExactly(epoch);
+  }
+
+  @Test
+  void keepsTheSnapshotsOfAnEpochThatEndedEarlyForTheWholeLease() {
+    commit(1, 1);
+    commit(2, 2);
+    monitor.recordHeartbeat(new Heartbeat(epoch, NodeHealth.STARTING, 1, 10, Set.of(), 0));
+    apply(new MetadataCommand.ExpireEpochs(List.of(epoch)));
+    clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(9));
+    assertThat(monitor.computeHorizon()).isOne();
+    assertThat(new GatewayMonitor(state, clockNanos::get, _ -> true).computeHorizon())
+        .as("the horizon of a new leader")
+        .isZero();
+    clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+    assertThat(monitor.computeHorizon()).isEqualTo(2);
+  }
+
+  @Test
+  void reusesNoNumberOfALostEra() {
+    long lostCount = 50_000;
+    state.apply(
+        new MetadataCommand.BeginTerm(1, 1, 1, lostCount),
+        new LogPosition(Eras.getFirstTerm(1), ++index));
+    assertThat(Epochs.getRegistrationNumber(register(8))).isGreaterThan(lostCount);
+    for (MetadataCommand command :
+        List.of(new MetadataCommand.AllocateTableId(), new MetadataCommand.AllocateEra())) {
+      assertThat(((MetadataReply.AllocatedId) apply(command)).id()).isGreaterThan(lostCount);
+    }
+  }
+
+  /** Later entries of such a log name the ids and versions that it gave. */
+  @Test
+  void replaysANewEraOfAnEarlierReleaseWithItsNumbers() {
+    state.apply(
+        new MetadataCommand.BeginTerm(1, 1, 1, null),
+        new LogPosition(Eras.getFirstTerm(1), ++index));
+    assertThat(apply(new MetadataCommand.AllocateTableId()))
+        .isEqualTo(new MetadataReply.AllocatedId(10_001));
+    assertThat(state.getVersion()).isEqualTo(1_000_000_001);
   }
 
   @Test

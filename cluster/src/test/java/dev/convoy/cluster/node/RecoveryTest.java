@@ -126,6 +126,11 @@ final class RecoveryTest {
                       () -> cluster.getNode(3).abandonNode(nodeId), Thread::startVirtualThread))
           .toList()
           .forEach(CompletableFuture::join);
+      if (lostCount == 2) {
+        // Node 3 cannot know that it has every commit of the other two.
+        waitUntilLossIsReported(() -> accounts.read(3));
+        cluster.acceptDataLoss(3);
+      }
       cluster.waitUntilUp();
       accounts.commitInsert(3, 100, 110);
       assertThat(accounts.read(3)).hasSize(110);
@@ -283,6 +288,19 @@ final class RecoveryTest {
       assertThatThrownBy(() -> accounts.read(3)).hasMessageContaining("different clusters");
       assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
       accounts.commitInsert(1, 0, 10);
+    }
+  }
+
+  @Test
+  void endsAWaitFromANewAddress() {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      accounts.commitInsert(1, 0, 10);
+      cluster.stop(1, 2, 3);
+      cluster.changeAddress(3, 4);
+      cluster.start(1, 2, 3);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1)).hasSize(10);
     }
   }
 

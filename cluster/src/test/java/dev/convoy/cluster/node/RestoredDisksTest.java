@@ -2,6 +2,8 @@ package dev.convoy.cluster.node;
 
 import static dev.convoy.cluster.node.Accounts.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.raft.RecoveryProtocol;
@@ -46,6 +48,52 @@ final class RestoredDisksTest {
       cluster.reconnectAll();
       restoreAndStart(cluster);
       assertWaitsForTheFifthNode(accounts);
+    }
+  }
+
+  /** The four disks are those of a crash at the time of the backups. */
+  @Test
+  void waitsForTheFifthNodeIfTheBackupsDateFromWhenTwoOthersStopped() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5, 1, 3)) {
+      cluster.stop(3, 4);
+      cluster.backUpDisk(1);
+      cluster.backUpDisk(2);
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(1, 2, 5);
+      restoreAndStart(cluster);
+      cluster.start(3, 4);
+      TestCluster.waitUntil(
+          "the wait names its remedy",
+          () ->
+              catchThrowable(() -> cluster.getNode(1).acquireSnapshot().close())
+                  .getMessage()
+                  .contains("confirm-disks"));
+      assertThatThrownBy(() -> cluster.getNode(3).confirmDisks(false))
+          .hasMessageContainingAll("the nodes [1, 2] were copied", "only the nodes [5] hold");
+      assertWaitsForTheFifthNode(accounts);
+    }
+  }
+
+  /** Each of the two disks confirms the other's shutdown. */
+  @Test
+  void trustsACleanShutdownOfAMajorityOnlyInItsOriginalDirectories() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      cluster.stop(3);
+      for (int nodeId : new int[] {1, 2}) {
+        cluster.stopCleanly(nodeId);
+        cluster.backUpDisk(nodeId);
+      }
+      cluster.start(1, 2);
+      cluster.waitUntilUp();
+      var _ = Accounts.create(cluster, "accounts");
+      cluster.stop(1, 2);
+      restoreAndStart(cluster);
+      Thread.sleep(RecoveryProtocol.GRACE_PERIOD.multipliedBy(2));
+      assertThat(cluster.sumMetric("convoy_led_groups")).isZero();
+
+      assertThat(cluster.getNode(1).confirmDisks(true))
+          .contains("any commit that only the nodes [3] hold is discarded");
+      cluster.waitUntilUp();
     }
   }
 

@@ -134,6 +134,14 @@ final class TestCluster implements AutoCloseable {
         new NodeDescriptor(nodeId, first.host(), ports.getPort(processId), first.roles()));
   }
 
+  /** Gives a stopped node the port of {@code portIndex}. The other nodes are not told. */
+  void changeAddress(int nodeId, int portIndex) {
+    NodeDescriptor previous = describeNode(nodeId);
+    descriptors.put(
+        nodeId,
+        new NodeDescriptor(nodeId, previous.host(), ports.getPort(portIndex), previous.roles()));
+  }
+
   /** Applies {@code decorator} to the transport of every node that starts from now on. */
   void decorateTransports(UnaryOperator<Transport> decorator) {
     transportDecorator = decorator;

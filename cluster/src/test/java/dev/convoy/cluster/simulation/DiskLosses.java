@@ -26,6 +26,7 @@ final class DiskLosses {
   private final Set<List<Integer>> metadataSets = new HashSet<>();
 
   private boolean hasLostMajority;
+  private boolean areAllDetectableLossesAllowed;
 
   DiskLosses(World world) {
     this.world = world;
@@ -35,6 +36,11 @@ final class DiskLosses {
   /** Returns whether a group has at some time lacked a majority of its disks, and so may refuse. */
   boolean hasLostMajority() {
     return hasLostMajority;
+  }
+
+  /** Also allows old disks of any minority of the metadata group, and abandoning a majority. */
+  void allowAllDetectableLosses() {
+    areAllDetectableLossesAllowed = true;
   }
 
   boolean hasOldDisk() {
@@ -53,7 +59,9 @@ final class DiskLosses {
     Map<Integer, Event.Kind> added = new TreeMap<>(losses);
     added.put(event.nodeId(), event.kind());
     update();
-    if (Collections.frequency(added.values(), Event.Kind.RESTORE) > world.layout.getOldDiskLimit()
+    if ((!areAllDetectableLossesAllowed
+            && Collections.frequency(added.values(), Event.Kind.RESTORE)
+                > world.layout.getOldDiskLimit())
         || metadataSets.stream().anyMatch(nodeIds -> isUndetectable(nodeIds, added))
         || listCurrentSets(0).stream()
             .anyMatch(
@@ -65,12 +73,16 @@ final class DiskLosses {
     return true;
   }
 
-  /** A lost majority shows only by its empty disks, and only to a member that has kept its own. */
-  private static boolean isUndetectable(List<Integer> nodeIds, Map<Integer, Event.Kind> losses) {
+  /**
+   * A lost majority shows only by its empty or abandoned disks, and only to a member that has kept
+   * its own.
+   */
+  private boolean isUndetectable(List<Integer> nodeIds, Map<Integer, Event.Kind> losses) {
     List<Event.Kind> kinds = nodeIds.stream().map(losses::get).filter(Objects::nonNull).toList();
     return kinds.size() == nodeIds.size()
         || (kinds.size() > nodeIds.size() / 2
-            && (kinds.contains(Event.Kind.RESTORE) || !kinds.contains(Event.Kind.ERASE)));
+            && (kinds.contains(Event.Kind.RESTORE)
+                || (!areAllDetectableLossesAllowed && !kinds.contains(Event.Kind.ERASE))));
   }
 
   private void recordMajorities() {

@@ -6,6 +6,7 @@ import dev.convoy.cluster.metadata.MetadataCommand;
 import dev.convoy.cluster.metadata.MetadataReply;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.CommitFloor;
+import dev.convoy.cluster.raft.LogPosition;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.ReplicaStatus;
 import java.time.Duration;
@@ -103,6 +104,11 @@ final class ModelMembership extends WitnessedMembership {
   @Override
   public void fenceShard(int shardId, long era) {
     var _ = execute(new MetadataCommand.FenceShard(shardId, era));
+  }
+
+  @Override
+  public void recordSurvivingLog(int shardId, LogPosition end) {
+    var _ = execute(new MetadataCommand.RecordSurvivingLog(shardId, end));
   }
 
   @Override

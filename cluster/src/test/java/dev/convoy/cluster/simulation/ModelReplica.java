@@ -1,5 +1,6 @@
 package dev.convoy.cluster.simulation;
 
+import dev.convoy.cluster.raft.DiskOrigin;
 import dev.convoy.cluster.raft.Poll;
 import dev.convoy.cluster.raft.RecoveryDecision;
 import dev.convoy.cluster.raft.RecoveryProtocol;
@@ -28,7 +29,8 @@ final class ModelReplica {
     this.groupId = groupId;
     startTime = world.getTime();
     log = process.disk.logs.computeIfAbsent(groupId, _ -> new Disk.Log());
-    recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown);
+    // Backups are images of the volume, which the product cannot tell from the original.
+    recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, DiskOrigin.ORIGINAL);
     log.shutdown = null;
   }
 

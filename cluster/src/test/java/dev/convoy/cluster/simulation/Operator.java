@@ -58,7 +58,9 @@ final class Operator {
             greetAll(process)
                 .forEach(
                     peer ->
-                        peer.replicas.values().forEach(replica -> replica.recovery.confirmDisk())));
+                        peer.replicas
+                            .values()
+                            .forEach(replica -> replica.recovery.confirmDisk(false))));
   }
 
   void acceptDataLoss(Runnable listener) {

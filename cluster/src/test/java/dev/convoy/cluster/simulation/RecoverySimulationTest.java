@@ -121,6 +121,24 @@ class RecoverySimulationTest {
         .isEmpty();
   }
 
+  /** Two of five disks are restored while a third node is down; a majority is abandoned. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "FIVE_NODES | CRASH 4, CRASH 5, BACK_UP 1, BACK_UP 2, HEAL 1, CRASH 3, CRASH 2, RESTORE 1, RESTORE 2, START 4, START 5, HEAL 1, HEAL 1",
+        "THREE_NODES | CRASH 3, HEAL 1, CRASH 1, CRASH 2, CRASH 5, START 3, ABANDON 1, ABANDON 2, HEAL 1"
+      })
+  void losesNoWriteSilentlyAfterTheLossOfSeveralDisks(Layout layout, String events) {
+    assertThat(
+            runOrderings(
+                layout,
+                Collections.nCopies(TIMING_COUNT, Event.parseEvents(events)),
+                false,
+                Schedule::runWithAllDetectableLosses))
+        .isEmpty();
+  }
+
   @Test
   void spreadsAnAbandonmentThatOnlyAnIsolatedNodeKnows() {
     List<List<Event>> orderings =

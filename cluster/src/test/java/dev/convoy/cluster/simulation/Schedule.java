@@ -40,6 +40,12 @@ final class Schedule {
     return appliedLosses;
   }
 
+  /** As {@link #runAtRandomTimes}, but skips only the losses that no protocol can detect. */
+  void runWithAllDetectableLosses(List<Event> events) {
+    losses.allowAllDetectableLosses();
+    runAtRandomTimes(events);
+  }
+
   void runRandomEvents() {
     runAtRandomTimes(Event.drawEvents(world.random, world.layout));
   }

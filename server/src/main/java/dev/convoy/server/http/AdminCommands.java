@@ -12,12 +12,11 @@ final class AdminCommands {
   /** Returns the result for the operator, or nothing if {@code command} is unknown. */
   static Optional<String> runCommand(Cluster cluster, String command) {
     if (command.matches(ABANDON_PREFIX + "\\d{1,5}")) {
-      cluster.abandonNode(Integer.parseInt(command.substring(ABANDON_PREFIX.length())));
-      return Optional.of("abandoned");
+      return Optional.of(
+          cluster.abandonNode(Integer.parseInt(command.substring(ABANDON_PREFIX.length()))));
     }
-    if (command.equals("confirm-disks")) {
-      cluster.confirmDisks();
-      return Optional.of("confirmed");
+    if (command.matches("confirm-disks(/force)?")) {
+      return Optional.of(cluster.confirmDisks(command.endsWith("/force")));
     }
     return command.equals("accept-data-loss")
         ? Optional.of(String.join(", ", cluster.acceptDataLoss()))
