@@ -19,6 +19,8 @@ public sealed interface ShardCommand {
    * @param chunkCount how many {@link PayloadChunk} commands precede {@code payload}
    * @param payload the result of {@link PayloadEncoder#encodeRows}, or its last chunk; empty for no
    *     rows
+   * @param checkedRowIds distinct rows that stay unchanged and unlocked, but conflict like deleted
+   *     ones if another transaction has deleted them
    */
   record Prepare(
       TransactionId transaction,
@@ -27,8 +29,28 @@ public sealed interface ShardCommand {
       TableDescriptor table,
       long[] deletedRowIds,
       int chunkCount,
-      byte[] payload)
-      implements ShardCommand {}
+      byte[] payload,
+      @Appended long @Nullable [] checkedRowIds)
+      implements ShardCommand {
+    public Prepare(
+        TransactionId transaction,
+        int statementNumber,
+        int writeNumber,
+        TableDescriptor table,
+        long[] deletedRowIds,
+        int chunkCount,
+        byte[] payload) {
+      this(
+          transaction,
+          statementNumber,
+          writeNumber,
+          table,
+          deletedRowIds,
+          chunkCount,
+          payload,
+          null);
+    }
+  }
 
   /**
    * A leading part of a large payload. It is kept until its prepare is accepted, its statement is

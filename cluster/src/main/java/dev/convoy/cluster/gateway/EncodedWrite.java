@@ -6,6 +6,7 @@ import dev.convoy.storage.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes and then inserts on one table, ready for one shard or, if it is replicated, for all. */
 record EncodedWrite(
@@ -13,7 +14,8 @@ record EncodedWrite(
     int statementNumber,
     int writeNumber,
     long[] deletedRowIds,
-    byte[] payload) {
+    byte[] payload,
+    long @Nullable [] checkedRowIds) {
   /** Returns the leading parts of a payload that is too large for one log entry. */
   List<ShardCommand> createChunks(TransactionId transaction) {
     List<ShardCommand> chunks = new ArrayList<>();
@@ -37,7 +39,14 @@ record EncodedWrite(
             : Arrays.copyOfRange(
                 payload, countChunks() * ShardCommand.MAX_CHUNK_BYTES, payload.length);
     return new ShardCommand.Prepare(
-        transaction, statementNumber, writeNumber, table, deletedRowIds, countChunks(), lastChunk);
+        transaction,
+        statementNumber,
+        writeNumber,
+        table,
+        deletedRowIds,
+        countChunks(),
+        lastChunk,
+        checkedRowIds);
   }
 
   private int countChunks() {

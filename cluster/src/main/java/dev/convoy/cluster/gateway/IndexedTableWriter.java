@@ -64,6 +64,12 @@ final class IndexedTableWriter {
     }
   }
 
+  /** Queues the check that no other transaction has deleted these rows. */
+  void checkRows(Batch keys) {
+    context.awaitMemory();
+    table.checkRows(keys.getVector(0), table.computeShardIds(keys, 1));
+  }
+
   /** Queues everything that is buffered, and returns the totals of the table and of each index. */
   List<CommitRequest.TableChange> finish() {
     if (indexes.isEmpty()) {

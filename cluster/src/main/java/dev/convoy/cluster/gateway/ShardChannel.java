@@ -103,10 +103,14 @@ final class ShardChannel {
   }
 
   private static int estimateBytes(ShardCommand command) {
-    int deletedRowCount =
-        command instanceof ShardCommand.Prepare prepare ? prepare.deletedRowIds().length : 0;
+    int rowIdCount = 0;
+    if (command instanceof ShardCommand.Prepare prepare) {
+      long[] checkedRowIds = prepare.checkedRowIds();
+      rowIdCount =
+          prepare.deletedRowIds().length + (checkedRowIds == null ? 0 : checkedRowIds.length);
+    }
     return COMMAND_OVERHEAD_BYTES
         + ShardClient.countPayloadBytes(command)
-        + Long.BYTES * deletedRowCount;
+        + Long.BYTES * rowIdCount;
   }
 }

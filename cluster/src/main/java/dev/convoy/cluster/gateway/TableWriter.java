@@ -115,6 +115,13 @@ final class TableWriter {
     deleteRows(rowIds, shardIds);
   }
 
+  /** Queues the check that no other transaction has deleted these rows. */
+  void checkRows(Vector rowIds, int[] shardIds) {
+    routeRows(
+        shardIds,
+        (buffer, indexes, offset, count) -> buffer.addChecks(rowIds, indexes, offset, count));
+  }
+
   /** Queues everything that is buffered. */
   void sendBuffers() {
     buffers.values().forEach(Buffer::send);
@@ -179,6 +186,7 @@ final class TableWriter {
     private final int shardId;
     private PackedRows rows = new PackedRows(rowTypes);
     private final LongVector deletedRowIds = new LongVector(SqlType.BIGINT);
+    private final LongVector checkedRowIds = new LongVector(SqlType.BIGINT);
     private long byteCount;
     private boolean hasNewKeys;
 
@@ -209,14 +217,23 @@ final class TableWriter {
       sendIfFull();
     }
 
+    synchronized void addChecks(Vector rowIds, int[] indexes, int offset, int count) {
+      checkedRowIds.appendSelected(rowIds, indexes, offset, count);
+      sendIfFull();
+    }
+
+    private int countRowIds() {
+      return deletedRowIds.getRowCount() + checkedRowIds.getRowCount();
+    }
+
     private void sendIfFull() {
-      long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * deletedRowIds.getRowCount();
+      long newByteCount = rows.getRetainedBytes() + (long) Long.BYTES * countRowIds();
       memory.addBufferedBytes(newByteCount - byteCount);
       byteCount = newByteCount;
       if (byteCount >= getMaxBytes()
           || Math.max(byteCount, rows.getUnpackedBytes()) + droppedRowBytes * rows.getRowCount()
               >= MAX_BUFFER_BYTES
-          || deletedRowIds.getRowCount() >= MAX_DELETED_ROW_COUNT) {
+          || countRowIds() >= MAX_DELETED_ROW_COUNT) {
         send();
       }
     }
@@ -234,12 +251,19 @@ final class TableWriter {
 
     /** Queues under this buffer's lock, so that an update's insert cannot overtake its delete. */
     synchronized void send() {
-      if (rows.getRowCount() == 0 && deletedRowIds.getRowCount() == 0) {
+      if (rows.getRowCount() == 0 && countRowIds() == 0) {
         return;
       }
       PackedRows sentRows = rows;
       long[] rowIds = Arrays.copyOf(deletedRowIds.getValues(), deletedRowIds.getRowCount());
 
+      long[] checkedIds =
+          checkedRowIds.getRowCount() == 0
+              ? null
+              : Arrays.stream(checkedRowIds.getValues(), 0, checkedRowIds.getRowCount())
+                  .distinct()
+                  .toArray();
+      int rowIdCount = countRowIds();
       int writeNumber = lastWriteNumber.incrementAndGet();
       boolean isReinserted = !hasNewKeys && rows.getRowCount() > 0;
       AtomicLong heldBytes = new AtomicLong(byteCount);
@@ -255,10 +279,11 @@ final class TableWriter {
             }
             // Each shard's request is a copy of the payload, and another is in its connection.
             long encodedBytes =
-                (payload.length + (long) Long.BYTES * rowIds.length)
+                (payload.length + (long) Long.BYTES * rowIdCount)
                     * (isReplicated() ? 2L * shardCount : 3);
             memory.addInFlightBytes(encodedBytes - heldBytes.getAndSet(encodedBytes));
-            return new EncodedWrite(table, statementNumber, writeNumber, rowIds, payload);
+            return new EncodedWrite(
+                table, statementNumber, writeNumber, rowIds, payload, checkedIds);
           };
       CompletableFuture<EncodedWrite> write =
           CompletableFuture.supplyAsync(
@@ -269,6 +294,7 @@ final class TableWriter {
               .whenComplete((_, _) -> memory.addInFlightBytes(-heldBytes.get()));
       rows = new PackedRows(rowTypes);
       deletedRowIds.clear();
+      checkedRowIds.clear();
       hasNewKeys = false;
       byteCount = 0;
     }

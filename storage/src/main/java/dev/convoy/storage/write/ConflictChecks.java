@@ -66,6 +66,28 @@ final class ConflictChecks {
     return result;
   }
 
+  /**
+   * Checks that no other transaction has deleted one of {@code rowIds}. An open deleter takes
+   * precedence, so that a retry after the conflict sees the outcomes of all.
+   */
+  static CommandResult checkRowsExist(StoredTable table, long[] rowIds, TransactionId transaction) {
+    RowLocations locations = RowLocations.find(table, rowIds, transaction);
+    List<RowLocations.RowStamps> rows =
+        locations
+            .streamStamps(table)
+            .filter(row -> !row.insert().isPendingElsewhere(transaction))
+            .toList();
+    boolean hasConflict = rows.size() < rowIds.length;
+    for (RowLocations.RowStamps row : rows) {
+      WriteStamp delete = row.delete();
+      if (delete != null && delete.isPendingElsewhere(transaction)) {
+        return new CommandResult.Blocked(delete.getTransaction());
+      }
+      hasConflict |= delete != null && delete.isCommitted();
+    }
+    return hasConflict ? new CommandResult.Conflict() : CommandResult.ACCEPTED;
+  }
+
   private static CommandResult rejectRepeatedDelete(StoredTable table) {
     return new CommandResult.Failed(
         SqlState.CARDINALITY_VIOLATION,

@@ -118,7 +118,14 @@ public final class ReplicaState {
             prepare.table().tableId(), _ -> new StoredTable(prepare.table(), files));
     WriteStamp stamp =
         new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
-    CommandResult result = deleteRows(table, prepare.deletedRowIds(), stamp);
+    long[] checkedRowIds = prepare.checkedRowIds();
+    CommandResult result =
+        checkedRowIds == null
+            ? CommandResult.ACCEPTED
+            : ConflictChecks.checkRowsExist(table, checkedRowIds, prepare.transaction());
+    if (result instanceof CommandResult.Accepted) {
+      result = deleteRows(table, prepare.deletedRowIds(), stamp);
+    }
     if (result instanceof CommandResult.Accepted && payload.length > 0) {
       result = insertPayload(table, prepare, payload, stamp, transaction);
     }
