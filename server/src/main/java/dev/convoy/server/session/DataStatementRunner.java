@@ -210,7 +210,7 @@ final class DataStatementRunner {
       StatementContext context,
       RetryReservation reservation,
       Consumer<ResultColumns> resultCheck) {
-    if (!RetryReservation.isWorthwhile(context.trace().getRowCount())) {
+    if (!reservation.isNeeded(context.trace().getRowCount())) {
       return runChange(statement, parameters, context, resultCheck);
     }
     reservation.reserveRows(statement, parameters, context);
@@ -354,9 +354,13 @@ final class DataStatementRunner {
   }
 
   /**
-   * Without lock_timeout, even a slow statement is repeated a few times after a concurrent update.
+   * Even a slow statement is repeated a few times after the loss of a node and, without
+   * lock_timeout, after a concurrent update.
    */
   private boolean hasRetryTimeExpired(StatementTrace trace, SqlException failure, int retryCount) {
+    if (failure.getMessage().startsWith(RowWriter.INTERRUPTED_QUERY_PREFIX)) {
+      return retryCount >= MIN_CONFLICT_RETRY_COUNT;
+    }
     long milliseconds = transactions.getSettings().getMilliseconds(Setting.LOCK_TIMEOUT);
     if (milliseconds > 0) {
       return trace.getDurationNanos() > TimeUnit.MILLISECONDS.toNanos(milliseconds);

@@ -18,9 +18,12 @@ final class RetryReservation implements AutoCloseable {
 
   private @Nullable RowReservation reservation;
 
-  /** Returns whether an attempt that failed after {@code rowCount} rows calls for a reservation. */
-  static boolean isWorthwhile(long rowCount) {
-    return rowCount >= MIN_ROW_COUNT;
+  /**
+   * Returns whether the attempt after one that failed at {@code rowCount} rows must reserve its
+   * rows. Once one has, a later one that did not would wait for that reservation.
+   */
+  boolean isNeeded(long rowCount) {
+    return reservation != null || rowCount >= MIN_ROW_COUNT;
   }
 
   /** The next attempt must use the transaction of {@code context}, and a later snapshot. */

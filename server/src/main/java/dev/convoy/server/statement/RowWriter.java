@@ -21,12 +21,20 @@ import dev.convoy.types.vector.Vector;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 public record RowWriter(StatementContext context) {
+  /** Starts the message of the 40001 for a write whose query has lost a node. */
+  public static final String INTERRUPTED_QUERY_PREFIX = "the statement was interrupted: ";
+
+  private static final Set<SqlState> NODE_LOSS_STATES =
+      Set.of(SqlState.CONNECTION_FAILURE, SqlState.CANNOT_CONNECT_NOW, SqlState.ADMIN_SHUTDOWN);
+
   private static final long MAX_RETURNING_BYTES = 64 << 20;
   // Every replica holds several copies of a row while it logs or compacts it, and cannot refuse to.
   private static final long MAX_ROW_BYTES = 64 << 20;
@@ -125,7 +133,7 @@ public record RowWriter(StatementContext context) {
   private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {
     long rowCount = 0;
     try (BatchSource source = new QueryRunner(context).openQuery(query)) {
-      for (Batch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
+      for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {
         rowCount += batch.getRowCount();
         context.trace().setRowCount(rowCount);
         consumer.accept(batch);
@@ -133,6 +141,23 @@ public record RowWriter(StatementContext context) {
     }
     context.trace().setRowCount(rowCount);
     return rowCount;
+  }
+
+  /**
+   * A query that has returned rows cannot move to other replicas. Its write can still be rolled
+   * back and run again, so the loss of a node raises 40001.
+   */
+  private @Nullable Batch readLaterBatch(BatchSource source) {
+    try {
+      return source.readBatch();
+    } catch (SqlException failure) {
+      if (!NODE_LOSS_STATES.contains(failure.getState())
+          || context.session().getCanceller().getReason() != null) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, INTERRUPTED_QUERY_PREFIX + failure.getMessage(), failure);
+    }
   }
 
   private void insertRows(TableDescriptor table, Batch rows) {

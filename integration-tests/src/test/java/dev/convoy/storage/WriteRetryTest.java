@@ -1,0 +1,78 @@
+package dev.convoy.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+
+/** A write that is run again ends, and stores its rows once. */
+class WriteRetryTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private static Future<Long> startStatement(SqlClient client, String sql) {
+    FutureTask<Long> statement = new FutureTask<>(() -> client.execute(sql));
+    Thread.startVirtualThread(statement);
+    return statement;
+  }
+
+  /** The second attempt reserves its rows, and is too small to make the third reserve them. */
+  @Test
+  void doesNotWaitForReservationOfItsPreviousAttempt() throws Exception {
+    TestCluster cluster = TestCluster.getShared();
+    try (SqlClient first = new SqlClient(cluster.connect(1));
+        SqlClient second = new SqlClient(cluster.connect(1));
+        SqlClient large = new SqlClient(cluster.connect(1))) {
+      first.execute(
+          "CREATE TABLE retried_jobs AS SELECT id, 0 AS state, 0 AS total FROM generate_series(1, 3000) id");
+      first.execute("BEGIN; UPDATE retried_jobs SET state = 1 WHERE id > 10");
+      second.execute("BEGIN; UPDATE retried_jobs SET total = 5 WHERE id = 1");
+      large.execute("SET statement_timeout = '40s'");
+      Future<Long> update =
+          startStatement(large, "UPDATE retried_jobs SET total = total + 1 WHERE state = 0");
+      Thread.sleep(1000);
+      first.execute("COMMIT");
+      Thread.sleep(1500);
+      second.execute("COMMIT");
+      assertThat(update).succeedsWithin(TIMEOUT).isEqualTo(10L);
+      assertThat(first.queryValue("SELECT sum(total) FROM retried_jobs")).isEqualTo("15");
+      first.execute("DROP TABLE retried_jobs");
+    }
+  }
+
+  @Test
+  void repeatsLargeInsertWhoseSourceNodeStops() throws Exception {
+    try (TestCluster cluster = new TestCluster(3, 6);
+        SqlClient client = new SqlClient(cluster.connect(1))) {
+      client.execute(
+          "CREATE TABLE notes AS SELECT id, md5(id::text) AS note FROM generate_series(1, 1500000) id");
+      client.execute("CREATE TABLE archive (id int, note text)");
+      Future<Long> insert =
+          startStatement(client, "INSERT INTO archive SELECT id, md5(note) || note FROM notes");
+      // The transaction begins when the query, which is then no longer retried, returns rows.
+      while (!insert.isDone()
+          && !readMetrics(cluster).contains("convoy_open_write_transactions 1")) {
+        Thread.sleep(5);
+      }
+      cluster.getProcess(3).destroyForcibly();
+      assertThat(insert).succeedsWithin(TIMEOUT).isEqualTo(1_500_000L);
+      assertThat(client.queryValue("SELECT count(*) FROM archive")).isEqualTo("1500000");
+    }
+  }
+
+  private static String readMetrics(TestCluster cluster) throws IOException {
+    try (InputStream page =
+        URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + "/metrics")
+            .toURL()
+            .openStream()) {
+      return new String(page.readAllBytes(), StandardCharsets.UTF_8);
+    }
+  }
+}
