@@ -1,4 +1,4 @@
-# history-2, history-6, transactions-1, clients-2: a write commits, and then fails
+# history-2, history-6, transactions-1, clients-2, drivers-3: a write commits, and then fails
 
 Found by an independent tester (a model).
 

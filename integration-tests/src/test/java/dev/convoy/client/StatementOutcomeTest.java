@@ -164,6 +164,15 @@ class StatementOutcomeTest extends WireProtocolFixture {
     assertThat(getLastError()).contains("55000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SAVEPOINT s"})
+  void keepsAUsedTransactionReadOnly(String statement) throws IOException {
+    assertThat(runQuery("BEGIN READ ONLY; SET TRANSACTION READ WRITE; ROLLBACK")).isEqualTo("CCCZ");
+    assertThat(runQuery("BEGIN READ ONLY; " + statement)).endsWith("CZ");
+    assertThat(runQuery("SET TRANSACTION READ WRITE")).isEqualTo("EZ");
+    assertThat(getLastError()).contains("25001");
+  }
+
   @Test
   void fetchesTheCurrentRowAgain() throws IOException {
     runQuery("BEGIN; DECLARE c CURSOR FOR SELECT id FROM outcomes ORDER BY id");

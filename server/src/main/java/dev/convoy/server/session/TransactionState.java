@@ -136,6 +136,14 @@ final class TransactionState {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
+    if (setting == Setting.TRANSACTION_READ_ONLY
+        && transaction != null
+        && settings.isEnabled(setting)
+        && !changed.isEnabled(setting)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "transaction read-write mode must be set before any query or savepoint");
+    }
     settings = changed;
     if (!isLocal) {
       sessionSettings = sessionSettings.withValue(setting, value);

@@ -19,7 +19,15 @@ final class ArrayText {
   private ArrayText() {}
 
   static List<@Nullable Object> parse(SqlType elementType, String text, EvaluationContext context) {
-    String input = text.strip();
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    String input = text.substring(start, end);
     if (input.startsWith("[")) {
       throw SqlException.createUnsupported("an array with explicit bounds");
     }
@@ -28,19 +36,26 @@ final class ArrayText {
     }
     String body = input.substring(1, input.length() - 1);
     List<@Nullable Object> elements = new ArrayList<>();
-    if (body.isBlank()) {
+    if (body.chars().allMatch(ArrayText::isSpace)) {
       return elements;
     }
     StringBuilder element = new StringBuilder();
     int significantLength = 0;
     boolean isInQuotes = false;
     boolean isLiteral = false;
+    boolean isAfterQuotes = false;
     for (int i = 0; i <= body.length(); i++) {
       char character = i < body.length() ? body.charAt(i) : ',';
-      if (character == '\\' && i + 1 < body.length()) {
+      if (isAfterQuotes && character != ',' && !isSpace(character)) {
+        throw createSyntaxError(text);
+      } else if (character == '\\' && i + 1 < body.length()) {
         significantLength = element.append(body.charAt(++i)).length();
         isLiteral = true;
       } else if (character == '"') {
+        if (!isInQuotes && !element.isEmpty()) {
+          throw createSyntaxError(text);
+        }
+        isAfterQuotes = isInQuotes;
         isInQuotes = !isInQuotes;
         isLiteral = true;
       } else if (isInQuotes) {
@@ -61,7 +76,8 @@ final class ArrayText {
         element.setLength(0);
         significantLength = 0;
         isLiteral = false;
-      } else if (!Character.isWhitespace(character)) {
+        isAfterQuotes = false;
+      } else if (!isSpace(character)) {
         significantLength = element.append(character).length();
       } else if (!element.isEmpty()) {
         element.append(character);
@@ -79,6 +95,11 @@ final class ArrayText {
       text.add(element == null ? "NULL" : quote(TextFormat.format(elementType, element, context)));
     }
     return text.toString();
+  }
+
+  /** Only these spaces are quoted on output, so any other one is part of its element. */
+  private static boolean isSpace(int character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
   }
 
   private static String quote(String text) {

@@ -11,7 +11,10 @@ import dev.convoy.types.time.Timestamps;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +23,20 @@ import org.jspecify.annotations.Nullable;
 final class DateTimeParser {
   static final int ISO_DATE_LENGTH = 10;
   private static final int ISO_TIMESTAMP_LENGTH = 19;
+  // Every repetition is possessive, so that no number is divided between two fields.
+  private static final String DATE_FIELD = "\\d{1,7}+(?!\\d)|[a-z]{3,9}+";
   private static final Pattern DATE_TIME =
       Pattern.compile(
-          "(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\s+)?"
-              + "(?:(?<first>\\d{1,7}|[a-z]{3,9})[-/.,\\s]+(?<second>\\d{1,4}|[a-z]{3,9})[-/.,\\s]+(?<third>\\d{1,7})|(?<compact>\\d{8}|\\d{6}))"
-              + "(?<earlyEra>\\s+bc)?"
-              + "(?:(?:t|,?\\s+)(?<hour>\\d{1,2}):?(?<minute>\\d{1,2})(?::?(?<seconds>\\d{1,2}(?:\\.\\d*)?))?\\s*(?<meridiem>[ap]m)?)?"
-              + "\\s*(?<zone>[+-]\\d[\\d:]*|(?!bc|ad)[a-z][\\w/+:-]*)?(?:\\s*(?<era>bc|ad))?");
+          "(?:(?:(?:sun|mon|tues|wednes|thurs|fri|satur)day|sun|mon|tues?|weds?|thu(?:rs?)?|fri|sat)[,\\s]++)?"
+              + "(?:(?:(?<compact>\\d{8}|\\d{6})|(?<year>\\d{4})-(?<dayOfYear>\\d{3}))(?![-/.\\d])"
+              + ("|(?<first>" + DATE_FIELD + ")(?:(?<separator>[-/.])|[,\\s]++)")
+              + ("(?<second>" + DATE_FIELD + ")(?<secondSeparator>[-/.]|[,\\s]++)")
+              + ("(?<third>" + DATE_FIELD + "))")
+              + "(?<earlyEra>\\s++(?:bc|ad)(?!-))?"
+              + "(?:(?:(?<=\\d)t|\\s++t|[,\\s]++)(?:(?<clock>\\d++:\\d++(?::\\d++)?(?:\\.\\d*+)?)"
+              + "|(?<compactClock>\\d{4}(?:\\d\\d)?(?:\\.\\d++)?(?!\\d|-\\d+:)))(?:\\s*+(?<meridiem>[ap]m)(?![-a-z]))?)?"
+              + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z|ut|[a-z]{3}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
+              + "(?:\\s*+(?<era>bc|ad))?");
   private static final int MAX_LENGTH = 128;
 
   private DateTimeParser() {}
@@ -153,16 +163,14 @@ final class DateTimeParser {
 
   private static long parseFields(SqlType type, String text, String input, ZoneId sessionZone) {
     Matcher fields = DATE_TIME.matcher(input);
-    if (input.length() > MAX_LENGTH || !fields.matches()) {
+    if (input.length() > MAX_LENGTH || !fields.matches() || !hasDistinctFields(fields, input)) {
       throw TextFormat.createSyntaxError(type, text);
     }
+    String zoneName = fields.group("zone");
     try {
       long date = parseDate(fields);
-      long time = fields.group("hour") == null ? 0 : parseTime(fields);
-      ZoneId zone =
-          fields.group("zone") == null
-              ? sessionZone
-              : TimeZones.resolveLiteralZone(fields.group("zone"));
+      long time = parseTime(fields);
+      ZoneId zone = zoneName == null ? sessionZone : TimeZones.resolveLiteralZone(zoneName);
       return type.kind() == TypeKind.DATE
           ? date
           : Timestamps.checkTimestamp(
@@ -174,60 +182,153 @@ final class DateTimeParser {
         throw new SqlException(
             e.getState(), "date/time field value out of range: \"" + text + "\"", e);
       }
-      throw fields.group("zone").contains("/") ? e : TextFormat.createSyntaxError(type, text);
+      throw zoneName != null && zoneName.matches("[+-].*|.*/.*")
+          ? e
+          : TextFormat.createSyntaxError(type, text);
     }
+  }
+
+  /** Returns false if PostgreSQL would join two of the fields, or divide one in another way. */
+  private static boolean hasDistinctFields(Matcher fields, String input) {
+    String separator = fields.group("separator");
+    String secondSeparator = fields.group("secondSeparator");
+    if (secondSeparator != null
+        && !(separator == null
+            ? secondSeparator.matches("[,\\s]+")
+            : separator.equals(secondSeparator))) {
+      return false;
+    }
+    int dateEnd = fields.end("third");
+    boolean hasMonthName = findNamedMonth(fields) >= 0;
+    if (dateEnd >= 0 && dateEnd < input.length()) {
+      char next = input.charAt(dateEnd);
+      if (next == '-' || (hasMonthName && separator != null && ", ".indexOf(next) < 0)) {
+        return false;
+      }
+    }
+    boolean touchesWord =
+        fields.group("zone") != null
+            && input.substring(fields.start("zone") - 1).matches("[a-z.]{2}.*");
+    return !touchesWord && (fields.group("earlyEra") == null || fields.group("era") == null);
+  }
+
+  /** Returns the index of the date field that is a word, or -1. */
+  private static int findNamedMonth(Matcher fields) {
+    return fields.group("first") == null
+        ? -1
+        : listDateFields(fields).stream()
+            .map(field -> Character.isLetter(field.charAt(0)))
+            .toList()
+            .indexOf(true);
+  }
+
+  private static List<String> listDateFields(Matcher fields) {
+    return List.of(fields.group("first"), fields.group("second"), fields.group("third"));
   }
 
   private static long parseDate(Matcher fields) {
-    boolean isBeforeChrist = fields.group("earlyEra") != null || "bc".equals(fields.group("era"));
+    boolean isBeforeChrist =
+        Objects.toString(fields.group("earlyEra"), fields.group("era") + "").endsWith("bc");
     String compact = fields.group("compact");
     if (compact != null) {
       int yearEnd = compact.length() - 4;
-      return createDate(
-          compact.substring(0, yearEnd),
-          compact.substring(yearEnd, yearEnd + 2),
-          compact.substring(yearEnd + 2),
-          isBeforeChrist);
+      return Timestamps.createDate(
+          parseYear(compact.substring(0, yearEnd), isBeforeChrist),
+          Integer.parseInt(compact.substring(yearEnd, yearEnd + 2)),
+          Integer.parseInt(compact.substring(yearEnd + 2)));
     }
-    String first = fields.group("first");
-    String second = fields.group("second");
-    String third = fields.group("third");
-    if (first.length() > 2 && Character.isDigit(first.charAt(0))) {
-      return createDate(first, second, third, isBeforeChrist);
+    if (fields.group("year") != null) {
+      int dayOfYear = Integer.parseInt(fields.group("dayOfYear"));
+      if (dayOfYear < 1 || dayOfYear > 366) {
+        throw new NumberFormatException("day of the year " + dayOfYear);
+      }
+      return Timestamps.createDate(parseYear(fields.group("year"), isBeforeChrist), 1, 1)
+          + dayOfYear
+          - 1;
     }
-    return Character.isDigit(second.charAt(0))
-        ? createDate(third, first, second, isBeforeChrist)
-        : createDate(third, second, first, isBeforeChrist);
+    List<String> numbers = new ArrayList<>(listDateFields(fields));
+    boolean isYearFirst = numbers.getFirst().length() > 2;
+    int monthIndex = findNamedMonth(fields);
+    int month;
+    if (monthIndex >= 0) {
+      month = parseMonthName(numbers.remove(monthIndex));
+      isYearFirst = numbers.getFirst().length() > 2;
+    } else {
+      month = parseShortField(numbers.remove(isYearFirst ? 1 : 0));
+    }
+    String year = numbers.remove(isYearFirst ? 0 : 1);
+    // Between spaces, six digits are a date or a time.
+    if ((monthIndex == 2 && !isYearFirst)
+        || (fields.group("separator") == null && year.length() > 5)) {
+      throw new NumberFormatException("ambiguous year " + year);
+    }
+    return Timestamps.createDate(
+        parseYear(year, isBeforeChrist), month, parseShortField(numbers.getFirst()));
   }
 
-  private static long createDate(
-      String yearText, String monthText, String dayText, boolean isBeforeChrist) {
-    int year = Integer.parseInt(yearText);
-    if (yearText.length() <= 2 && !isBeforeChrist) {
+  /** Parses a month or a day. Three digits would be a day of the year. */
+  private static int parseShortField(String text) {
+    if (text.length() > 2) {
+      throw Timestamps.createOutOfRange("date");
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static int parseMonthName(String name) {
+    int month = findMonth(name);
+    if (month == 0
+        || (name.length() != 3
+            && name.length() != Month.of(month).name().length()
+            && !name.equals("sept"))) {
+      throw new NumberFormatException("month " + name);
+    }
+    return month;
+  }
+
+  /** Returns the ISO year, in which 0 is 1 BC. */
+  private static int parseYear(String text, boolean isBeforeChrist) {
+    int year = Integer.parseInt(text);
+    if (text.length() <= 2 && !isBeforeChrist) {
       year += year < 70 ? 2000 : 1900;
     }
     if (year == 0) {
       throw Timestamps.createOutOfRange("year");
     }
-    int namedMonth = findMonth(monthText);
-    return Timestamps.createDate(
-        isBeforeChrist ? 1 - year : year,
-        namedMonth > 0 ? namedMonth : Integer.parseInt(monthText),
-        Integer.parseInt(dayText));
+    return isBeforeChrist ? 1 - year : year;
   }
 
   private static long parseTime(Matcher fields) {
-    int hour = Integer.parseInt(fields.group("hour"));
+    String compact = fields.group("compactClock");
+    String clock =
+        compact == null ? fields.group("clock") : compact.replaceFirst("(..)(..)(.*)", "$1:$2:0$3");
+    if (clock == null) {
+      return 0;
+    }
+    List<String> parts = splitClock(clock);
+    long hour = Integer.parseInt(parts.get(0));
     if (fields.group("meridiem") != null) {
       if (hour > 12) {
         throw Timestamps.createOutOfRange("hour");
       }
       hour = hour % 12 + (fields.group("meridiem").equals("pm") ? 12 : 0);
     }
-    double seconds =
-        fields.group("seconds") == null ? 0 : Double.parseDouble(fields.group("seconds"));
-    return Timestamps.createTime(
-        hour, Integer.parseInt(fields.group("minute")), (long) Math.rint(seconds * 1e6));
+    return Timestamps.createTime(hour, Integer.parseInt(parts.get(1)), parseSeconds(parts.get(2)));
+  }
+
+  /** Returns the hours, minutes and seconds. With a fraction, two fields lack the hours. */
+  static List<String> splitClock(String clock) {
+    List<String> parts = new ArrayList<>(List.of(clock.split(":")));
+    if (parts.size() == 2) {
+      parts.add(clock.contains(".") ? 0 : 2, "0");
+    }
+    return parts;
+  }
+
+  /** Returns microseconds. The fraction is rounded by itself, which decides ties. */
+  static long parseSeconds(String text) {
+    int point = text.contains(".") ? text.indexOf('.') : text.length();
+    return Integer.parseInt(text.substring(0, point)) * Timestamps.MICROSECONDS_PER_SECOND
+        + (long) Math.rint(Double.parseDouble("0" + text.substring(point)) * 1e6);
   }
 
   /** Returns a negative value unless both bytes are digits. */

@@ -50,7 +50,7 @@ public final class TextFormat {
       case REAL, DOUBLE -> NumberText.parseFloat(type, text);
       case TEXT, VARCHAR, CHAR, UNKNOWN -> Strings.constrain(text, type, false);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, context);
-      case INTERVAL -> IntervalText.parse(text);
+      case INTERVAL -> IntervalParser.parse(text);
       case UUID -> parseUuid(text);
       case ARRAY -> ArrayText.parse(requireNonNull(type.elementType()), text, context);
     };

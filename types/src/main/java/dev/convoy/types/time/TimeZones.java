@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class TimeZones {
   private static final Pattern ISO_OFFSET =
       Pattern.compile(
-          "(?<sign>[+-])(?<hours>\\d{1,2})(?::?(?<minutes>\\d\\d)(?::?(?<seconds>\\d\\d))?)?");
+          "(?<sign>[+-])(?<hours>\\d{1,2})(?:(?::|(?=\\d\\d$))(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d))?)?");
+  private static final int MAX_LITERAL_OFFSET_SECONDS = 16 * 3600;
   private static final Pattern POSIX_OFFSET =
       Pattern.compile(
           "(?<abbreviation><[^>]+>|[^\\d,+-]*)(?<sign>[+-]?)(?<hours>\\d{1,2})(?::(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d))?)?");
@@ -39,10 +40,10 @@ public final class TimeZones {
       +00:00 utc uct ut gmt z zulu wet
       +01:00 bst cet met mez wat
       +02:00 cest mest mesz eet ist sast
-      +03:00 eest eat idt msk
+      +03:00 eest eat idt
       +05:00 pkt
       +07:00 ict
-      +08:00 awst hkt myt pht sgt
+      +08:00 awst hkt myt pht
       +09:00 jst kst
       +09:30 acst
       +10:00 aest
@@ -80,7 +81,10 @@ public final class TimeZones {
     if (abbreviated != null) {
       return abbreviated;
     }
-    ZoneId region = findRegion(key);
+    if (key.equals("msk")) {
+      return ZoneHistory.MOSCOW_STANDARD_TIME;
+    }
+    ZoneId region = findRegion(key.equals("sgt") ? "asia/singapore" : key);
     if (region != null) {
       return region;
     }
@@ -94,7 +98,15 @@ public final class TimeZones {
   /** Resolves the zone in a timestamp literal, in which a bare {@code +03} is east of Greenwich. */
   public static ZoneId resolveLiteralZone(String name) {
     Matcher offset = ISO_OFFSET.matcher(name);
-    return offset.matches() ? createOffset(getSeconds(offset), name) : resolveZone(name);
+    if (!name.startsWith("+") && !name.startsWith("-")) {
+      return resolveZone(name);
+    }
+    if (!offset.matches() || Math.abs(getSeconds(offset)) >= MAX_LITERAL_OFFSET_SECONDS) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "time zone displacement out of range: \"" + name + "\"");
+    }
+    return createOffset(getSeconds(offset), name);
   }
 
   /**
@@ -109,7 +121,7 @@ public final class TimeZones {
       return createOffset((int) (Double.parseDouble(name) * 3600), name);
     }
     ZoneId region = findRegion(name.toLowerCase(Locale.ROOT));
-    return region != null ? region : resolveZone(name);
+    return region != null ? region : resolveZone(name).normalized();
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.joda.time.DateTimeZone;
+import org.joda.time.tz.DateTimeZoneBuilder;
 
 /**
  * The offsets and abbreviations of a zone over time. They come from Joda-Time's zone database,
@@ -14,7 +15,14 @@ import org.joda.time.DateTimeZone;
  */
 public final class ZoneHistory {
   private static final long SECONDS_PER_DAY = 86_400;
-  private static final Map<ZoneId, DateTimeZone> REGIONS = new ConcurrentHashMap<>();
+
+  /**
+   * Stands for the abbreviation MSK, whose offset has changed. No zone name resolves to this id.
+   */
+  static final ZoneId MOSCOW_STANDARD_TIME = ZoneId.ofOffset("UT", ZoneOffset.ofHours(3));
+
+  private static final Map<ZoneId, DateTimeZone> REGIONS =
+      new ConcurrentHashMap<>(Map.of(MOSCOW_STANDARD_TIME, createMoscowStandardTime()));
 
   private ZoneHistory() {}
 
@@ -53,6 +61,20 @@ public final class ZoneHistory {
    */
   static String getAbbreviation(String regionName, long second) {
     return DateTimeZone.forID(regionName).getNameKey(second * 1000);
+  }
+
+  private static DateTimeZone createMoscowStandardTime() {
+    int hourMillis = 3_600_000;
+    return new DateTimeZoneBuilder()
+        .setStandardOffset(3 * hourMillis)
+        .setFixedSavings("+03", 0)
+        .addCutover(2011, 'w', 3, 27, 0, false, 2 * hourMillis)
+        .setStandardOffset(4 * hourMillis)
+        .setFixedSavings("+04", 0)
+        .addCutover(2014, 'w', 10, 26, 0, false, 2 * hourMillis)
+        .setStandardOffset(3 * hourMillis)
+        .setFixedSavings("+03", 0)
+        .toDateTimeZone("MSK", true);
   }
 
   private static DateTimeZone getRegion(ZoneId zone) {
