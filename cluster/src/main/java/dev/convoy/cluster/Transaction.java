@@ -40,6 +40,12 @@ public interface Transaction extends AutoCloseable {
   void deleteRows(TableDescriptor table, Batch keys);
 
   /**
+   * As {@link #deleteRows}, waits for an open transaction that has deleted one of the rows, and
+   * conflicts with a committed one. It neither changes nor locks them.
+   */
+  void checkRows(TableDescriptor table, Batch keys);
+
+  /**
    * As {@link #insertRows}, for rows whose primary keys are those of rows that this statement has
    * deleted. Their uniqueness is not checked again.
    */

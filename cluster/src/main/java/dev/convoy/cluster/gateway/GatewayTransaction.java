@@ -198,6 +198,13 @@ final class GatewayTransaction implements Transaction {
     return getParticipants().getTransaction();
   }
 
+  @Override
+  public void checkRows(TableDescriptor table, Batch keys) {
+    if (keys.getRowCount() > 0) {
+      getWriter(table).checkRows(keys);
+    }
+  }
+
   private IndexedTableWriter getWriter(TableDescriptor table) {
     requireOpen();
     return writers.computeIfAbsent(

@@ -47,13 +47,13 @@ public sealed interface BoundStatement
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
    *   <li>if the kind is MERGE: whether that row is inserted;
+   *   <li>if {@code hasConflictClause}: whether the row is written; otherwise it is skipped because of
+   *       the row with that id;
    *   <li>the RETURNING values, one per element of {@code returningNames}.
    * </ol>
    *
-   * @param hasConflictClause whether this is INSERT ON CONFLICT, so that a duplicate key means a
-   *     concurrent write
-   * @param keepsPrimaryKey whether each inserted row has the primary key of the row that it
-   *     replaces
+   * @param hasConflictClause whether this is INSERT ON CONFLICT into a table with a primary key
+   * @param keepsPrimaryKey whether each row that replaces another has its primary key
    */
   record Write(
       WriteKind kind,
@@ -68,7 +68,7 @@ public sealed interface BoundStatement
     public int getAddressColumnCount() {
       return query.getColumnTypes().size()
           - returningNames.size()
-          - (kind == WriteKind.MERGE ? 1 : 0)
+          - (kind == WriteKind.MERGE || hasConflictClause ? 1 : 0)
           - (kind == WriteKind.DELETE ? 0 : table.columns().size());
     }
 

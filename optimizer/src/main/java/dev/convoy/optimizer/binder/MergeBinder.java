@@ -84,9 +84,7 @@ final class MergeBinder {
         writes.getRowAddress(scan),
         row,
         Namespace.EMPTY,
-        List.of(),
-        false,
-        false);
+        List.of(), null, false);
   }
 
   private void rejectUnreachableClauses() {

@@ -1,4 +1,6 @@
 package dev.convoy.optimizer.binder;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
 
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Query;
@@ -68,56 +70,101 @@ final class WriteBinder {
     Relation source = bindInsertSource(insert);
     PlanBuilder builder = new PlanBuilder(context, source.plan());
     List<Column> row = computeRow(builder, source.values());
-    List<Expression> deletedRow = List.of();
     Statement.OnConflict onConflict = insert.onConflict();
     if (onConflict != null && hasConflictKey(onConflict)) {
-      Scan existing = FromBinder.createScan(context, table, !onConflict.assignments().isEmpty());
-      List<Column> key = table.primaryKey().stream().map(row::get).toList();
-      Expression isSameKey =
-          Expressions.createConjunction(
-              IntStream.range(0, key.size())
-                  .mapToObj(
-                      index ->
-                          new Comparison(
-                              ComparisonOperator.EQUAL,
-                              key.get(index),
-                              existing.columns().get(table.primaryKey().get(index))))
-                  .toList());
-      if (onConflict.assignments().isEmpty()) {
-        builder.setPlan(
-            new Join(
-                JoinKind.ANTI,
-                new TopNPerKey(
-                    builder.getPlan(), key.stream().distinct().toList(), source.order(), 1),
-                existing,
-                isSameKey,
-                null));
-      } else {
-        boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
-        builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
-        Scope conflictScope =
-            scope.withNamespace(
-                createNamespace(targetName, getRow(existing))
-                    .concatenate(createNamespace("excluded", row)));
-        if (context.parameters.isOrderedInference()) {
-          var _ = target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
-        }
-        Expression isWritten = bindConflictCondition(conflictScope, onConflict, existing);
-        builder.addFilter(
-            hasUniqueKey ? isWritten : rejectSecondWrite(builder, key, source.order(), isWritten));
-        row = bindConflictUpdate(builder, conflictScope, onConflict, row, existing);
-        deletedRow = getRowAddress(existing);
-      }
+      return bindUpsert(insert, onConflict, builder, row, source.order());
     }
     return createWrite(
         BoundStatement.WriteKind.INSERT,
         builder,
-        deletedRow,
+        List.of(),
         row,
         createNamespace(targetName, row),
         insert.returning(),
-        onConflict != null,
+        null,
         false);
+  }
+
+  /** The query also returns the skipped rows, so that their shards can check that they still exist. */
+  private BoundStatement.Write bindUpsert(
+      Statement.Insert insert,
+      Statement.OnConflict onConflict,
+      PlanBuilder builder,
+      List<Column> proposedRow,
+      List<SortKey> order) {
+    rejectNullValues(builder, proposedRow);
+    Scan existing = FromBinder.createScan(context, table, true);
+    List<Column> key = table.primaryKey().stream().map(proposedRow::get).toList();
+    Expression isSameKey =
+        Expressions.createConjunction(
+            table.primaryKey().stream()
+                .map(
+                    ordinal ->
+                        new Comparison(
+                            ComparisonOperator.EQUAL, proposedRow.get(ordinal), existing.columns().get(ordinal)))
+                .toList());
+    boolean updatesRows = !onConflict.assignments().isEmpty();
+    if (!updatesRows) {
+      builder.setPlan(new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), order, 1));
+    }
+    boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
+    builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
+    Expression isNew = new IsNull(existing.columns().getLast());
+    Scope conflictScope =
+        scope.withNamespace(
+            createNamespace(targetName, getRow(existing))
+                .concatenate(createNamespace("excluded", proposedRow)));
+    List<Expression> updatedRow =
+        target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
+    Expression condition = updatesRows ? bindConflictCondition(conflictScope, onConflict, isNew) : isNew;
+    Column isWritten =
+        builder.computeColumn(
+            hasUniqueKey || !updatesRows
+                ? new Coalesce(List.of(condition, Constant.FALSE))
+                : rejectSecondWrite(builder, key, order, condition));
+    Expression keepsProposedRow = new Or(List.of(isNew, new Not(isWritten)));
+    List<Column> row =
+        updatesRows
+            ? computeRow(
+                builder,
+                IntStream.range(0, updatedRow.size())
+                    .<Expression>mapToObj(
+                        index -> new Case(List.of(keepsProposedRow, proposedRow.get(index), updatedRow.get(index))))
+                    .toList())
+            : proposedRow;
+    return createWrite(
+        BoundStatement.WriteKind.INSERT,
+        builder,
+        updatesRows ? getRowAddress(existing) : getRowKey(existing),
+        row,
+        createNamespace(targetName, row),
+        insert.returning(),
+        isWritten,
+        table.primaryKey().stream()
+            .allMatch(
+                ordinal ->
+                    List.of(proposedRow.get(ordinal), getRow(existing).get(ordinal))
+                        .contains(updatedRow.get(ordinal))));
+  }
+
+  /** As in PostgreSQL, NOT NULL holds for a proposed row even if it is not inserted. */
+  private void rejectNullValues(PlanBuilder builder, List<Column> row) {
+    Set<Column> nonNullColumns = context.properties.getNonNullColumns(builder.getPlan());
+    List<Expression> checks = new ArrayList<>();
+    for (int ordinal = 0; ordinal < row.size(); ordinal++) {
+      ColumnDescriptor column = table.columns().get(ordinal);
+      if (!column.isNullable() && !nonNullColumns.contains(row.get(ordinal))) {
+        checks.add(
+            DeferredErrors.createRaise(
+                new IsNull(row.get(ordinal)),
+                SqlState.NOT_NULL_VIOLATION,
+                column.describeNullViolation(table.name())));
+      }
+    }
+    if (!checks.isEmpty()) {
+      checks.add(Constant.TRUE);
+      builder.addFilter(new Coalesce(List.copyOf(checks)));
+    }
   }
 
   /** Returns whole rows in the table's column types. */
@@ -218,7 +265,7 @@ final class WriteBinder {
   }
 
   /**
-   * Returns {@code isWritten} as a predicate that raises 21000, as PostgreSQL does, for a proposed
+   * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed
    * row that follows a written one with the same key. Among rows that {@code order} does not
    * distinguish, the written ones come last.
    */
@@ -249,37 +296,15 @@ final class WriteBinder {
 
   /** Returns whether a proposed row is inserted or updates the existing row. */
   private static Expression bindConflictCondition(
-      Scope conflictScope, Statement.OnConflict onConflict, Scan existing) {
+      Scope conflictScope, Statement.OnConflict onConflict, Expression isNew) {
     return onConflict.where() == null
         ? Constant.TRUE
         : new Case(
             List.of(
-                new IsNull(existing.columns().getLast()),
-                Constant.TRUE,
+                isNew, Constant.TRUE,
                 conflictScope
                     .enterClause(Clause.WHERE)
                     .bindCondition("WHERE", onConflict.where())));
-  }
-
-  /**
-   * Returns the row to insert: the proposed row where the join found no existing row, else the
-   * updated one.
-   */
-  private List<Column> bindConflictUpdate(
-      PlanBuilder builder,
-      Scope conflictScope,
-      Statement.OnConflict onConflict,
-      List<Column> proposedRow,
-      Scan existing) {
-    Expression isNew = new IsNull(existing.columns().getLast());
-    List<Expression> updatedRow =
-        target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
-    return computeRow(
-        builder,
-        IntStream.range(0, updatedRow.size())
-            .<Expression>mapToObj(
-                index -> new Case(List.of(isNew, proposedRow.get(index), updatedRow.get(index))))
-            .toList());
   }
 
   BoundStatement.Write bindUpdate(Statement.Update update) {
@@ -308,8 +333,7 @@ final class WriteBinder {
         getRowAddress(scan),
         newRow,
         createNamespace(targetName, newRow).concatenate(others),
-        update.returning(),
-        false,
+        update.returning(), null,
         table.primaryKey().stream()
             .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal))));
   }
@@ -323,8 +347,7 @@ final class WriteBinder {
         getRowAddress(scan),
         List.of(),
         source.namespace(),
-        delete.returning(),
-        false,
+        delete.returning(), null,
         false);
   }
 
@@ -403,6 +426,7 @@ final class WriteBinder {
     return List.copyOf(row);
   }
 
+  /** {@code isWritten} is false for a row that ON CONFLICT skips, and null in other statements. */
   BoundStatement.Write createWrite(
       BoundStatement.WriteKind kind,
       PlanBuilder builder,
@@ -410,18 +434,25 @@ final class WriteBinder {
       List<Column> insertedRow,
       Namespace returningNamespace,
       List<SelectItem> returning,
-      boolean hasConflictClause,
+      @Nullable Column isWritten,
       boolean keepsPrimaryKey) {
     scope.block().clause = Clause.RETURNING;
     SelectList items = new SelectList(scope.withNamespace(returningNamespace), returning);
     List<Expression> values = new ArrayList<>(deletedRow);
     values.addAll(insertedRow);
+    if (isWritten != null) {
+      values.add(isWritten);
+    }
     List<String> names =
         new ArrayList<>(
             values.stream()
                 .map(value -> value instanceof Column column ? column.name() : "shard_key")
                 .toList());
-    items.bindValues(true).forEach(value -> values.add(builder.prepareExpression(value)));
+    for (Expression value : items.bindValues(true)) {
+      values.add(
+          builder.prepareExpression(
+              isWritten == null ? value : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
+    }
     names.addAll(items.getNames());
     Relation rows =
         new Relation(
@@ -432,7 +463,7 @@ final class WriteBinder {
         Binder.createQuery(context, rows),
         !deletedRow.isEmpty(),
         items.getNames(),
-        hasConflictClause,
+        isWritten != null,
         keepsPrimaryKey);
   }
 }

@@ -124,6 +124,10 @@ public final class StatementTrace {
     }
   }
 
+  public int getRetryCount() {
+    return retryCount;
+  }
+
   /**
    * Starts retry number {@code newRetryCount} after a write conflict. The time so far becomes that
    * of retries, except for lock waits.

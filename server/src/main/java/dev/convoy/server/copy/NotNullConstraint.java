@@ -30,7 +30,6 @@ public final class NotNullConstraint {
   static SqlException createViolation(String tableName, ColumnDescriptor column) {
     return new SqlException(
         SqlState.NOT_NULL_VIOLATION,
-        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-            .formatted(column.name(), tableName));
+        column.describeNullViolation(tableName));
   }
 }

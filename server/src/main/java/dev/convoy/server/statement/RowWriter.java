@@ -1,4 +1,6 @@
 package dev.convoy.server.statement;
+import java.util.function.UnaryOperator;
+import java.util.function.IntPredicate;
 
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
@@ -57,18 +59,19 @@ public record RowWriter(StatementContext context) {
     int rowEnd =
         keyCount + (write.kind() == BoundStatement.WriteKind.DELETE ? 0 : table.columns().size());
     int[] rowColumns = IntStream.range(keyCount, rowEnd).toArray();
+    int columnCount = write.query().getColumnTypes().size();
     int[] returningColumns =
-        IntStream.range(rowEnd, rowEnd + write.returningNames().size()).toArray();
+        IntStream.range(columnCount - write.returningNames().size(), columnCount).toArray();
     List<Batch> returning = new ArrayList<>();
     AtomicLong returningBytes = new AtomicLong();
     long rowCount =
-        consumeRows(
-            write.query(),
+        consumeWrittenRows(
+            write,
             batch -> {
               if (write.deletesRows()) {
                 deleteRows(table, batch.selectColumns(keyColumns));
               }
-              if (write.keepsPrimaryKey()) {
+              if (write.keepsPrimaryKey() && !write.hasConflictClause()) {
                 reinsertRows(table, batch.selectColumns(rowColumns));
               } else if (write.kind() == BoundStatement.WriteKind.MERGE) {
                 insertFlaggedRows(table, batch.selectColumns(rowColumns), batch.getVector(rowEnd));
@@ -130,13 +133,37 @@ public record RowWriter(StatementContext context) {
     return consumeRows(query, batch -> insertRows(table, batch));
   }
 
+  private long consumeWrittenRows(BoundStatement.Write write, Consumer<Batch> consumer) {
+    if (!write.hasConflictClause()) {
+      return consumeRows(write.query(), consumer);
+    }
+    UpsertChecks checks = new UpsertChecks(context, write);
+    return checks.detectConflicts(
+        () ->
+            consumeRows(
+                write.query(),
+                batch -> {
+                  prepareToWrite();
+                  return checks.removeSkippedRows(batch);
+                },
+                consumer));
+  }
+
   private long consumeRows(BoundQuery query, Consumer<Batch> consumer) {
+    return consumeRows(query, UnaryOperator.identity(), consumer);
+  }
+
+  /** Passes on and counts the rows that {@code selector} returns for each batch. */
+  private long consumeRows(BoundQuery query, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
     long rowCount = 0;
     try (BatchSource source = new QueryRunner(context).openQuery(query)) {
       for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {
-        rowCount += batch.getRowCount();
-        context.trace().setRowCount(rowCount);
-        consumer.accept(batch);
+        Batch selected = selector.apply(batch);
+        if (selected.getRowCount() > 0) {
+          rowCount += selected.getRowCount();
+          context.trace().setRowCount(rowCount);
+          consumer.accept(selected);
+        }
       }
     }
     context.trace().setRowCount(rowCount);
@@ -167,13 +194,15 @@ public record RowWriter(StatementContext context) {
   }
 
   private void insertFlaggedRows(TableDescriptor table, Batch batch, Vector flags) {
-    int[] rows =
-        IntStream.range(0, batch.getRowCount())
-            .filter(row -> Boolean.TRUE.equals(flags.getValue(row)))
-            .toArray();
-    if (rows.length > 0) {
-      insertRows(table, new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length));
+    Batch rows = selectRows(batch, row -> Boolean.TRUE.equals(flags.getValue(row)));
+    if (rows.getRowCount() > 0) {
+      insertRows(table, rows);
     }
+  }
+
+  static Batch selectRows(Batch batch, IntPredicate isSelected) {
+    int[] rows = IntStream.range(0, batch.getRowCount()).filter(isSelected).toArray();
+    return new RowSelector(batch.getTypes()).selectRows(batch, rows, rows.length);
   }
 
   private void reinsertRows(TableDescriptor table, Batch rows) {
@@ -207,13 +236,10 @@ public record RowWriter(StatementContext context) {
   /** Deletes the rows whose id is not NULL. */
   private void deleteRows(TableDescriptor table, Batch keys) {
     Vector rowIds = keys.getVector(0);
-    int[] rows =
-        IntStream.range(0, keys.getRowCount()).filter(row -> !rowIds.isNull(row)).toArray();
-    if (rows.length > 0) {
+    Batch rows = selectRows(keys, row -> !rowIds.isNull(row));
+    if (rows.getRowCount() > 0) {
       prepareToWrite();
-      context
-          .transaction()
-          .deleteRows(table, new RowSelector(keys.getTypes()).selectRows(keys, rows, rows.length));
+      context.transaction().deleteRows(table, rows);
     }
   }
 }

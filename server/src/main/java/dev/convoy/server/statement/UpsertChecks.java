@@ -1,0 +1,47 @@
+package dev.convoy.server.statement;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.types.vector.Vector;
+import dev.convoy.cluster.Transaction;
+import java.util.function.LongSupplier;
+import java.util.function.IntPredicate;
+
+/** Checks that the snapshot from which INSERT ON CONFLICT has decided its rows still holds. */
+record UpsertChecks(StatementContext context, BoundStatement.Write write) {
+  /**
+   * Each retry has a new snapshot, whose outcome is valid at that instant. Without this limit, a
+   * large statement would never pass beside steady updates of the rows that it skips.
+   */
+  private static final int MAX_CHECKED_RETRY_COUNT = 1;
+
+  /** Returns the rows of {@code batch} that are written, and queues the check of the others. */
+  Batch removeSkippedRows(Batch batch) {
+    Vector flags = batch.getVector(write.getAddressColumnCount() + write.table().columns().size());
+    IntPredicate isWritten = row -> Boolean.TRUE.equals(flags.getValue(row));
+    if (context.trace().getRetryCount() <= MAX_CHECKED_RETRY_COUNT) {
+      context
+          .transaction()
+          .checkRows(write.table(), RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
+    }
+    return RowWriter.selectRows(batch, isWritten);
+  }
+
+  /**
+   * Runs {@code action}, which writes the rows, and awaits their checks. Unless the statement
+   * assigns a new key, a duplicate is a row that was inserted after the snapshot.
+   */
+  long detectConflicts(LongSupplier action) {
+    try {
+      long rowCount = action.getAsLong();
+      context.transaction().flush();
+      return rowCount;
+    } catch (SqlException failure) {
+      if (failure.getState() == SqlState.UNIQUE_VIOLATION && write.keepsPrimaryKey()) {
+        throw new SqlException(SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE, failure);
+      }
+      throw failure;
+    }
+  }
+}
