@@ -64,6 +64,10 @@ class OversizedKeyTest {
         "RangeGroupJoin | SELECT count(*), min(p.amount) FROM oversized_events p WHERE p.k IS NOT DISTINCT FROM s.k - 1 AND p.position > s.position AND p.position <= s.id - 3000",
         "RangeSelfJoin | SELECT p.id, p.kind FROM oversized_events p WHERE p.k = s.k AND p.position < s.position ORDER BY p.position DESC, p.id LIMIT 1",
         "AsOfJoin | SELECT p.id, p.kind FROM oversized_events p WHERE p.k = s.k AND p.position >= s.position ORDER BY p.position, p.id DESC LIMIT 30",
+        "AsOfJoin | SELECT p.id FROM oversized_events p WHERE p.k = s.k AND p.position BETWEEN s.position - 9 AND s.position ORDER BY p.amount, p.id LIMIT 2",
+        "Range | SELECT count(DISTINCT p.amount), percentile_disc(0.5) WITHIN GROUP (ORDER BY p.id) FROM oversized_events p WHERE p.k = s.k AND p.position BETWEEN s.position - s.id % 50 AND s.position",
+        "Range | SELECT count(DISTINCT p.kind) FROM oversized_events p WHERE p.k = s.k AND p.position BETWEEN s.position - 3 AND s.position",
+        "RangeGroupJoin | SELECT count(*), max(p.id) FROM oversized_events p WHERE p.k = s.k AND p.position > s.position AND p.amount < s.amount",
       })
   void evaluatesRangeJoin(String operator, String subquery) throws IOException, SQLException {
     assertMatchesReference(

@@ -189,7 +189,7 @@ record SortedGroupRows(PagedRows rows, List<Column> layout, int[] starts, Operat
           offsets[count++] = rows.getOffset(row);
           previousRow = row;
         }
-        if (row + 1 == end || (row + 1) % Batch.MAX_ROW_COUNT == 0) {
+        if (row + 1 == end || row + 1 == rows.getBatchEnd(row)) {
           accumulator.addRows(
               selector.selectRows(rows.getPage(row).selectColumns(argumentIndexes), offsets, count),
               groupIds);

@@ -74,6 +74,11 @@ public final class KeyedPartitions {
     this.context = context;
   }
 
+  /** Returns the memory that a processor needs for {@code rows}. */
+  public static long estimateBytes(RowBuffer rows) {
+    return 2 * rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
+  }
+
   /** Returns the concatenated results of all partitions. */
   public BatchSource process(BatchSource buildInput, BatchSource probeInput) {
     return process(buildInput, probeInput, 0);
@@ -90,7 +95,7 @@ public final class KeyedPartitions {
               batch = buildInput.readBatch()) {
             rows.addBatch(batch);
             long byteCount =
-                2 * rows.getRetainedBytes() + (long) WORKING_BYTES_PER_ROW * rows.getRowCount();
+                estimateBytes(rows);
             boolean isDivisible = depth < MAX_DEPTH && !build.keys().isEmpty();
             if ((rows.getRowCount() <= Batch.MAX_ROW_COUNT && byteCount <= BatchSizes.MAX_BYTES)
                 || (!isDivisible && externalProcessor == null)) {

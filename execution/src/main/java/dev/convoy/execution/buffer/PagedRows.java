@@ -1,4 +1,6 @@
 package dev.convoy.execution.buffer;
+import java.util.function.IntPredicate;
+import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,71 +26,94 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PagedRows implements AutoCloseable {
 
-  private static final int SPILLED_PAGE_BITS = Integer.numberOfTrailingZeros(Batch.MAX_ROW_COUNT);
+  /** A spilled page ends at this size, or with a full batch. */
+  private static final int PAGE_BYTES = 1 << 20;
 
   /** A condition on one row of a batch. */
   public interface RowTest {
     boolean test(Batch batch, int row);
   }
 
-  private final int pageBits;
   private final @Nullable SpillFile file;
+  private final @Nullable MemoryReservation reservation;
   private final List<Long> filePositions = new ArrayList<>();
-  private final BatchBuilder firstRows;
   private final PageCache<Batch> cache = new PageCache<>(this::readPage);
+
+  /** The first row of each page, followed by the row count. */
+  private int[] pageStarts = new int[2];
+
+  private int pageCount;
+
+  /** The first row of each page, unless those are too large to keep. */
+  private @Nullable BatchBuilder firstRows;
+
   private Batch lastPage;
   private int lastPageIndex;
-  private int rowCount;
+  private int lastFoundIndex;
+  private long maxPageBytes;
 
   public PagedRows(Batch rows) {
-    pageBits = Integer.SIZE - 1;
     file = null;
-    firstRows = new BatchBuilder(List.of());
+    reservation = null;
     lastPage = rows;
-    rowCount = rows.getRowCount();
+    pageStarts[1] = rows.getRowCount();
+    pageCount = Math.min(1, rows.getRowCount());
   }
 
   /** Reads {@code input} to its end, and closes it. */
   public PagedRows(BatchSource input, List<SqlType> types, OperatorContext context) {
-    pageBits = SPILLED_PAGE_BITS;
     file = context.createSpillFile(types);
+    reservation = context.createReservation();
     firstRows = new BatchBuilder(types);
     lastPage = new Batch(0);
     lastPageIndex = -1;
     BatchBuilder page = new BatchBuilder(types);
-    MemoryReservation reservation = context.createReservation();
-    long maxPageBytes = 0;
+    long pageBytes = 0;
     try (input) {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
         context.checkpoint();
-        int count = Math.min(batch.getRowCount(), Batch.MAX_ROW_COUNT - page.getRowCount());
-        page.appendRange(batch, 0, count);
-        if (page.getRetainedBytes() > Math.max(BatchSizes.MAX_BYTES, maxPageBytes)) {
-          // A page has a fixed row count. It is encoded, decoded, copied and cached.
-          maxPageBytes = page.getRetainedBytes();
-          reservation.resize(8 * maxPageBytes);
-        }
-        if (page.getRowCount() == Batch.MAX_ROW_COUNT) {
-          writePage(page);
-          page.appendRange(batch, count, batch.getRowCount() - count);
+        for (int start = 0; start < batch.getRowCount(); ) {
+          int count = Math.min(batch.getRowCount() - start, Batch.MAX_ROW_COUNT - page.getRowCount());
+          while (count > 1 && pageBytes + BatchSizes.measureRows(batch, start, start + count) > PAGE_BYTES) {
+            count /= 2;
+          }
+          page.appendRange(batch, start, count);
+          pageBytes += BatchSizes.measureRows(batch, start, start + count);
+          start += count;
+          if (page.getRowCount() == Batch.MAX_ROW_COUNT || pageBytes >= PAGE_BYTES) {
+            writePage(page, pageBytes);
+            pageBytes = 0;
+          }
         }
       }
     }
     if (page.getRowCount() > 0) {
-      writePage(page);
+      writePage(page, pageBytes);
     }
   }
 
-  private void writePage(BatchBuilder page) {
+  private void writePage(BatchBuilder page, long pageBytes) {
+    int rowCount = getRowCount();
     if (rowCount > Integer.MAX_VALUE - 2 * Batch.MAX_ROW_COUNT) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "one key of a window or range join has more than " + rowCount + " rows on one worker");
     }
+    if (pageBytes > Math.max(BatchSizes.MAX_BYTES, maxPageBytes)) {
+      // The page of a very wide row is encoded, decoded, copied and cached.
+      maxPageBytes = pageBytes;
+      requireNonNull(reservation).resize(8 * pageBytes);
+    }
     filePositions.add(requireNonNull(file).markPosition());
     file.writeBatch(page.toBatch());
-    firstRows.appendRow(page.toBatch(), 0);
-    rowCount += page.getRowCount();
+    if (firstRows != null) {
+      firstRows.appendRow(page.toBatch(), 0);
+      firstRows = firstRows.getRetainedBytes() > BatchSizes.MAX_BYTES ? null : firstRows;
+    }
+    if (++pageCount == pageStarts.length) {
+      pageStarts = Arrays.copyOf(pageStarts, 2 * pageCount);
+    }
+    pageStarts[pageCount] = rowCount + page.getRowCount();
     page.clear();
   }
 
@@ -99,20 +124,32 @@ public final class PagedRows implements AutoCloseable {
   }
 
   public int getRowCount() {
-    return rowCount;
+    return pageStarts[pageCount];
   }
 
   public int getPageIndex(int row) {
-    return row >>> pageBits;
+    if (file != null && (row < pageStarts[lastFoundIndex] || row >= pageStarts[lastFoundIndex + 1])) {
+      int index = Arrays.binarySearch(pageStarts, 0, pageCount, row);
+      lastFoundIndex = Math.max(0, index >= 0 ? index : -index - 2);
+    }
+    return lastFoundIndex;
   }
 
   public int getPageCount() {
-    return rowCount == 0 ? 0 : getPageIndex(rowCount - 1) + 1;
+    return pageCount;
   }
 
   /** Returns the first row of a page, or the row count past the last page. */
   public int getPageStart(int pageIndex) {
-    return (int) Math.min(rowCount, (long) pageIndex << pageBits);
+    return pageStarts[Math.min(pageIndex, pageCount)];
+  }
+
+  /** Returns the end of the rows around {@code row} that share its page and fit in one batch. */
+  public int getBatchEnd(int row) {
+    return (int)
+        Math.min(
+            getPageStart(getPageIndex(row) + 1),
+            (long) row + Batch.MAX_ROW_COUNT - getOffset(row) % Batch.MAX_ROW_COUNT);
   }
 
   public Batch getPage(int row) {
@@ -124,7 +161,7 @@ public final class PagedRows implements AutoCloseable {
   }
 
   public int getOffset(int row) {
-    return row & ((1 << pageBits) - 1);
+    return row - pageStarts[getPageIndex(row)];
   }
 
   public FlatVector getVector(int columnIndex, int row) {
@@ -138,29 +175,35 @@ public final class PagedRows implements AutoCloseable {
 
   /**
    * Returns the first row in {@code [from, to)} that passes {@code test}, or {@code to}. All later
-   * ones must pass too. Reads one page.
+   * ones must pass too. Reads one page, unless the rows are wide.
    */
   public int findFirst(int from, int to, RowTest test) {
     if (from >= to) {
       return to;
     }
     int pageIndex =
-        search(firstRows.toBatch(), getPageIndex(from) + 1, getPageIndex(to - 1) + 1, test) - 1;
+        findFirstPage(getPageIndex(from) + 1, getPageIndex(to - 1) + 1, test) - 1;
     int start = getPageStart(pageIndex);
-    return start
-        + search(
-            getPage(start),
-            Math.max(from, start) - start,
-            Math.min(to, getPageStart(pageIndex + 1)) - start,
-            test);
+    Batch page = getPage(start);
+    return search(
+        Math.max(from, start), Math.min(to, getPageStart(pageIndex + 1)), row -> test.test(page, row - start));
   }
 
-  private static int search(Batch batch, int from, int to, RowTest test) {
+  /** Returns the first page in {@code [from, to)} whose first row passes {@code test}, or {@code to}. */
+  private int findFirstPage(int from, int to, RowTest test) {
+    if (firstRows == null) {
+      return search(from, to, pageIndex -> test.test(getPage(pageStarts[pageIndex]), 0));
+    }
+    Batch rows = firstRows.toBatch();
+    return search(from, to, pageIndex -> test.test(rows, pageIndex));
+  }
+
+  private static int search(int from, int to, IntPredicate test) {
     int low = from;
     int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (test.test(batch, middle)) {
+      if (test.test(middle)) {
         high = middle;
       } else {
         low = middle + 1;
@@ -173,6 +216,7 @@ public final class PagedRows implements AutoCloseable {
   public void close() {
     if (file != null) {
       file.close();
+      requireNonNull(reservation).close();
     }
   }
 }

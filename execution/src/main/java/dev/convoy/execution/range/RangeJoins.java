@@ -1,4 +1,5 @@
 package dev.convoy.execution.range;
+import dev.convoy.types.vector.Batch;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.buffer.KeyedPartitions;
@@ -97,11 +98,15 @@ public final class RangeJoins {
       OperatorContext context,
       BiFunction<RangeIndex, BatchSource, BatchSource> prober,
       @Nullable BinaryOperator<BatchSource> externalJoin) {
+    BiFunction<Batch, BatchSource, BatchSource> joiner =
+        (rows, probe) -> prober.apply(new RangeIndex(condition, rows, payload, context), probe);
     return new KeyedPartitions(
             new KeyedPartitions.Side(condition.rightLayout(), condition.getRightKeys()),
             new KeyedPartitions.Side(condition.leftLayout(), condition.getLeftKeys()),
-            (rows, probe) -> prober.apply(new RangeIndex(condition, rows, payload, context), probe),
-            externalJoin,
+            joiner,
+            externalJoin != null
+                ? externalJoin
+                : (rows, probe) -> SlidingRangeJoin.create(condition, probe, rows, joiner, context),
             context)
         .process(right, left);
   }

@@ -1,4 +1,6 @@
 package dev.convoy.execution.range;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.RangeGroupJoin;
 
 import static java.util.Objects.requireNonNull;
 
@@ -67,9 +69,7 @@ public final class SelfJoinOperator implements BatchSource {
                 Objects.requireNonNullElseGet(
                     MergingSelfJoin.tryCreate(node, rows, context),
                     () -> new SelfJoinOperator(node, rows.removeRows(), context)),
-            SpilledRangeJoin.supportsCalls(node.aggregates())
-                ? (rows, _) -> joinOnDisk(node, rows, context)
-                : null,
+            (rows, _) -> joinOnDisk(node, rows, context),
             context)
         .process(input, BatchSource.of(List.of()));
   }
@@ -107,20 +107,36 @@ public final class SelfJoinOperator implements BatchSource {
             addBound(node.lower(), leftValues),
             addBound(node.upper(), leftValues));
     List<Column> leftLayout = leftValues.stream().map(Assignment::column).toList();
+    BatchSource left =
+        MapOperator.createProjection(readAllExcept.apply(RangeSelfJoin.RIGHT), layout, leftValues, evaluation);
+    BatchSource right = readAllExcept.apply(RangeSelfJoin.LEFT);
     BatchSource joined =
-        SpilledRangeJoin.createGroupJoin(
-            new RangeIndex.Condition(leftLayout, layout, node.keys(), node.order(), range),
-            node.aggregates(),
-            MapOperator.createProjection(
-                readAllExcept.apply(RangeSelfJoin.RIGHT), layout, leftValues, evaluation),
-            readAllExcept.apply(RangeSelfJoin.LEFT),
-            context);
+        SpilledRangeJoin.supportsCalls(node.aggregates())
+            ? SpilledRangeJoin.createGroupJoin(
+                new RangeIndex.Condition(leftLayout, layout, node.keys(), node.order(), range),
+                node.aggregates(), left, right, context)
+            : RangeJoins.createGroupJoin(
+                new RangeGroupJoin(
+                    new Values(leftLayout, List.of()),
+                    new Values(layout, List.of()),
+                    node.keys(),
+                    range.position(),
+                    range.lower(),
+                    range.upper(),
+                    null,
+                    node.aggregates()),
+                left,
+                right,
+                context);
     List<Column> joinedLayout =
         Stream.concat(leftLayout.stream(), node.aggregates().stream().map(AggregateCall::output))
             .toList();
     return Concatenation.defer(
         () -> MapOperator.selectColumns(joined, joinedLayout, node.getOutputColumns()),
-        file::close);
+        () -> {
+ joined.close();
+ file.close();
+});
   }
 
   /** The bound's column gets a negative id, which no column of a plan has. */

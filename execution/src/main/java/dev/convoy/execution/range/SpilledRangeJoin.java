@@ -40,7 +40,7 @@ final class SpilledRangeJoin implements BatchSource {
   private final int[] starts = new int[Batch.MAX_ROW_COUNT];
   private final int[] ends = new int[Batch.MAX_ROW_COUNT];
 
-  private SpilledRangeJoin(
+  SpilledRangeJoin(
       RangeIndex.Condition condition,
       BatchSource leftInput,
       BatchSource rightInput,
@@ -161,6 +161,19 @@ final class SpilledRangeJoin implements BatchSource {
         }
       }
     };
+  }
+
+  PagedRows getRightRows() {
+    return right;
+  }
+
+  /** Returns the first right row that {@code row} of the last left batch matches. */
+  int getRangeStart(int row) {
+    return starts[row];
+  }
+
+  int getRangeEnd(int row) {
+    return ends[row];
   }
 
   /** Returns the next left rows, and sets {@code starts} and {@code ends} to their matches. */

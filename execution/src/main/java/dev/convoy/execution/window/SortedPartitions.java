@@ -57,8 +57,7 @@ final class SortedPartitions {
    */
   int advanceChunk(int maxRowCount) {
     chunkStart = chunkEnd;
-    int pageRowCount = Batch.MAX_ROW_COUNT - chunkStart % Batch.MAX_ROW_COUNT;
-    chunkEnd += Math.min(Math.min(maxRowCount, pageRowCount), rows.getRowCount() - chunkStart);
+    chunkEnd += Math.min(maxRowCount, rows.getBatchEnd(chunkStart) - chunkStart);
     while (chunkStart < chunkEnd
         && partitionStarts.applyAsInt(firstPartitionId + 1) <= chunkStart) {
       firstPartitionId++;

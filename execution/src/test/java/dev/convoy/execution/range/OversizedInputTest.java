@@ -1,0 +1,105 @@
+package dev.convoy.execution.range;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.execution.operator.Concatenation;
+import java.util.Iterator;
+import java.util.HashMap;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.runtime.NodeResources;
+import dev.convoy.execution.OperatorContext;
+import dev.convoy.execution.buffer.PagedRows;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchSource;
+import dev.convoy.plan.node.AggregateCall;
+import dev.convoy.plan.node.RangeBound;
+import java.util.List;
+import dev.convoy.plan.node.Values;
+import dev.convoy.plan.node.RangeGroupJoin;
+import org.junit.jupiter.api.Test;
+import dev.convoy.types.SqlType;
+import dev.convoy.plan.expression.Column;
+import java.util.stream.LongStream;
+import java.util.function.LongFunction;
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Inputs that exceed the query memory of the whole node. */
+class OversizedInputTest {
+  private static final long NODE_HEAP_BYTES = 96 << 20;
+  private static final Column POSITION = new Column(1, "position", SqlType.BIGINT);
+
+  private @TempDir Path directory;
+
+  @Test
+  void countsDistinctValuesInRangesOfOneKey() {
+    int rowCount = 2_000_000;
+    Column value = new Column(2, "value", SqlType.BIGINT);
+    Column lower = new Column(3, "lower", SqlType.BIGINT);
+    Column upper = new Column(4, "upper", SqlType.BIGINT);
+    RangeGroupJoin node =
+        new RangeGroupJoin(
+            new Values(List.of(lower, upper), List.of()),
+            new Values(List.of(POSITION, value), List.of()),
+            List.of(),
+            POSITION,
+            new RangeBound(lower, true),
+            new RangeBound(upper, false),
+            null,
+            List.of(
+                new AggregateCall(new Column(5, "count", SqlType.BIGINT), "count", List.of(value), true, null, List.of())));
+    List<SqlType> types = List.of(SqlType.BIGINT, SqlType.BIGINT);
+    int leftRowCount = rowCount / 1000 - 50;
+    // Each pair of positions has one value. The lengths of the ranges vary between 0 and 45,000.
+    BatchSource left =
+        generateRows(types, leftRowCount, 500, row -> List.of(1000 * (row + 50 - row * 7 % 46), 1000 * (row + 50)));
+    BatchSource right = generateRows(types, rowCount, 2000, row -> List.of(row, row / 2));
+    int resultCount = 0;
+    try (BatchSource join = RangeJoins.createGroupJoin(node, left, right, createContext())) {
+      for (Batch batch = join.readBatch(); batch != null; batch = join.readBatch()) {
+        for (int row = 0; row < batch.getRowCount(); row++, resultCount++) {
+          List<?> values = batch.getRow(row);
+          assertThat(values.get(2)).isEqualTo(((Long) values.get(1) - (Long) values.get(0)) / 2);
+        }
+      }
+    }
+    assertThat(resultCount).isEqualTo(leftRowCount);
+  }
+
+  @Test
+  void pagesWideRowsBySize() {
+    int rowCount = 2200;
+    List<SqlType> types = List.of(SqlType.BIGINT, SqlType.TEXT);
+    String padding = "x".repeat(40_000);
+    try (PagedRows rows =
+        new PagedRows(generateRows(types, rowCount, 50, row -> List.of(row, padding + row)), types, createContext())) {
+      assertThat(rows.getRowCount()).isEqualTo(rowCount);
+      for (int row = 0; row < rowCount; row += 37) {
+        long expected = row;
+        assertThat(rows.getVector(1, row).getValue(rows.getOffset(row))).isEqualTo(padding + row);
+        assertThat(rows.findFirst(0, rowCount, (page, offset) -> (Long) page.getVector(0).getValue(offset) >= expected))
+            .isEqualTo(row);
+      }
+    }
+  }
+
+  private OperatorContext createContext() {
+    NodeResources node = new NodeResources(1, NODE_HEAP_BYTES, directory, Long.MAX_VALUE);
+    return new OperatorContext(
+        node.openQuery(0).createTask(), EvaluationContext.DEFAULT, new ConcurrentHashMap<>(), new HashMap<>());
+  }
+
+  private static BatchSource generateRows(
+      List<SqlType> types, int rowCount, int batchRowCount, LongFunction<List<Object>> getValues) {
+    Iterator<Long> rows = LongStream.range(0, rowCount).iterator();
+    return new Concatenation(
+        () -> {
+          BatchBuilder batch = new BatchBuilder(types);
+          while (rows.hasNext() && batch.getRowCount() < batchRowCount) {
+            batch.appendValues(getValues.apply(rows.next()));
+          }
+          return batch.getRowCount() == 0 ? null : BatchSource.of(List.of(batch.toBatch()));
+        },
+        () -> {});
+  }
+}
