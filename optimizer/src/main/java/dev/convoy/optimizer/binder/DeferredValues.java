@@ -1,4 +1,5 @@
 package dev.convoy.optimizer.binder;
+import dev.convoy.plan.node.PlanCopier;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
@@ -88,6 +89,22 @@ final class DeferredValues {
     sources = outerSources;
     return result;
   }
+
+  /** Returns whether two columns are the same result of subqueries that differ only in column ids. */
+  boolean isSameSubquery(Column first, Column second) {
+    return sources.get(first) instanceof DeferredValue.Subplan firstSource
+        && sources.get(second) instanceof DeferredValue.Subplan secondSource
+        && createCanonicalForm(first, firstSource).equals(createCanonicalForm(second, secondSource));
+  }
+
+  private CanonicalSubquery createCanonicalForm(Column result, DeferredValue.Subplan source) {
+    PlanCopier.Copy copy = PlanCopier.copy(source.plan(), new IdAllocator(ids.getNextId()));
+    Mark mark = source.mark();
+    return new CanonicalSubquery(
+        copy.plan(), mark != null, Expressions.substitute(mark == null ? result : mark.test(), copy.columns()));
+  }
+
+  private record CanonicalSubquery(PlanNode plan, boolean isMark, Expression result) {}
 
   boolean containsDeferredValue(Expression expression) {
     return containsSource(expression, _ -> true);

@@ -152,7 +152,24 @@ final class Grouping {
       return value;
     }
     return Objects.requireNonNullElse(
-        computedKeys.get(Expressions.substitute(value, keyExpressions)), value);
+        computedKeys.get(replaceSubqueries(Expressions.substitute(value, keyExpressions))), value);
+  }
+
+  /** Replaces each subquery of {@code value} that a key contains too by that of the key. */
+  private Expression replaceSubqueries(Expression value) {
+    if (keysBySyntax.isEmpty() || computedKeys.containsKey(value)) {
+      return value;
+    }
+    return Expressions.rewrite(
+        value,
+        part ->
+            part instanceof Column column && context.deferredValues.findSource(column) != null
+                ? computedKeys.keySet().stream()
+                    .flatMap(key -> Expressions.getColumns(key).stream())
+                    .filter(other -> context.deferredValues.isSameSubquery(column, other))
+                    .findFirst()
+                    .orElse(column)
+                : part);
   }
 
   Column addAggregate(Invocation invocation, SqlType resultType) {
