@@ -1,4 +1,8 @@
 package dev.convoy.optimizer.binder;
+import dev.convoy.plan.expression.ComparisonOperator;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.PlanCopier;
 
 import static java.util.Objects.requireNonNull;
 
@@ -95,7 +99,7 @@ final class JoinPlanner {
       return createNode(kind, leftBuilder.getPlan(), rightBuilder.getPlan(), condition, isLateral);
     }
     return kind == JoinKind.LEFT
-        ? createFilteringApply(JoinKind.LEFT, left, right, condition)
+        ? createFilteringApply(condition)
         : createFullJoinUnion(condition);
   }
 
@@ -110,14 +114,16 @@ final class JoinPlanner {
             context.deferredValues.getBaseColumns(List.of(column)), otherInput.getOutputColumns());
   }
 
-  private PlanNode createFilteringApply(
-      JoinKind kind, PlanNode outer, PlanNode inner, Expression condition) {
-    PlanBuilder builder = new PlanBuilder(context, inner);
+  private PlanNode createFilteringApply(Expression condition) {
+    PlanBuilder builder = new PlanBuilder(context, right);
     builder.addFilter(condition);
-    return createNode(kind, outer, builder.getPlan(), Constant.TRUE, true);
+    return createNode(JoinKind.LEFT, left, builder.getPlan(), Constant.TRUE, true);
   }
 
-  /** A full join is the left join, and the NULL-extended right rows without a match. */
+  /**
+   * A full join is the left join, and the NULL-extended right rows without a match. Those are found
+   * by their values in the stored left join, so that the condition's subqueries are planned once.
+   */
   private PlanNode createFullJoinUnion(Expression condition) {
     if (Expressions.isVolatile(condition)
         || context.deferredValues.containsVolatileValue(condition)) {
@@ -127,14 +133,28 @@ final class JoinPlanner {
     List<Column> outputs =
         ImmutableLists.concatenate(left.getOutputColumns(), right.getOutputColumns());
     List<String> names = outputs.stream().map(Column::name).toList();
-    SharedInput sharedLeft = new SharedInput(context, left, left.getOutputColumns());
     SharedInput sharedRight = new SharedInput(context, right, right.getOutputColumns());
-    PlanNode leftJoin =
-        createFilteringApply(
-            JoinKind.LEFT, sharedLeft.createReader(), sharedRight.createReader(), condition);
+    PlanBuilder matches = new PlanBuilder(context, sharedRight.createReader());
+    matches.addFilter(condition);
+    Column isMatched = matches.computeColumn(Constant.TRUE);
+    SharedInput leftJoin =
+        new SharedInput(
+            context,
+            createNode(JoinKind.LEFT, left, matches.getPlan(), Constant.TRUE, true),
+            ImmutableLists.concatenate(outputs, List.of(isMatched)));
+    PlanCopier.Copy matched = PlanCopier.copy(new Filter(leftJoin.createReader(), isMatched), context.ids);
+    Set<Column> readColumns = context.deferredValues.getBaseColumns(List.of(condition));
     PlanNode unmatched =
-        createFilteringApply(
-            JoinKind.ANTI, sharedRight.createReader(), sharedLeft.createReader(), condition);
+        new Join(
+            JoinKind.ANTI,
+            sharedRight.createReader(),
+            matched.plan(),
+            Expressions.createConjunction(
+                right.getOutputColumns().stream()
+                    .filter(readColumns::contains)
+                    .map(column -> new Comparison(ComparisonOperator.IDENTICAL, column, matched.getColumn(column)))
+                    .toList()),
+            null);
     List<Expression> extendedValues =
         Stream.<Expression>concat(
                 left.getOutputColumns().stream().map(column -> new Constant(column.type(), null)),
@@ -142,10 +162,9 @@ final class JoinPlanner {
             .toList();
     List<PlanNode> branches =
         List.of(
-            new Relation(leftJoin, names, List.copyOf(outputs), List.of())
+            new Relation(leftJoin.createReader(), names, List.copyOf(outputs), List.of())
                 .createUnorderedPlan(context),
             new Relation(unmatched, names, extendedValues, List.of()).createUnorderedPlan(context));
-    return sharedLeft.addDefinition(
-        sharedRight.addDefinition(SharedInput.createUnion(context, branches, outputs)));
+    return sharedRight.addDefinition(leftJoin.addDefinition(SharedInput.createUnion(context, branches, outputs)));
   }
 }

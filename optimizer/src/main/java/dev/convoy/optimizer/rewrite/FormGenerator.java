@@ -1,4 +1,8 @@
 package dev.convoy.optimizer.rewrite;
+import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.node.Assignment;
+import dev.convoy.plan.evaluation.DeferredErrors;
 
 import static java.util.Objects.requireNonNull;
 
@@ -305,6 +309,10 @@ final class FormGenerator {
 
   private PlanNode createJoin(PlanNode inner, List<Expression> conjuncts) {
     Mark mark = apply.mark();
+    List<Expression> failingOperands = mark == null ? List.of() : listFailingOperands(mark.test(), inner);
+    if (mark != null && !failingOperands.isEmpty()) {
+      return createJoinWithDeferredErrors(inner, conjuncts, mark, failingOperands);
+    }
     if (mark != null) {
       mark =
           new Mark(
@@ -322,5 +330,47 @@ final class FormGenerator {
     Join join =
         new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), mark);
     return new PerKeyEvaluation(context).narrowComparisons(join);
+  }
+
+  /** Returns the outer operands that can fail, if {@code test} consists of equalities. */
+  private List<Expression> listFailingOperands(Expression test, PlanNode inner) {
+    List<Expression> conjuncts = Expressions.getConjuncts(test);
+    return Expressions.isVolatile(test)
+            || !conjuncts.stream()
+                .allMatch(
+                    conjunct ->
+                        conjunct instanceof Comparison comparison
+                            && comparison.operator() == ComparisonOperator.EQUAL
+                            && comparison.getOperands().stream()
+                                .allMatch(operand -> !context.readsOutput(operand, inner) || Predicates.isPure(operand)))
+        ? List.of()
+        : conjuncts.stream()
+            .flatMap(conjunct -> conjunct.getOperands().stream())
+            .filter(ExpressionFailures::canFail)
+            .toList();
+  }
+
+  /**
+   * A join hashes only operands that cannot fail. An operand that fails becomes NULL, and raises its
+   * error if it makes the mark NULL, which it does only if the subquery has a row to compare.
+   */
+  private PlanNode createJoinWithDeferredErrors(
+      PlanNode inner, List<Expression> conjuncts, Mark mark, List<Expression> failingOperands) {
+    Column matched = context.copyColumn(mark.output());
+    Expression test =
+        Predicates.replaceTopDown(
+            mark.test(),
+            part ->
+                failingOperands.contains(part)
+                    ? Optional.of(DeferredErrors.createTry(Predicates.createGuarded(apply.guard(), part)))
+                    : Optional.empty());
+    Join join =
+        new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), new Mark(matched, test));
+    List<Expression> results = new ArrayList<>(List.of(matched));
+    failingOperands.forEach(
+        operand -> results.add(DeferredErrors.createRaise(DeferredErrors.createErrorOf(operand))));
+    return Plans.appendColumns(
+        new PerKeyEvaluation(context).narrowComparisons(join),
+        List.of(new Assignment(mark.output(), new Coalesce(List.copyOf(results)))));
   }
 }

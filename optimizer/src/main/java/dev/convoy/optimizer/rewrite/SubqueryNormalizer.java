@@ -1,4 +1,7 @@
 package dev.convoy.optimizer.rewrite;
+import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Case;
+import java.util.ArrayList;
 
 import dev.convoy.plan.expression.And;
 import dev.convoy.plan.expression.Coalesce;
@@ -229,8 +232,7 @@ final class SubqueryNormalizer {
                         .inequalities()
                         .isEmpty())
             .isPresent();
-    if ((first.isNullsFirst() && !isNonNull)
-        || !hasInequality
+    if (!hasInequality
         || new RangeJoins(context).findForLimit(limit, Constant.TRUE).isPresent()) {
       return apply;
     }
@@ -238,14 +240,26 @@ final class SubqueryNormalizer {
     AggregateCall extreme =
         context.createAggregate(
             first.isDescending() ? "max" : "min", input.getColumn(first.column()));
-    Apply left =
-        new Apply(
-            JoinKind.LEFT,
-            apply.left(),
-            Plans.createAggregate(input.plan(), List.of(), List.of(extreme)),
-            Constant.TRUE,
-            null,
-            apply.guard());
+    Projection rows = context.createProjection(input.plan());
+    List<AggregateCall> calls = new ArrayList<>(List.of(extreme));
+    Expression firstValue = extreme.output();
+    if (first.isNullsFirst() && !isNonNull) {
+      Expression nullFlag =
+          new Case(List.of(new IsNull(input.getColumn(first.column())), Predicates.createBigint(1), Predicates.ZERO));
+      calls.add(context.createAggregate("max", rows.addColumn("is_null", nullFlag)));
+      firstValue =
+          Predicates.createGuarded(
+              new Comparison(ComparisonOperator.EQUAL, calls.getLast().output(), Predicates.ZERO), firstValue);
+    }
+    Projection left =
+        context.createProjection(
+            new Apply(
+                JoinKind.LEFT,
+                apply.left(),
+                Plans.createAggregate(rows.build(), List.of(), List.copyOf(calls)),
+                Constant.TRUE,
+                null,
+                apply.guard()));
     PlanNode narrowed =
         Plans.replaceFirstInput(
             limit,
@@ -253,11 +267,9 @@ final class SubqueryNormalizer {
                 limit.input(),
                 new Comparison(
                     isNonNull ? ComparisonOperator.EQUAL : ComparisonOperator.NOT_DISTINCT,
-                    first.column(),
-                    extreme.output())));
+                    first.column(), left.addColumn("first", firstValue))));
     return apply.withInputs(
-        List.of(
-            left,
+        List.of(left.build(),
             apply.right() instanceof Project project
                 ? Plans.replaceFirstInput(project, narrowed)
                 : narrowed));

@@ -1,0 +1,55 @@
+package dev.convoy.optimizer;
+import dev.convoy.plan.evaluation.ExpressionFailures;
+import java.util.Objects;
+import dev.convoy.plan.node.HashJoin;
+import dev.convoy.plan.node.RangeGroupJoin;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Shapes whose plans must neither compare all pairs of rows nor grow exponentially. */
+class DocumentedBoundsTest {
+  private final TestPlanner planner = TestPlanner.createForCluster();
+
+  @Test
+  void findsLargestNullableValueByRangeJoin() {
+    OptimizedPlan plan =
+        planner.planQuery(
+            """
+            SELECT (SELECT p.delivered_at FROM shipments p
+                    WHERE p.lane_id = s.lane_id AND p.customer_id <> s.customer_id AND p.shipped_at < s.shipped_at
+                    ORDER BY p.delivered_at DESC LIMIT 1)
+            FROM shipments s""");
+    assertThat(TestPlanner.listNodes(plan)).anyMatch(RangeGroupJoin.class::isInstance);
+  }
+
+  @Test
+  void hashesMarkTestWhoseOperandCanFail() {
+    OptimizedPlan plan =
+        planner.planQuery("SELECT origin::integer IN (SELECT carrier_id FROM shipments) FROM lanes");
+    assertThat(TestPlanner.listNodes(plan))
+        .filteredOn(HashJoin.class::isInstance)
+        .map(node -> ((HashJoin) node).mark())
+        .filteredOn(Objects::nonNull)
+        .isNotEmpty()
+        .noneMatch(mark -> ExpressionFailures.canFail(mark.test()));
+  }
+
+  @Test
+  void plansSubqueriesInFullJoinConditionsOnce() {
+    assertThat(countNodes(8)).isLessThan(3 * countNodes(4));
+  }
+
+  private int countNodes(int levelCount) {
+    String condition = "true";
+    for (int level = levelCount; level > 0; level--) {
+      condition =
+          """
+          EXISTS (SELECT FROM lanes l%1$d FULL JOIN customers c%1$d ON c%1$d.customer_id = l%1$d.lane_id AND %3$s
+                  WHERE coalesce(l%1$d.region, c%1$d.segment) = coalesce(l%2$d.region, c%2$d.segment))"""
+              .formatted(level, level - 1, condition);
+    }
+    return TestPlanner.listNodes(
+            planner.planQuery("SELECT count(*) FROM lanes l0 JOIN customers c0 ON c0.customer_id = l0.lane_id WHERE " + condition))
+        .size();
+  }
+}
