@@ -1,4 +1,5 @@
 package dev.convoy.optimizer.rewrite;
+import dev.convoy.plan.node.Join;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
@@ -41,7 +42,8 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>the overflow of a floating-point or interval aggregate;
- *   <li>the overflow of the inner operand of a correlation;
+ *   <li>the overflow of the inner operand of a correlation, and any error of its outer operand;
+ *   <li>the overflow of an operand in the condition of a join with correlated rows;
  *   <li>an infinite time or an extreme bigint in a difference that is compared with a constant;
  *   <li>the overflow of the distance to a row that a search for the nearest one excludes;
  *   <li>any error of a WITH query that only subqueries read, or of {@link RepeatedAggregates}.
@@ -76,7 +78,9 @@ public final class StrictPlans {
     }
     RewriteContext context = new RewriteContext(ids, evaluation);
     StrictPlans plans = new StrictPlans(context, false);
-    PlanNode shared = plans.moveSpoolsToReaders(boundPlan);
+    PlanNode shared =
+        Plans.rewriteBottomUp(
+            plans.moveSpoolsToReaders(boundPlan), node -> OuterOperandErrors.deferErrors(node, context));
     if (state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW) {
       shared = Plans.rewriteBottomUp(shared, plans::exposeOverflows);
     }
@@ -189,6 +193,11 @@ public final class StrictPlans {
       }
       case Filter filter when context.properties.isCorrelated(filter) ->
           hideFailingComparisons(filter);
+      case Join join when join.getInputs().stream().anyMatch(context.properties::isCorrelated) ->
+          new Join(join.kind(), join.left(), join.right(), hideFailingConjuncts(join.condition()), join.mark());
+      case Apply apply when context.properties.isCorrelated(apply.right()) ->
+          new Apply(
+              apply.kind(), apply.left(), apply.right(), hideFailingConjuncts(apply.condition()), apply.mark(), apply.guard());
       default -> node;
     };
   }
@@ -252,6 +261,15 @@ public final class StrictPlans {
                       : createOpaque(conjunct);
                 })
             .toList());
+  }
+
+  private static Expression hideFailingConjuncts(Expression condition) {
+    return ExpressionFailures.canFail(condition)
+        ? Expressions.createConjunction(
+            Expressions.getConjuncts(condition).stream()
+                .map(conjunct -> ExpressionFailures.canFail(conjunct) ? createOpaque(conjunct) : conjunct)
+                .toList())
+        : condition;
   }
 
   private static boolean isSeparableDifference(Expression expression) {

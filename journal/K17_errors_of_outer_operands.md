@@ -1,0 +1,16 @@
+# K17, suites-2: an operand of a correlation failed on rows that are never compared
+
+K17 was a documented limit: `r.weight = 1000 / o.count` raised 22012 although the inner table was empty. An independent tester (a model) found suites-2:
+the condition of a join with a lateral subquery overflowed on a row that the subquery's filter removes.
+
+**Cause.** Both expressions become join keys, which are computed for all rows of one input.
+
+**Fix.** Both are resolved by the strict plan, so other statements pay nothing. `OuterOperandErrors` makes a failing outer operand NULL, and first tests the
+outer rows for which it fails with `EXISTS` on the subquery's other conditions; a match raises the error. Making the comparison a residual would be simpler, but
+a real error would then appear only after comparing all earlier pairs. An overflowing conjunct of a join with correlated rows does become a residual.
+
+**Test.** `rewrite_semantics.slt`, and the failing operands of `RewriteGenerator`.
+
+**Cost.** A statement with a real error in such an operand runs twice.
+
+**What remains.** The operand in an `ON` clause, below a `WITH` or above another subquery inside the subquery; and an error after the first row (see K16).
