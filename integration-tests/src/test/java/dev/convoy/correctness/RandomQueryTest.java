@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,9 +45,14 @@ final class RandomQueryTest {
 
   private static final String TIMEOUT_STATE = "57014";
 
+  /** Their count is coprime to the periods by which a seed selects its plan variant. */
+  private static final List<String> TIME_ZONES =
+      List.of("UTC", "Europe/Berlin", "America/New_York", "Asia/Tokyo", "Australia/Lord_Howe");
+
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final List<String> mismatches = new CopyOnWriteArrayList<>();
-  private boolean usesRecursion;
+  private LongFunction<Fragment> generator =
+      seed -> new QueryGenerator(seed, false).createStatement();
 
   @Test
   void matchesReference() throws Exception {
@@ -55,8 +61,14 @@ final class RandomQueryTest {
 
   @Test
   void matchesReferenceWithRecursion() throws Exception {
-    usesRecursion = true;
+    generator = seed -> new QueryGenerator(seed, true).createStatement();
     compareQueries(300);
+  }
+
+  @Test
+  void matchesReferenceWhereRewritesCanDiffer() throws Exception {
+    generator = seed -> new RewriteGenerator(seed).createStatement();
+    compareQueries(600);
   }
 
   private void compareQueries(long defaultQueryCount) throws Exception {
@@ -80,8 +92,11 @@ final class RandomQueryTest {
         SqlClient convoy = new SqlClient(TestCluster.getShared().connect(1))) {
       reference.execute(
           RandomTables.createScript(dataSeed, false)
+              + RewriteGenerator.createScript(dataSeed)
               + "CREATE INDEX ON skewed (k); CREATE INDEX ON mixed (k); CREATE INDEX ON sparse (k); ANALYZE");
-      convoy.execute(RandomTables.createScript(dataSeed, true));
+      convoy.execute(
+          RandomTables.createScript(dataSeed, true) + RewriteGenerator.createScript(dataSeed));
+      convoy.execute("ANALYZE zoned");
     }
     if (dataSeed % 2 == 1) {
       try (Connection convoy = TestCluster.getShared().connect(1)) {
@@ -118,7 +133,11 @@ final class RandomQueryTest {
   }
 
   private void checkQuery(long seed, Connection reference, Connection convoy) throws SQLException {
-    Fragment query = new QueryGenerator(seed, usesRecursion).createStatement();
+    Fragment query = generator.apply(seed);
+    String setTimeZone =
+        "SET TIME ZONE '" + TIME_ZONES.get(Math.floorMod(seed, TIME_ZONES.size())) + "';";
+    new SqlClient(reference).execute(setTimeZone);
+    new SqlClient(convoy).execute(setTimeZone);
     QueryOutcome expected = execute(reference, query);
     counts.merge(
         expected.error() != null
@@ -147,6 +166,7 @@ final class RandomQueryTest {
           "seed "
               + seed
               + ": "
+              + setTimeZone
               + variant.toSql()
               + "\n"
               + query.toSql()
@@ -171,6 +191,7 @@ final class RandomQueryTest {
         "seed "
             + seed
             + ": "
+            + setTimeZone
             + variant.toSql()
             + "\n"
             + minimal.toSql()

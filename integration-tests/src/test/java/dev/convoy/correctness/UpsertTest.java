@@ -1,14 +1,16 @@
 package dev.convoy.correctness;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.testing.SqlClient;
+import dev.convoy.testing.TestCluster;
+import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import dev.convoy.testing.TestCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** INSERT ON CONFLICT beside other transactions, and its checks of the rows that it skips. */
 class UpsertTest {
@@ -22,7 +24,8 @@ class UpsertTest {
   void createTable() throws SQLException {
     client = new SqlClient(TestCluster.getShared().connect(1));
     other = new SqlClient(TestCluster.getShared().connect(2));
-    client.execute("CREATE TABLE upsert_tags (id integer PRIMARY KEY, label text NOT NULL, weight integer)");
+    client.execute(
+        "CREATE TABLE upsert_tags (id integer PRIMARY KEY, label text NOT NULL, weight integer)");
     client.execute("INSERT INTO upsert_tags VALUES (1, 'old', 0)");
   }
 
@@ -77,7 +80,8 @@ class UpsertTest {
   @ValueSource(strings = {"DO NOTHING", SKIPPING_UPDATE, "(id) DO UPDATE SET weight = 1"})
   void checksNotNullOfProposedRows(String action) {
     client.assertFails("23502", "INSERT INTO upsert_tags VALUES (1, NULL) ON CONFLICT " + action);
-    client.assertFails("23502", "INSERT INTO upsert_tags VALUES (2, 'new'), (2, NULL) ON CONFLICT " + action);
+    client.assertFails(
+        "23502", "INSERT INTO upsert_tags VALUES (2, 'new'), (2, NULL) ON CONFLICT " + action);
   }
 
   @Test
@@ -94,6 +98,7 @@ class UpsertTest {
   @Test
   void reportsDuplicateOfAssignedKey() throws SQLException {
     client.execute("INSERT INTO upsert_tags VALUES (2, 'other')");
-    client.assertFails("23505", "INSERT INTO upsert_tags VALUES (1, 'new') ON CONFLICT (id) DO UPDATE SET id = 2");
+    client.assertFails(
+        "23505", "INSERT INTO upsert_tags VALUES (1, 'new') ON CONFLICT (id) DO UPDATE SET id = 2");
   }
 }

@@ -1,10 +1,12 @@
 package dev.convoy.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.plan.evaluation.ExpressionFailures;
-import java.util.Objects;
 import dev.convoy.plan.node.HashJoin;
 import dev.convoy.plan.node.RangeGroupJoin;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Shapes whose plans must neither compare all pairs of rows nor grow exponentially. */
 class DocumentedBoundsTest {
@@ -25,7 +27,8 @@ class DocumentedBoundsTest {
   @Test
   void hashesMarkTestWhoseOperandCanFail() {
     OptimizedPlan plan =
-        planner.planQuery("SELECT origin::integer IN (SELECT carrier_id FROM shipments) FROM lanes");
+        planner.planQuery(
+            "SELECT origin::integer IN (SELECT carrier_id FROM shipments) FROM lanes");
     assertThat(TestPlanner.listNodes(plan))
         .filteredOn(HashJoin.class::isInstance)
         .map(node -> ((HashJoin) node).mark())
@@ -49,7 +52,9 @@ class DocumentedBoundsTest {
               .formatted(level, level - 1, condition);
     }
     return TestPlanner.listNodes(
-            planner.planQuery("SELECT count(*) FROM lanes l0 JOIN customers c0 ON c0.customer_id = l0.lane_id WHERE " + condition))
+            planner.planQuery(
+                "SELECT count(*) FROM lanes l0 JOIN customers c0 ON c0.customer_id = l0.lane_id WHERE "
+                    + condition))
         .size();
   }
 }

@@ -94,8 +94,7 @@ public final class KeyedPartitions {
               batch != null;
               batch = buildInput.readBatch()) {
             rows.addBatch(batch);
-            long byteCount =
-                estimateBytes(rows);
+            long byteCount = estimateBytes(rows);
             boolean isDivisible = depth < MAX_DEPTH && !build.keys().isEmpty();
             if ((rows.getRowCount() <= Batch.MAX_ROW_COUNT && byteCount <= BatchSizes.MAX_BYTES)
                 || (!isDivisible && externalProcessor == null)) {

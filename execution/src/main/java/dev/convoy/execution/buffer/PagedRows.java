@@ -1,6 +1,4 @@
 package dev.convoy.execution.buffer;
-import java.util.function.IntPredicate;
-import java.util.Arrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +14,9 @@ import dev.convoy.types.vector.BatchSizes;
 import dev.convoy.types.vector.BatchSource;
 import dev.convoy.types.vector.FlatVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,10 @@ public final class PagedRows implements AutoCloseable {
       for (Batch batch = input.readBatch(); batch != null; batch = input.readBatch()) {
         context.checkpoint();
         for (int start = 0; start < batch.getRowCount(); ) {
-          int count = Math.min(batch.getRowCount() - start, Batch.MAX_ROW_COUNT - page.getRowCount());
-          while (count > 1 && pageBytes + BatchSizes.measureRows(batch, start, start + count) > PAGE_BYTES) {
+          int count =
+              Math.min(batch.getRowCount() - start, Batch.MAX_ROW_COUNT - page.getRowCount());
+          while (count > 1
+              && pageBytes + BatchSizes.measureRows(batch, start, start + count) > PAGE_BYTES) {
             count /= 2;
           }
           page.appendRange(batch, start, count);
@@ -128,7 +130,8 @@ public final class PagedRows implements AutoCloseable {
   }
 
   public int getPageIndex(int row) {
-    if (file != null && (row < pageStarts[lastFoundIndex] || row >= pageStarts[lastFoundIndex + 1])) {
+    if (file != null
+        && (row < pageStarts[lastFoundIndex] || row >= pageStarts[lastFoundIndex + 1])) {
       int index = Arrays.binarySearch(pageStarts, 0, pageCount, row);
       lastFoundIndex = Math.max(0, index >= 0 ? index : -index - 2);
     }
@@ -181,15 +184,19 @@ public final class PagedRows implements AutoCloseable {
     if (from >= to) {
       return to;
     }
-    int pageIndex =
-        findFirstPage(getPageIndex(from) + 1, getPageIndex(to - 1) + 1, test) - 1;
+    int pageIndex = findFirstPage(getPageIndex(from) + 1, getPageIndex(to - 1) + 1, test) - 1;
     int start = getPageStart(pageIndex);
     Batch page = getPage(start);
     return search(
-        Math.max(from, start), Math.min(to, getPageStart(pageIndex + 1)), row -> test.test(page, row - start));
+        Math.max(from, start),
+        Math.min(to, getPageStart(pageIndex + 1)),
+        row -> test.test(page, row - start));
   }
 
-  /** Returns the first page in {@code [from, to)} whose first row passes {@code test}, or {@code to}. */
+  /**
+   * Returns the first page in {@code [from, to)} whose first row passes {@code test}, or {@code
+   * to}.
+   */
   private int findFirstPage(int from, int to, RowTest test) {
     if (firstRows == null) {
       return search(from, to, pageIndex -> test.test(getPage(pageStarts[pageIndex]), 0));

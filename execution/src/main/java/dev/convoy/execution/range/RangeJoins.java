@@ -1,5 +1,4 @@
 package dev.convoy.execution.range;
-import dev.convoy.types.vector.Batch;
 
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.buffer.KeyedPartitions;
@@ -9,6 +8,7 @@ import dev.convoy.plan.node.AsOfJoin;
 import dev.convoy.plan.node.RangeCondition;
 import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.SortKey;
+import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -1,6 +1,4 @@
 package dev.convoy.execution.range;
-import dev.convoy.plan.node.Values;
-import dev.convoy.plan.node.RangeGroupJoin;
 
 import static java.util.Objects.requireNonNull;
 
@@ -24,7 +22,9 @@ import dev.convoy.plan.node.JoinKey;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeCondition;
+import dev.convoy.plan.node.RangeGroupJoin;
 import dev.convoy.plan.node.RangeSelfJoin;
+import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.SpillFile;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
@@ -108,13 +108,17 @@ public final class SelfJoinOperator implements BatchSource {
             addBound(node.upper(), leftValues));
     List<Column> leftLayout = leftValues.stream().map(Assignment::column).toList();
     BatchSource left =
-        MapOperator.createProjection(readAllExcept.apply(RangeSelfJoin.RIGHT), layout, leftValues, evaluation);
+        MapOperator.createProjection(
+            readAllExcept.apply(RangeSelfJoin.RIGHT), layout, leftValues, evaluation);
     BatchSource right = readAllExcept.apply(RangeSelfJoin.LEFT);
     BatchSource joined =
         SpilledRangeJoin.supportsCalls(node.aggregates())
             ? SpilledRangeJoin.createGroupJoin(
                 new RangeIndex.Condition(leftLayout, layout, node.keys(), node.order(), range),
-                node.aggregates(), left, right, context)
+                node.aggregates(),
+                left,
+                right,
+                context)
             : RangeJoins.createGroupJoin(
                 new RangeGroupJoin(
                     new Values(leftLayout, List.of()),
@@ -134,9 +138,9 @@ public final class SelfJoinOperator implements BatchSource {
     return Concatenation.defer(
         () -> MapOperator.selectColumns(joined, joinedLayout, node.getOutputColumns()),
         () -> {
- joined.close();
- file.close();
-});
+          joined.close();
+          file.close();
+        });
   }
 
   /** The bound's column gets a negative id, which no column of a plan has. */

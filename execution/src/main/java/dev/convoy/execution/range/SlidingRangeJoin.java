@@ -1,18 +1,19 @@
 package dev.convoy.execution.range;
+
+import dev.convoy.execution.ColumnLayout;
+import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.buffer.KeyedPartitions;
+import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.buffer.RowBuffer;
 import dev.convoy.execution.operator.Concatenation;
-import dev.convoy.execution.ColumnLayout;
-import org.jspecify.annotations.Nullable;
-import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.MemoryReservation;
-import dev.convoy.execution.OperatorContext;
-import dev.convoy.types.vector.BatchSource;
-import dev.convoy.types.vector.Batch;
-import java.util.function.BiFunction;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
 import java.util.List;
-import dev.convoy.execution.buffer.PagedRows;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an in-memory range join on right rows that do not fit in memory. The left rows come in the
@@ -80,7 +81,8 @@ final class SlidingRangeJoin {
       longestRangeLength = Math.max(start < spanEnd ? longestRangeLength : 0, end - start);
       int margin = longestRangeLength / 2;
       int firstPage = right.getPageIndex(Math.max(0, end - longestRangeLength - margin));
-      int endPage = right.getPageIndex((int) Math.min(right.getRowCount() - 1, (long) end + margin));
+      int endPage =
+          right.getPageIndex((int) Math.min(right.getRowCount() - 1, (long) end + margin));
       spanStart = right.getPageStart(Math.max(0, firstPage - MIN_MARGIN_PAGE_COUNT));
       spanEnd = right.getPageStart(endPage + 1 + MIN_MARGIN_PAGE_COUNT);
       for (int row = spanStart; row < spanEnd; row = spanStart + rows.getRowCount()) {

@@ -11,7 +11,6 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.LongVector;
 import java.util.Arrays;

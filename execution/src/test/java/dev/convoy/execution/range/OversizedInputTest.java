@@ -1,28 +1,30 @@
 package dev.convoy.execution.range;
-import dev.convoy.types.vector.BatchBuilder;
-import dev.convoy.execution.operator.Concatenation;
-import java.util.Iterator;
-import java.util.HashMap;
-import dev.convoy.types.time.EvaluationContext;
-import dev.convoy.runtime.NodeResources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.buffer.PagedRows;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.types.vector.BatchSource;
+import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.RangeBound;
-import java.util.List;
-import dev.convoy.plan.node.Values;
 import dev.convoy.plan.node.RangeGroupJoin;
-import org.junit.jupiter.api.Test;
+import dev.convoy.plan.node.Values;
+import dev.convoy.runtime.NodeResources;
 import dev.convoy.types.SqlType;
-import dev.convoy.plan.expression.Column;
-import java.util.stream.LongStream;
-import java.util.function.LongFunction;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.convoy.types.time.EvaluationContext;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.BatchBuilder;
+import dev.convoy.types.vector.BatchSource;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Inputs that exceed the query memory of the whole node. */
 class OversizedInputTest {
@@ -47,12 +49,22 @@ class OversizedInputTest {
             new RangeBound(upper, false),
             null,
             List.of(
-                new AggregateCall(new Column(5, "count", SqlType.BIGINT), "count", List.of(value), true, null, List.of())));
+                new AggregateCall(
+                    new Column(5, "count", SqlType.BIGINT),
+                    "count",
+                    List.of(value),
+                    true,
+                    null,
+                    List.of())));
     List<SqlType> types = List.of(SqlType.BIGINT, SqlType.BIGINT);
     int leftRowCount = rowCount / 1000 - 50;
     // Each pair of positions has one value. The lengths of the ranges vary between 0 and 45,000.
     BatchSource left =
-        generateRows(types, leftRowCount, 500, row -> List.of(1000 * (row + 50 - row * 7 % 46), 1000 * (row + 50)));
+        generateRows(
+            types,
+            leftRowCount,
+            500,
+            row -> List.of(1000 * (row + 50 - row * 7 % 46), 1000 * (row + 50)));
     BatchSource right = generateRows(types, rowCount, 2000, row -> List.of(row, row / 2));
     int resultCount = 0;
     try (BatchSource join = RangeJoins.createGroupJoin(node, left, right, createContext())) {
@@ -72,12 +84,19 @@ class OversizedInputTest {
     List<SqlType> types = List.of(SqlType.BIGINT, SqlType.TEXT);
     String padding = "x".repeat(40_000);
     try (PagedRows rows =
-        new PagedRows(generateRows(types, rowCount, 50, row -> List.of(row, padding + row)), types, createContext())) {
+        new PagedRows(
+            generateRows(types, rowCount, 50, row -> List.of(row, padding + row)),
+            types,
+            createContext())) {
       assertThat(rows.getRowCount()).isEqualTo(rowCount);
       for (int row = 0; row < rowCount; row += 37) {
         long expected = row;
         assertThat(rows.getVector(1, row).getValue(rows.getOffset(row))).isEqualTo(padding + row);
-        assertThat(rows.findFirst(0, rowCount, (page, offset) -> (Long) page.getVector(0).getValue(offset) >= expected))
+        assertThat(
+                rows.findFirst(
+                    0,
+                    rowCount,
+                    (page, offset) -> (Long) page.getVector(0).getValue(offset) >= expected))
             .isEqualTo(row);
       }
     }
@@ -86,7 +105,10 @@ class OversizedInputTest {
   private OperatorContext createContext() {
     NodeResources node = new NodeResources(1, NODE_HEAP_BYTES, directory, Long.MAX_VALUE);
     return new OperatorContext(
-        node.openQuery(0).createTask(), EvaluationContext.DEFAULT, new ConcurrentHashMap<>(), new HashMap<>());
+        node.openQuery(0).createTask(),
+        EvaluationContext.DEFAULT,
+        new ConcurrentHashMap<>(),
+        new HashMap<>());
   }
 
   private static BatchSource generateRows(

@@ -47,8 +47,8 @@ public sealed interface BoundStatement
    *   <li>unless the kind is DELETE: the row to insert, in the table's column types. NOT NULL is
    *       not yet checked;
    *   <li>if the kind is MERGE: whether that row is inserted;
-   *   <li>if {@code hasConflictClause}: whether the row is written; otherwise it is skipped because of
-   *       the row with that id;
+   *   <li>if {@code hasConflictClause}: whether the row is written; otherwise it is skipped because
+   *       of the row with that id;
    *   <li>the RETURNING values, one per element of {@code returningNames}.
    * </ol>
    *

@@ -1,5 +1,4 @@
 package dev.convoy.optimizer.binder;
-import dev.convoy.plan.node.PlanCopier;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Column;
@@ -7,6 +6,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.property.PlanProperties;
 import dev.convoy.types.SqlType;
@@ -90,18 +90,23 @@ final class DeferredValues {
     return result;
   }
 
-  /** Returns whether two columns are the same result of subqueries that differ only in column ids. */
+  /**
+   * Returns whether two columns are the same result of subqueries that differ only in column ids.
+   */
   boolean isSameSubquery(Column first, Column second) {
     return sources.get(first) instanceof DeferredValue.Subplan firstSource
         && sources.get(second) instanceof DeferredValue.Subplan secondSource
-        && createCanonicalForm(first, firstSource).equals(createCanonicalForm(second, secondSource));
+        && createCanonicalForm(first, firstSource)
+            .equals(createCanonicalForm(second, secondSource));
   }
 
   private CanonicalSubquery createCanonicalForm(Column result, DeferredValue.Subplan source) {
     PlanCopier.Copy copy = PlanCopier.copy(source.plan(), new IdAllocator(ids.getNextId()));
     Mark mark = source.mark();
     return new CanonicalSubquery(
-        copy.plan(), mark != null, Expressions.substitute(mark == null ? result : mark.test(), copy.columns()));
+        copy.plan(),
+        mark != null,
+        Expressions.substitute(mark == null ? result : mark.test(), copy.columns()));
   }
 
   private record CanonicalSubquery(PlanNode plan, boolean isMark, Expression result) {}

@@ -1,19 +1,19 @@
 package dev.convoy.optimizer.binder;
-import dev.convoy.plan.expression.ComparisonOperator;
-import dev.convoy.plan.expression.Comparison;
-import dev.convoy.plan.node.Filter;
-import dev.convoy.plan.node.PlanCopier;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.plan.expression.Column;
+import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.types.ImmutableLists;
 import dev.convoy.types.SqlException;
@@ -98,9 +98,7 @@ final class JoinPlanner {
                   .prepareExpression(column));
       return createNode(kind, leftBuilder.getPlan(), rightBuilder.getPlan(), condition, isLateral);
     }
-    return kind == JoinKind.LEFT
-        ? createFilteringApply(condition)
-        : createFullJoinUnion(condition);
+    return kind == JoinKind.LEFT ? createFilteringApply(condition) : createFullJoinUnion(condition);
   }
 
   /**
@@ -142,7 +140,8 @@ final class JoinPlanner {
             context,
             createNode(JoinKind.LEFT, left, matches.getPlan(), Constant.TRUE, true),
             ImmutableLists.concatenate(outputs, List.of(isMatched)));
-    PlanCopier.Copy matched = PlanCopier.copy(new Filter(leftJoin.createReader(), isMatched), context.ids);
+    PlanCopier.Copy matched =
+        PlanCopier.copy(new Filter(leftJoin.createReader(), isMatched), context.ids);
     Set<Column> readColumns = context.deferredValues.getBaseColumns(List.of(condition));
     PlanNode unmatched =
         new Join(
@@ -152,7 +151,10 @@ final class JoinPlanner {
             Expressions.createConjunction(
                 right.getOutputColumns().stream()
                     .filter(readColumns::contains)
-                    .map(column -> new Comparison(ComparisonOperator.IDENTICAL, column, matched.getColumn(column)))
+                    .map(
+                        column ->
+                            new Comparison(
+                                ComparisonOperator.IDENTICAL, column, matched.getColumn(column)))
                     .toList()),
             null);
     List<Expression> extendedValues =
@@ -165,6 +167,7 @@ final class JoinPlanner {
             new Relation(leftJoin.createReader(), names, List.copyOf(outputs), List.of())
                 .createUnorderedPlan(context),
             new Relation(unmatched, names, extendedValues, List.of()).createUnorderedPlan(context));
-    return sharedRight.addDefinition(leftJoin.addDefinition(SharedInput.createUnion(context, branches, outputs)));
+    return sharedRight.addDefinition(
+        leftJoin.addDefinition(SharedInput.createUnion(context, branches, outputs)));
   }
 }

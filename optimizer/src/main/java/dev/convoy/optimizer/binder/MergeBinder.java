@@ -84,7 +84,9 @@ final class MergeBinder {
         writes.getRowAddress(scan),
         row,
         Namespace.EMPTY,
-        List.of(), null, false);
+        List.of(),
+        null,
+        false);
   }
 
   private void rejectUnreachableClauses() {

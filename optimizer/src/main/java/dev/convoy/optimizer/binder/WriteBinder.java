@@ -1,6 +1,4 @@
 package dev.convoy.optimizer.binder;
-import dev.convoy.plan.expression.Not;
-import dev.convoy.plan.expression.Or;
 
 import dev.convoy.parser.syntax.FromItem;
 import dev.convoy.parser.syntax.Query;
@@ -20,6 +18,8 @@ import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.expression.IsNull;
+import dev.convoy.plan.expression.Not;
+import dev.convoy.plan.expression.Or;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
 import dev.convoy.plan.node.Scan;
@@ -85,7 +85,9 @@ final class WriteBinder {
         false);
   }
 
-  /** The query also returns the skipped rows, so that their shards can check that they still exist. */
+  /**
+   * The query also returns the skipped rows, so that their shards can check that they still exist.
+   */
   private BoundStatement.Write bindUpsert(
       Statement.Insert insert,
       Statement.OnConflict onConflict,
@@ -101,11 +103,14 @@ final class WriteBinder {
                 .map(
                     ordinal ->
                         new Comparison(
-                            ComparisonOperator.EQUAL, proposedRow.get(ordinal), existing.columns().get(ordinal)))
+                            ComparisonOperator.EQUAL,
+                            proposedRow.get(ordinal),
+                            existing.columns().get(ordinal)))
                 .toList());
     boolean updatesRows = !onConflict.assignments().isEmpty();
     if (!updatesRows) {
-      builder.setPlan(new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), order, 1));
+      builder.setPlan(
+          new TopNPerKey(builder.getPlan(), key.stream().distinct().toList(), order, 1));
     }
     boolean hasUniqueKey = context.properties.isUnique(builder.getPlan(), Set.copyOf(key));
     builder.setPlan(new Join(JoinKind.LEFT, builder.getPlan(), existing, isSameKey, null));
@@ -116,7 +121,8 @@ final class WriteBinder {
                 .concatenate(createNamespace("excluded", proposedRow)));
     List<Expression> updatedRow =
         target.bindAssignments(conflictScope, onConflict.assignments(), getRow(existing));
-    Expression condition = updatesRows ? bindConflictCondition(conflictScope, onConflict, isNew) : isNew;
+    Expression condition =
+        updatesRows ? bindConflictCondition(conflictScope, onConflict, isNew) : isNew;
     Column isWritten =
         builder.computeColumn(
             hasUniqueKey || !updatesRows
@@ -129,7 +135,12 @@ final class WriteBinder {
                 builder,
                 IntStream.range(0, updatedRow.size())
                     .<Expression>mapToObj(
-                        index -> new Case(List.of(keepsProposedRow, proposedRow.get(index), updatedRow.get(index))))
+                        index ->
+                            new Case(
+                                List.of(
+                                    keepsProposedRow,
+                                    proposedRow.get(index),
+                                    updatedRow.get(index))))
                     .toList())
             : proposedRow;
     return createWrite(
@@ -265,8 +276,8 @@ final class WriteBinder {
   }
 
   /**
-   * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed
-   * row that follows a written one with the same key. Among rows that {@code order} does not
+   * Returns {@code isWritten} as a value that raises 21000, as PostgreSQL does, for a proposed row
+   * that follows a written one with the same key. Among rows that {@code order} does not
    * distinguish, the written ones come last.
    */
   private Expression rejectSecondWrite(
@@ -301,7 +312,8 @@ final class WriteBinder {
         ? Constant.TRUE
         : new Case(
             List.of(
-                isNew, Constant.TRUE,
+                isNew,
+                Constant.TRUE,
                 conflictScope
                     .enterClause(Clause.WHERE)
                     .bindCondition("WHERE", onConflict.where())));
@@ -333,7 +345,8 @@ final class WriteBinder {
         getRowAddress(scan),
         newRow,
         createNamespace(targetName, newRow).concatenate(others),
-        update.returning(), null,
+        update.returning(),
+        null,
         table.primaryKey().stream()
             .allMatch(ordinal -> newRow.get(ordinal).equals(getRow(scan).get(ordinal))));
   }
@@ -347,7 +360,8 @@ final class WriteBinder {
         getRowAddress(scan),
         List.of(),
         source.namespace(),
-        delete.returning(), null,
+        delete.returning(),
+        null,
         false);
   }
 
@@ -451,7 +465,9 @@ final class WriteBinder {
     for (Expression value : items.bindValues(true)) {
       values.add(
           builder.prepareExpression(
-              isWritten == null ? value : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
+              isWritten == null
+                  ? value
+                  : PlanBuilder.createGuarded(isWritten, context.resolveUnknown(value))));
     }
     names.addAll(items.getNames());
     Relation rows =

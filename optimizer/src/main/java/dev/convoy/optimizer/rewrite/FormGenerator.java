@@ -1,12 +1,11 @@
 package dev.convoy.optimizer.rewrite;
-import dev.convoy.plan.expression.Column;
-import dev.convoy.plan.expression.Coalesce;
-import dev.convoy.plan.node.Assignment;
-import dev.convoy.plan.evaluation.DeferredErrors;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
 import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
@@ -14,6 +13,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.Apply;
+import dev.convoy.plan.node.Assignment;
 import dev.convoy.plan.node.Filter;
 import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.JoinKind;
@@ -309,7 +309,8 @@ final class FormGenerator {
 
   private PlanNode createJoin(PlanNode inner, List<Expression> conjuncts) {
     Mark mark = apply.mark();
-    List<Expression> failingOperands = mark == null ? List.of() : listFailingOperands(mark.test(), inner);
+    List<Expression> failingOperands =
+        mark == null ? List.of() : listFailingOperands(mark.test(), inner);
     if (mark != null && !failingOperands.isEmpty()) {
       return createJoinWithDeferredErrors(inner, conjuncts, mark, failingOperands);
     }
@@ -342,7 +343,10 @@ final class FormGenerator {
                         conjunct instanceof Comparison comparison
                             && comparison.operator() == ComparisonOperator.EQUAL
                             && comparison.getOperands().stream()
-                                .allMatch(operand -> !context.readsOutput(operand, inner) || Predicates.isPure(operand)))
+                                .allMatch(
+                                    operand ->
+                                        !context.readsOutput(operand, inner)
+                                            || Predicates.isPure(operand)))
         ? List.of()
         : conjuncts.stream()
             .flatMap(conjunct -> conjunct.getOperands().stream())
@@ -351,8 +355,8 @@ final class FormGenerator {
   }
 
   /**
-   * A join hashes only operands that cannot fail. An operand that fails becomes NULL, and raises its
-   * error if it makes the mark NULL, which it does only if the subquery has a row to compare.
+   * A join hashes only operands that cannot fail. An operand that fails becomes NULL, and raises
+   * its error if it makes the mark NULL, which it does only if the subquery has a row to compare.
    */
   private PlanNode createJoinWithDeferredErrors(
       PlanNode inner, List<Expression> conjuncts, Mark mark, List<Expression> failingOperands) {
@@ -362,10 +366,16 @@ final class FormGenerator {
             mark.test(),
             part ->
                 failingOperands.contains(part)
-                    ? Optional.of(DeferredErrors.createTry(Predicates.createGuarded(apply.guard(), part)))
+                    ? Optional.of(
+                        DeferredErrors.createTry(Predicates.createGuarded(apply.guard(), part)))
                     : Optional.empty());
     Join join =
-        new Join(apply.kind(), outerRows, inner, Expressions.createConjunction(conjuncts), new Mark(matched, test));
+        new Join(
+            apply.kind(),
+            outerRows,
+            inner,
+            Expressions.createConjunction(conjuncts),
+            new Mark(matched, test));
     List<Expression> results = new ArrayList<>(List.of(matched));
     failingOperands.forEach(
         operand -> results.add(DeferredErrors.createRaise(DeferredErrors.createErrorOf(operand))));

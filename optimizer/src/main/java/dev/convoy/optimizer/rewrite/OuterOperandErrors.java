@@ -1,24 +1,25 @@
 package dev.convoy.optimizer.rewrite;
-import dev.convoy.plan.expression.Coalesce;
-import dev.convoy.plan.node.Mark;
-import dev.convoy.plan.expression.Constant;
-import dev.convoy.plan.node.PlanCopier;
-import dev.convoy.plan.node.JoinKind;
-import dev.convoy.types.SqlType;
+
 import dev.convoy.plan.evaluation.DeferredErrors;
 import dev.convoy.plan.evaluation.ExpressionFailures;
+import dev.convoy.plan.expression.Coalesce;
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
+import dev.convoy.plan.expression.Constant;
+import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.JoinKind;
+import dev.convoy.plan.node.Mark;
+import dev.convoy.plan.node.PlanCopier;
+import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.With;
-import dev.convoy.plan.node.Apply;
+import dev.convoy.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import dev.convoy.plan.expression.Column;
 import java.util.Set;
-import dev.convoy.plan.node.PlanNode;
-import dev.convoy.plan.expression.Expression;
 
 /**
  * Makes the outer operand of a correlation, as in {@code p.k = 100 / s.x}, raise its error only if
@@ -42,7 +43,8 @@ final class OuterOperandErrors {
     if (!(node instanceof Apply apply)) {
       return node;
     }
-    OuterOperandErrors errors = new OuterOperandErrors(context, context.properties.getFreeColumns(apply.right()));
+    OuterOperandErrors errors =
+        new OuterOperandErrors(context, context.properties.getFreeColumns(apply.right()));
     PlanNode right = errors.catchErrors(apply.right());
     PlanNode left = apply.left();
     for (Comparand comparand : errors.comparands) {
@@ -68,7 +70,8 @@ final class OuterOperandErrors {
       return rewritten;
     }
     List<Expression> conjuncts = Expressions.getConjuncts(filter.predicate());
-    PlanNode rows = Plans.createFilter(filter.input(), conjuncts.stream().filter(Predicates::isPure).toList());
+    PlanNode rows =
+        Plans.createFilter(filter.input(), conjuncts.stream().filter(Predicates::isPure).toList());
     return Plans.createFilter(
         filter.input(),
         conjuncts.stream()
@@ -76,14 +79,18 @@ final class OuterOperandErrors {
                 conjunct ->
                     conjunct instanceof Comparison
                         ? conjunct.withOperands(
-                            conjunct.getOperands().stream().map(operand -> catchError(operand, rows)).toList())
+                            conjunct.getOperands().stream()
+                                .map(operand -> catchError(operand, rows))
+                                .toList())
                         : conjunct)
             .toList());
   }
 
   private Expression catchError(Expression operand, PlanNode rows) {
     Set<Column> columns = Expressions.getColumns(operand);
-    if (columns.isEmpty() || !outerColumns.containsAll(columns) || !ExpressionFailures.canFail(operand)) {
+    if (columns.isEmpty()
+        || !outerColumns.containsAll(columns)
+        || !ExpressionFailures.canFail(operand)) {
       return operand;
     }
     comparands.add(new Comparand(operand, rows));
@@ -93,7 +100,9 @@ final class OuterOperandErrors {
   private PlanNode raiseIfReached(PlanNode left, Comparand comparand, Expression guard) {
     Projection checked = context.createProjection(left);
     Column error =
-        checked.addColumn("error", Predicates.createGuarded(guard, DeferredErrors.createErrorOf(comparand.operand())));
+        checked.addColumn(
+            "error",
+            Predicates.createGuarded(guard, DeferredErrors.createErrorOf(comparand.operand())));
     Column isReached = context.ids.createColumn("reached", SqlType.BOOLEAN);
     return new Filter(
         new Apply(
@@ -103,6 +112,9 @@ final class OuterOperandErrors {
             Constant.TRUE,
             new Mark(isReached, Constant.TRUE),
             Predicates.createIsNotNull(error)),
-        new Coalesce(List.of(DeferredErrors.createRaise(Predicates.createGuarded(isReached, error)), Constant.TRUE)));
+        new Coalesce(
+            List.of(
+                DeferredErrors.createRaise(Predicates.createGuarded(isReached, error)),
+                Constant.TRUE)));
   }
 }

@@ -1,5 +1,4 @@
 package dev.convoy.optimizer.rewrite;
-import dev.convoy.plan.node.Join;
 
 import dev.convoy.plan.evaluation.ExpressionFailures;
 import dev.convoy.plan.expression.Call;
@@ -15,6 +14,7 @@ import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.Apply;
 import dev.convoy.plan.node.Filter;
+import dev.convoy.plan.node.Join;
 import dev.convoy.plan.node.NodeExpressions;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
@@ -80,7 +80,8 @@ public final class StrictPlans {
     StrictPlans plans = new StrictPlans(context, false);
     PlanNode shared =
         Plans.rewriteBottomUp(
-            plans.moveSpoolsToReaders(boundPlan), node -> OuterOperandErrors.deferErrors(node, context));
+            plans.moveSpoolsToReaders(boundPlan),
+            node -> OuterOperandErrors.deferErrors(node, context));
     if (state == SqlState.NUMERIC_VALUE_OUT_OF_RANGE || state == SqlState.DATETIME_FIELD_OVERFLOW) {
       shared = Plans.rewriteBottomUp(shared, plans::exposeOverflows);
     }
@@ -194,10 +195,20 @@ public final class StrictPlans {
       case Filter filter when context.properties.isCorrelated(filter) ->
           hideFailingComparisons(filter);
       case Join join when join.getInputs().stream().anyMatch(context.properties::isCorrelated) ->
-          new Join(join.kind(), join.left(), join.right(), hideFailingConjuncts(join.condition()), join.mark());
+          new Join(
+              join.kind(),
+              join.left(),
+              join.right(),
+              hideFailingConjuncts(join.condition()),
+              join.mark());
       case Apply apply when context.properties.isCorrelated(apply.right()) ->
           new Apply(
-              apply.kind(), apply.left(), apply.right(), hideFailingConjuncts(apply.condition()), apply.mark(), apply.guard());
+              apply.kind(),
+              apply.left(),
+              apply.right(),
+              hideFailingConjuncts(apply.condition()),
+              apply.mark(),
+              apply.guard());
       default -> node;
     };
   }
@@ -267,7 +278,9 @@ public final class StrictPlans {
     return ExpressionFailures.canFail(condition)
         ? Expressions.createConjunction(
             Expressions.getConjuncts(condition).stream()
-                .map(conjunct -> ExpressionFailures.canFail(conjunct) ? createOpaque(conjunct) : conjunct)
+                .map(
+                    conjunct ->
+                        ExpressionFailures.canFail(conjunct) ? createOpaque(conjunct) : conjunct)
                 .toList())
         : condition;
   }

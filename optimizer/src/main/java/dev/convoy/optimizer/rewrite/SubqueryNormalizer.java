@@ -1,9 +1,7 @@
 package dev.convoy.optimizer.rewrite;
-import dev.convoy.plan.expression.IsNull;
-import dev.convoy.plan.expression.Case;
-import java.util.ArrayList;
 
 import dev.convoy.plan.expression.And;
+import dev.convoy.plan.expression.Case;
 import dev.convoy.plan.expression.Coalesce;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.Comparison;
@@ -11,6 +9,7 @@ import dev.convoy.plan.expression.ComparisonOperator;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.Expressions;
+import dev.convoy.plan.expression.IsNull;
 import dev.convoy.plan.expression.Not;
 import dev.convoy.plan.node.Aggregate;
 import dev.convoy.plan.node.AggregateCall;
@@ -26,6 +25,7 @@ import dev.convoy.plan.node.PlanNode;
 import dev.convoy.plan.node.Project;
 import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.property.PlanProperties;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -232,8 +232,7 @@ final class SubqueryNormalizer {
                         .inequalities()
                         .isEmpty())
             .isPresent();
-    if (!hasInequality
-        || new RangeJoins(context).findForLimit(limit, Constant.TRUE).isPresent()) {
+    if (!hasInequality || new RangeJoins(context).findForLimit(limit, Constant.TRUE).isPresent()) {
       return apply;
     }
     PlanCopier.Copy input = PlanCopier.copy(limit.input(), context.ids);
@@ -245,11 +244,16 @@ final class SubqueryNormalizer {
     Expression firstValue = extreme.output();
     if (first.isNullsFirst() && !isNonNull) {
       Expression nullFlag =
-          new Case(List.of(new IsNull(input.getColumn(first.column())), Predicates.createBigint(1), Predicates.ZERO));
+          new Case(
+              List.of(
+                  new IsNull(input.getColumn(first.column())),
+                  Predicates.createBigint(1),
+                  Predicates.ZERO));
       calls.add(context.createAggregate("max", rows.addColumn("is_null", nullFlag)));
       firstValue =
           Predicates.createGuarded(
-              new Comparison(ComparisonOperator.EQUAL, calls.getLast().output(), Predicates.ZERO), firstValue);
+              new Comparison(ComparisonOperator.EQUAL, calls.getLast().output(), Predicates.ZERO),
+              firstValue);
     }
     Projection left =
         context.createProjection(
@@ -267,9 +271,11 @@ final class SubqueryNormalizer {
                 limit.input(),
                 new Comparison(
                     isNonNull ? ComparisonOperator.EQUAL : ComparisonOperator.NOT_DISTINCT,
-                    first.column(), left.addColumn("first", firstValue))));
+                    first.column(),
+                    left.addColumn("first", firstValue))));
     return apply.withInputs(
-        List.of(left.build(),
+        List.of(
+            left.build(),
             apply.right() instanceof Project project
                 ? Plans.replaceFirstInput(project, narrowed)
                 : narrowed));

@@ -28,8 +28,6 @@ public final class NotNullConstraint {
   }
 
   static SqlException createViolation(String tableName, ColumnDescriptor column) {
-    return new SqlException(
-        SqlState.NOT_NULL_VIOLATION,
-        column.describeNullViolation(tableName));
+    return new SqlException(SqlState.NOT_NULL_VIOLATION, column.describeNullViolation(tableName));
   }
 }

@@ -1,6 +1,4 @@
 package dev.convoy.server.statement;
-import java.util.function.UnaryOperator;
-import java.util.function.IntPredicate;
 
 import dev.convoy.cluster.RowReservation;
 import dev.convoy.execution.operator.Concatenation;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +154,8 @@ public record RowWriter(StatementContext context) {
   }
 
   /** Passes on and counts the rows that {@code selector} returns for each batch. */
-  private long consumeRows(BoundQuery query, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
+  private long consumeRows(
+      BoundQuery query, UnaryOperator<Batch> selector, Consumer<Batch> consumer) {
     long rowCount = 0;
     try (BatchSource source = new QueryRunner(context).openQuery(query)) {
       for (Batch batch = source.readBatch(); batch != null; batch = readLaterBatch(source)) {

@@ -1,12 +1,13 @@
 package dev.convoy.server.statement;
-import dev.convoy.types.SqlState;
-import dev.convoy.types.SqlException;
-import dev.convoy.types.vector.Batch;
-import dev.convoy.optimizer.binder.BoundStatement;
-import dev.convoy.types.vector.Vector;
+
 import dev.convoy.cluster.Transaction;
-import java.util.function.LongSupplier;
+import dev.convoy.optimizer.binder.BoundStatement;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import dev.convoy.types.vector.Vector;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 
 /** Checks that the snapshot from which INSERT ON CONFLICT has decided its rows still holds. */
 record UpsertChecks(StatementContext context, BoundStatement.Write write) {
@@ -23,7 +24,9 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
     if (context.trace().getRetryCount() <= MAX_CHECKED_RETRY_COUNT) {
       context
           .transaction()
-          .checkRows(write.table(), RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
+          .checkRows(
+              write.table(),
+              RowWriter.selectRows(batch.selectColumns(new int[] {0, 1}), isWritten.negate()));
     }
     return RowWriter.selectRows(batch, isWritten);
   }
@@ -39,7 +42,8 @@ record UpsertChecks(StatementContext context, BoundStatement.Write write) {
       return rowCount;
     } catch (SqlException failure) {
       if (failure.getState() == SqlState.UNIQUE_VIOLATION && write.keepsPrimaryKey()) {
-        throw new SqlException(SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE, failure);
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE, Transaction.CONCURRENT_UPDATE_MESSAGE, failure);
       }
       throw failure;
     }
