@@ -10,8 +10,8 @@ assumption is saved up to 2 s late (K2), and does not exist if the other nodes s
 no longer decides whether a missing member is awaited.
 
 A second assumption of the same kind was hidden in the clean shutdown: its witnesses confirm each other, also if all were restored from copies made after it.
-Each replica now records the inode number and change time of a file that it creates at every start, which no file copy preserves. A copied directory
-needs running witnesses. Dropping the rule for a stopped majority was the alternative; it would make a planned restart beside a dead node need an operator.
+Each replica now records the inode number and change time of a file that it creates at every start, which no file copy preserves. The record in a copied
+directory is ignored. Dropping the rule for a stopped majority was the alternative; it would make a planned restart beside a dead node need an operator.
 
 **What cannot be told apart.** In both cases every bit that the cluster can read is equal to that of a harmless history.
 

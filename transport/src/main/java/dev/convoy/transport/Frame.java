@@ -49,7 +49,20 @@ record Frame(Kind kind, int endpointId, long requestId, ByteReader payload) {
   record Refusal(Admission.Verdict verdict, ProcessTable evidence) {}
 
   /** The payload of a FAILURE. */
-  record Failure(SqlState state, String message) {}
+  record Failure(SqlState state, String message, int leaderId, boolean isRecovering) {
+    static Failure describe(SqlException failure) {
+      RetryHint hint = RetryHint.readFrom(failure);
+      return new Failure(
+          failure.getState(), failure.getMessage(), hint.getLeaderId(), hint.isRecovering());
+    }
+
+    SqlException toException() {
+      return new SqlException(
+          state,
+          message,
+          leaderId != 0 || isRecovering ? new RetryHint(leaderId, isRecovering) : null);
+    }
+  }
 
   private static final Kind[] KINDS = Kind.values();
 

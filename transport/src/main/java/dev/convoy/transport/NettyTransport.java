@@ -406,7 +406,7 @@ final class NettyTransport implements Transport, Connection.Listener {
       response.complete(frame.payload());
     } else if (response != null) {
       Frame.Failure failure = RecordCodec.read(frame.payload(), Frame.Failure.class);
-      response.completeExceptionally(new SqlException(failure.state(), failure.message()));
+      response.completeExceptionally(failure.toException());
     }
   }
 
@@ -414,11 +414,7 @@ final class NettyTransport implements Transport, Connection.Listener {
     if (failure.getState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("A request handler failed", failure);
     }
-    return Frame.encode(
-        Frame.Kind.FAILURE,
-        0,
-        requestId,
-        new Frame.Failure(failure.getState(), failure.getMessage()));
+    return Frame.encode(Frame.Kind.FAILURE, 0, requestId, Frame.Failure.describe(failure));
   }
 
   private <Q> CompletableFuture<?> sendRequest(

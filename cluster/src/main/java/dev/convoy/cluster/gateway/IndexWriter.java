@@ -83,6 +83,15 @@ final class IndexWriter {
             : 0;
   }
 
+  /**
+   * Returns whether another transaction has dropped the index, whose rows then no longer matter.
+   */
+  boolean isIndexDropped() {
+    long indexId = projection.index().getIndexId();
+    return context.view().catalog().schema().findIndex(indexId).isPresent()
+        && context.gateway().getLatestSchema().findIndex(indexId).isEmpty();
+  }
+
   /** Takes ownership of {@code tableRows}, which has the table's columns and the row ids. */
   void insertTableRows(Batch tableRows, int tableShardId) {
     ShardRows rows = new ShardRows(projection.projectRows(tableRows), tableShardId);

@@ -34,6 +34,8 @@ final class IndexedTableWriter {
             new IndexWriter(context, descriptor, allIndexes.get(position), allIndexes.size()));
       }
     }
+    // After the writers have read their spread keys: a dropped index has lost the newest ones.
+    indexes.values().removeIf(IndexWriter::isIndexDropped);
     table =
         new TableWriter(
             context,

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's evidence about the cluster's history and its peers' processes. Thread-safe. */
 public final class Witness {
-  /** Enough to recognize a delayed message from an earlier process. */
-  private static final int KEPT_INCARNATION_COUNT = 4;
+  /** Enough to find a clean shutdown behind several processes that only waited. */
+  private static final int KEPT_INCARNATION_COUNT = 16;
 
   private final long incarnation;
   private final TopologyHolder topology;
   private final Map<Integer, List<Long>> incarnations;
 
-  /** The process of this node that each peer met before the present one. */
-  private final Map<Integer, Long> previousIncarnations = new HashMap<>();
+  /** The processes of this node that each peer met before the present one, oldest first. */
+  private final Map<Integer, List<Long>> previousIncarnations = new HashMap<>();
 
   /** The topology version in the last greeting of each node that has greeted this process. */
   private final Map<Integer, Long> peerVersions = new HashMap<>();
@@ -148,7 +148,7 @@ public final class Witness {
     peerVersions.put(senderId, greeting.topologyVersion());
     List<Long> met = greeting.receiverIncarnations();
     int index = met.indexOf(incarnation);
-    previousIncarnations.put(senderId, index > 0 ? met.get(index - 1) : 0L);
+    previousIncarnations.put(senderId, met.subList(0, Math.max(index, 0)));
   }
 
   /**
@@ -167,8 +167,8 @@ public final class Witness {
             .toList());
   }
 
-  synchronized long getPreviousIncarnation(int peerId) {
-    return previousIncarnations.getOrDefault(peerId, 0L);
+  synchronized List<Long> listPreviousIncarnations(int peerId) {
+    return previousIncarnations.getOrDefault(peerId, List.of());
   }
 
   synchronized boolean hasGreeted(int nodeId) {

@@ -42,8 +42,8 @@ public abstract class WitnessedMembership implements Membership {
   }
 
   @Override
-  public long getPreviousIncarnation(int peerId) {
-    return witness.getPreviousIncarnation(peerId);
+  public List<Long> listPreviousIncarnations(int peerId) {
+    return witness.listPreviousIncarnations(peerId);
   }
 
   @Override

@@ -179,6 +179,28 @@ final class GatewayMonitor {
     return horizon;
   }
 
+  /**
+   * Returns whether no group counts {@code nodeId}, to which {@code topology} assigns nothing. A
+   * running node knows that, because it deletes a replica only on the word of the group's leader.
+   */
+  boolean isDrained(int nodeId, Topology topology) {
+    Report own = reports.get(nodeId);
+    if (!isDown(nodeId)) {
+      return own != null && own.heartbeat().health().reconciledVersion() == topology.version();
+    }
+    Map<Integer, List<Integer>> voterIds = new HashMap<>();
+    reports.forEach(
+        (reporterId, report) -> {
+          if (!isDown(reporterId)
+              && report.heartbeat().knownTopologyVersion() == topology.version()) {
+            voterIds.putAll(report.heartbeat().health().voterIds());
+          }
+        });
+    return topology.listGroupIds().stream()
+        .allMatch(
+            groupId -> voterIds.containsKey(groupId) && !voterIds.get(groupId).contains(nodeId));
+  }
+
   /** Returns a version that every member of the shard has reported as resolved, or 0. */
   long computeLowestResolvedVersion(int shardId) {
     Topology topology = state.getTopology();

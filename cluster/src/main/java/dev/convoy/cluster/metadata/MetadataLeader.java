@@ -222,7 +222,12 @@ final class MetadataLeader {
             .map(NodeDescriptor::nodeId)
             .filter(nodeId -> monitor.isSilent(nodeId, replacementDelay))
             .collect(Collectors.toSet());
-    Topology planned = RepairPlanner.planRepairs(topology, monitor.describeNodes(), lostNodeIds);
+    Topology planned =
+        RepairPlanner.planRepairs(
+            topology,
+            monitor.describeNodes(),
+            lostNodeIds,
+            nodeId -> monitor.isDrained(nodeId, topology));
     if (planned.version() != topology.version()) {
       var _ = execute(new MetadataCommand.ReplaceTopology(topology.version(), planned));
     }

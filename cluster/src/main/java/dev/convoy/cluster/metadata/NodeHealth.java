@@ -10,6 +10,8 @@ import java.util.Map;
  *
  * @param resolvedVersions the version that each of its running replicas has resolved, by shard id
  * @param incompleteGroupIds its groups whose committed entries are on no node that it reaches
+ * @param reconciledVersion the last topology that left it no replica to open or delete
+ * @param voterIds the voters of each group that it leads without a change in progress, by group id
  */
 public record NodeHealth(
     NodeState state,
@@ -17,9 +19,12 @@ public record NodeHealth(
     DiskUsage disk,
     int loadPercent,
     Map<Integer, Long> resolvedVersions,
-    List<Integer> incompleteGroupIds) {
+    List<Integer> incompleteGroupIds,
+    long reconciledVersion,
+    Map<Integer, List<Integer>> voterIds) {
   static final NodeHealth STARTING =
-      new NodeHealth(NodeState.RECOVERING, List.of(), DiskUsage.UNKNOWN, 0, Map.of(), List.of());
+      new NodeHealth(
+          NodeState.RECOVERING, List.of(), DiskUsage.UNKNOWN, 0, Map.of(), List.of(), 0, Map.of());
 
   long getHighestResolvedVersion() {
     return resolvedVersions.values().stream().reduce(0L, Math::max);

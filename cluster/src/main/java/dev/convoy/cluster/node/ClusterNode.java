@@ -55,6 +55,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One running node: its gateway, its replicas and its background work. */
@@ -285,6 +286,13 @@ public final class ClusterNode implements Cluster {
     return scans;
   }
 
+  /**
+   * A replica that has moved away is kept until the queries that could be reading it have ended.
+   */
+  public void trackQueries(Supplier<Duration> oldestQueryAge) {
+    replicas.trackQueries(oldestQueryAge);
+  }
+
   /** Calls {@code listener} at least once a second with each node that is recovering or silent. */
   public void addSuspectListener(IntConsumer listener) {
     gateway.addHeartbeatListener(reply -> reply.suspectNodeIds().forEach(listener::accept));
@@ -318,7 +326,9 @@ public final class ClusterNode implements Cluster {
         shardService.measureDiskUsage(host::measureSnapshotBytes),
         resources.measureLoadPercent(),
         replicas.getResolvedVersions(),
-        replicas.listIncompleteGroupIds());
+        replicas.listIncompleteGroupIds(),
+        replicas.getReconciledVersion(),
+        replicas.getStableVoterIds());
   }
 
   @Override

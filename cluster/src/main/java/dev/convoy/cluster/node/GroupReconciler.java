@@ -62,8 +62,9 @@ final class GroupReconciler {
             return;
           }
           ReplicaSet group = topology.getTopology().getGroup(groupId);
-          if (!group.listHostIds().contains(localNodeId)) {
+          if (!group.listHostIds().contains(localNodeId) && leader.listMemberIds().size() > 1) {
             // A move to this node was cancelled too late, and no request would find this leader.
+            // As the only member, it moves the group back instead.
             handOverGroup(groupId, leader);
           } else if (group.isMoving()
               || !topology
@@ -78,6 +79,7 @@ final class GroupReconciler {
   }
 
   private void advanceMove(int groupId, RunningReplica<?> leader) {
+    long term = leader.getLeaderTerm();
     // A stale topology would undo the move that another leader has made.
     Futures.await(gateway.readView());
     Topology current = topology.getTopology();
@@ -91,8 +93,8 @@ final class GroupReconciler {
       }
       return;
     }
-    if (new Voters(List.of(memberIds))
-        .mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))) {
+    if (new Voters(List.of(memberIds)).mayChangeTo(targetIds, host.pollReplicas(groupId, targetIds))
+        && leader.getLeaderTerm() == term) {
       LOG.info(
           "Moving {} from the nodes {} to {}",
           RaftHost.getGroupName(groupId),

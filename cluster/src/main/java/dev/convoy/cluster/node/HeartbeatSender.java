@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.convoy.cluster.gateway.Gateway;
 import dev.convoy.cluster.gateway.TopologyCache;
 import dev.convoy.cluster.metadata.Heartbeat;
@@ -23,6 +24,7 @@ final class HeartbeatSender {
   private CompletableFuture<Void> heartbeat = CompletableFuture.allOf();
   private long heartbeatNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(1);
   private volatile long replyNanos = heartbeatNanos;
+  private final RateLimiter warnings = RateLimiter.create(0.1);
   private boolean isFailing;
   private volatile boolean isRefused;
 
@@ -48,7 +50,7 @@ final class HeartbeatSender {
 
     if (heartbeat.isDone()
         && now - heartbeatNanos >= Heartbeat.getInterval(topology.getTopology()).toNanos()) {
-      if (heartbeat.isCompletedExceptionally() && !isFailing) {
+      if (heartbeat.isCompletedExceptionally() && (warnings.tryAcquire() || !isFailing)) {
         LOG.warn(
             "Waiting for the metadata group: {}{}",
             heartbeat.exceptionNow().getMessage(),

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import dev.convoy.cluster.metadata.MetadataService;
 import dev.convoy.cluster.metadata.MetadataState;
@@ -15,12 +16,15 @@ import dev.convoy.cluster.shard.ShardState;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +40,12 @@ final class LocalReplicas {
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
 
   /** The last topology that left nothing to open or delete. */
-  private long reconciledVersion;
+  private volatile long reconciledVersion;
+
+  /** The time since each group's leader first confirmed that the replica has moved away. */
+  private final Map<Integer, Stopwatch> timesSinceMove = new HashMap<>();
+
+  private volatile Supplier<Duration> oldestQueryAge = () -> Duration.ZERO;
 
   LocalReplicas(
       int localNodeId,
@@ -65,6 +74,7 @@ final class LocalReplicas {
     }
     List<Integer> hostedIds = topology.listHostedGroupIds(localNodeId);
     hostedIds.forEach(this::openReplica);
+    hostedIds.forEach(timesSinceMove::remove);
     boolean isReconciled = true;
     for (int groupId : topology.listGroupIds()) {
       if (hostedIds.contains(groupId)
@@ -72,7 +82,7 @@ final class LocalReplicas {
         continue;
       }
       Optional<ReplicaStatus> leader = findLeaderWithoutThisNode(groupId, topology);
-      if (leader.isPresent()) {
+      if (leader.isPresent() && !mayBeRead(groupId)) {
         deleteReplica(groupId, leader.get().toSuccessors());
       } else {
         openReplica(groupId);
@@ -80,6 +90,34 @@ final class LocalReplicas {
       }
     }
     reconciledVersion = isReconciled ? topology.version() : 0;
+  }
+
+  void trackQueries(Supplier<Duration> ageSupplier) {
+    oldestQueryAge = ageSupplier;
+  }
+
+  /** Returns whether a query that began before the replica had moved away still runs here. */
+  private boolean mayBeRead(int groupId) {
+    Duration timeSinceMove =
+        timesSinceMove.computeIfAbsent(groupId, _ -> Stopwatch.createStarted()).elapsed();
+    return oldestQueryAge.get().compareTo(timeSinceMove) > 0;
+  }
+
+  long getReconciledVersion() {
+    return reconciledVersion;
+  }
+
+  /** Returns the voters of each group that this node leads without a change of members. */
+  Map<Integer, List<Integer>> getStableVoterIds() {
+    Map<Integer, List<Integer>> voterIds = new TreeMap<>();
+    getLeaders()
+        .forEach(
+            (groupId, leader) -> {
+              if (leader.isStableLeader()) {
+                voterIds.put(groupId, leader.listMemberIds());
+              }
+            });
+    return voterIds;
   }
 
   /** Returns whether every group that counts this node as a member has a current replica here. */
@@ -175,14 +213,16 @@ final class LocalReplicas {
     LOG.info(
         "Deleting the replica of {}, which has moved to another node",
         RaftHost.getGroupName(groupId));
-    replicas.remove(groupId);
-    if (groupId == Topology.METADATA_GROUP_ID) {
-      metadataService.setReplica(null);
-    } else {
-      shardService.removeReplica(groupId);
-    }
     try {
+      // First, so that a failure leaves the replica open here as well as in the host.
       host.saveSuccessors(groupId, successors);
+      replicas.remove(groupId);
+      timesSinceMove.remove(groupId);
+      if (groupId == Topology.METADATA_GROUP_ID) {
+        metadataService.setReplica(null);
+      } else {
+        shardService.removeReplica(groupId);
+      }
       host.deleteReplica(groupId);
     } catch (IOException e) {
       throw new SqlException(

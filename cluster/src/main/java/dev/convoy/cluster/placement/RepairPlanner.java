@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -49,13 +50,18 @@ public final class RepairPlanner {
    *
    * @param conditions the nodes that send heartbeats, by id
    * @param lostNodeIds the nodes that have been unreachable for the replacement delay
+   * @param isDrained whether a node that {@code topology} assigns nothing is known to be in no
+   *     group. A group may have made a move that was then cancelled.
    */
   public static Topology planRepairs(
-      Topology topology, Map<Integer, NodeCondition> conditions, Set<Integer> lostNodeIds) {
+      Topology topology,
+      Map<Integer, NodeCondition> conditions,
+      Set<Integer> lostNodeIds,
+      IntPredicate isDrained) {
     RepairPlanner planner = new RepairPlanner(topology, conditions, lostNodeIds);
+    planner.removeDrainedNodes(isDrained);
     topology.listGroupIds().forEach(planner::repairGroup);
     planner.resizeMetadataGroup();
-    planner.removeDrainedNodes();
     planner.balanceShards();
     return planner.topology;
   }
@@ -178,9 +184,10 @@ public final class RepairPlanner {
     return requireNonNull(conditions.get(nodeId)).capacity() - hostedCount;
   }
 
-  private void removeDrainedNodes() {
+  private void removeDrainedNodes(IntPredicate isDrained) {
     for (int nodeId : topology.leavingNodeIds()) {
-      if (topology.listHostedGroupIds(nodeId).isEmpty()) {
+      if (topology.listHostedGroupIds(nodeId).isEmpty()
+          && (topology.retiredNodeIds().contains(nodeId) || isDrained.test(nodeId))) {
         topology = topology.withoutNode(nodeId);
       }
     }

@@ -1,23 +1,64 @@
 package dev.convoy.cluster.raft;
 
+import dev.convoy.types.io.Appended;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The final state of a replica, written when its node stops. The disk is current if every one of
  * {@code witnessIds} confirms that {@code incarnation} was the node's last process, or if that
  * process still runs.
+ *
+ * @param waitingIncarnations the later processes that ended before they had started the replica
  */
 public record CleanShutdown(
-    long incarnation, long term, LogPosition lastPosition, List<Integer> witnessIds) {
+    long incarnation,
+    long term,
+    LogPosition lastPosition,
+    List<Integer> witnessIds,
+    @Appended @Nullable List<Long> waitingIncarnations) {
+  private static final int MAX_WAITING_COUNT = 64;
+
+  public CleanShutdown(
+      long incarnation, long term, LogPosition lastPosition, List<Integer> witnessIds) {
+    this(incarnation, term, lastPosition, witnessIds, null);
+  }
+
+  /** Returns the record for the disk while the process {@code waitingId} is in its gate. */
+  public CleanShutdown withWaitingIncarnation(long waitingId) {
+    return new CleanShutdown(
+        incarnation,
+        term,
+        lastPosition,
+        witnessIds,
+        Stream.concat(Stream.of(waitingId), listWaitingIncarnations().stream())
+            .distinct()
+            .limit(MAX_WAITING_COUNT)
+            .toList());
+  }
+
+  /** {@code metIncarnations} are the earlier processes that a witness has met, oldest first. */
+  boolean isConfirmedBy(List<Long> metIncarnations) {
+    return metIncarnations.reversed().stream()
+        .dropWhile(listWaitingIncarnations()::contains)
+        .limit(1)
+        .anyMatch(met -> met == incarnation);
+  }
+
+  private List<Long> listWaitingIncarnations() {
+    return waitingIncarnations == null ? List.of() : waitingIncarnations;
+  }
+
   /**
-   * Returns {@code answeringIds}, and as many other voters as a quorum needs. Any quorum is safe,
-   * because a later process must poll one of its members. Those that polled last are the likeliest
-   * to return: a peer polls when it shuts down.
+   * Returns {@code answeringIds}, and as many other voters as a quorum needs. Any quorum will do: a
+   * later process must poll one of its members, or else leave a new era or need an operator. Those
+   * that polled last are the likeliest to return: a peer polls when it shuts down.
    *
    * @param pollTimes when each peer last polled this replica
    */

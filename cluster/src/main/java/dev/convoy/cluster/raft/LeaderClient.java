@@ -1,6 +1,7 @@
 package dev.convoy.cluster.raft;
 
 import dev.convoy.transport.Endpoint;
+import dev.convoy.transport.RetryHint;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -16,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +35,6 @@ public final class LeaderClient {
   private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
   private static final long MAX_BACKOFF_MILLIS = 50;
-  private static final String REDIRECT_PHRASE = "; its leader is node ";
-  private static final Pattern REDIRECT = Pattern.compile(REDIRECT_PHRASE + "(\\d+)$");
 
   private final Transport transport;
   private final Relay relay;
@@ -91,7 +88,10 @@ public final class LeaderClient {
 
   /** Returns a failure after which a client tries {@code leaderId} next. */
   public static SqlException createRedirect(String message, int leaderId) {
-    return Futures.createUnavailable(message + REDIRECT_PHRASE + leaderId);
+    return new SqlException(
+        SqlState.CANNOT_CONNECT_NOW,
+        message + "; its leader is node " + leaderId,
+        new RetryHint(leaderId, false));
   }
 
   /** Lets this node forward requests of {@code endpoints} for peers that cannot reach a leader. */
@@ -249,10 +249,10 @@ public final class LeaderClient {
     /** A failed redirect resumes the rotation, so that a stale one cannot hide the leader. */
     private int chooseNextId(List<Integer> nodeIds, int failedNodeId, SqlException failure) {
       int previousId = redirectingNodeId == 0 ? failedNodeId : redirectingNodeId;
-      Matcher redirect = REDIRECT.matcher(failure.getMessage());
-      if (redirectingNodeId == 0 && redirect.find()) {
+      int leaderId = RetryHint.readFrom(failure).getLeaderId();
+      if (redirectingNodeId == 0 && leaderId != 0) {
         redirectingNodeId = failedNodeId;
-        return Integer.parseInt(redirect.group(1));
+        return leaderId;
       }
       redirectingNodeId = 0;
       return nodeIds.get((nodeIds.indexOf(previousId) + 1) % nodeIds.size());
@@ -270,7 +270,7 @@ public final class LeaderClient {
           && busyAttemptCount++ < MAX_BUSY_ATTEMPT_COUNT) {
         deadlineNanos += attemptNanos;
       }
-      if (failure.getMessage().contains(Replica.RECOVERING_PHRASE)) {
+      if (RetryHint.readFrom(failure).isRecovering()) {
         recoveryMessage = failure.getMessage();
       }
       if (failure.getState() != SqlState.CANNOT_CONNECT_NOW

@@ -13,8 +13,8 @@ public interface Membership {
   /** Returns the random id of this process. */
   long getIncarnation();
 
-  /** Returns the incarnation of this node that {@code peerId} met before the present one, or 0. */
-  long getPreviousIncarnation(int peerId);
+  /** Returns the last incarnations of this node that {@code peerId} met before the present one. */
+  List<Long> listPreviousIncarnations(int peerId);
 
   List<Integer> listNodeIds();
 

@@ -81,6 +81,14 @@ public final class RaftHost implements AutoCloseable {
                 new RaftProtocol.Term(getReplica(request.groupId()).getRunning().getTerm())));
 
     transport.registerHandler(
+        RaftProtocol.RELEASE_SNAPSHOT,
+        (senderId, release) ->
+            runAsync(
+                () -> {
+                  getReplica(release.groupId()).releaseSnapshot(senderId);
+                  return release;
+                }));
+    transport.registerHandler(
         RaftProtocol.FETCH,
         (senderId, fetch) ->
             runAsync(() -> getReplica(fetch.groupId()).fetchAfter(senderId, fetch.previous())));

@@ -19,6 +19,9 @@ final class RaftProtocol {
   static final Endpoint<Fetch, FetchReply> FETCH =
       new Endpoint<>("raft.fetch", TrafficClass.BULK, Fetch.class, FetchReply.class);
 
+  static final Endpoint<ReleaseSnapshot, ReleaseSnapshot> RELEASE_SNAPSHOT =
+      new Endpoint<>(
+          "raft.releaseSnapshot", TrafficClass.BULK, ReleaseSnapshot.class, ReleaseSnapshot.class);
   static final Endpoint<GetTerm, Term> GET_TERM =
       new Endpoint<>("raft.getTerm", TrafficClass.CONTROL, GetTerm.class, Term.class);
 
@@ -92,6 +95,9 @@ final class RaftProtocol {
 
   /** Asks for the entries that follow {@code previous}. */
   record Fetch(int groupId, LogPosition previous) {}
+
+  /** The sender has copied the snapshot that it was offered. */
+  record ReleaseSnapshot(int groupId) {}
 
   sealed interface FetchReply {}
 

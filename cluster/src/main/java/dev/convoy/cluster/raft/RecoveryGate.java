@@ -75,9 +75,7 @@ final class RecoveryGate {
 
   private void fetchLog(int sourceId, LogPosition entryFloor) throws IOException {
     LogPosition previous = disk.getLastPosition();
-    // The request after a copy also makes the source release its snapshot.
-    boolean isSnapshotHeld = false;
-    while (isSnapshotHeld || disk.getLastPosition().isBefore(entryFloor)) {
+    while (disk.getLastPosition().isBefore(entryFloor)) {
       RaftProtocol.FetchReply reply =
           Futures.await(
               host.getTransport()
@@ -86,10 +84,17 @@ final class RecoveryGate {
                       RaftProtocol.FETCH,
                       new RaftProtocol.Fetch(groupId, previous),
                       FETCH_TIMEOUT));
-      isSnapshotHeld = reply instanceof RaftProtocol.SnapshotOffer;
       switch (reply) {
         case RaftProtocol.SnapshotOffer(String uri) -> {
           disk.copySnapshot(uri, isCancelled);
+          // Not a further fetch: under load, the source would offer a later snapshot each time.
+          Futures.await(
+              host.getTransport()
+                  .call(
+                      sourceId,
+                      RaftProtocol.RELEASE_SNAPSHOT,
+                      new RaftProtocol.ReleaseSnapshot(groupId),
+                      FETCH_TIMEOUT));
           previous = disk.getLastPosition();
         }
         case RaftProtocol.Mismatch(long retryIndex) -> {
@@ -105,7 +110,7 @@ final class RecoveryGate {
           }
         }
         case RaftProtocol.Entries(List<byte[]> encodedEntries) -> {
-          if (encodedEntries.isEmpty() && disk.getLastPosition().isBefore(entryFloor)) {
+          if (encodedEntries.isEmpty()) {
             throw new IOException("node " + sourceId + " no longer has " + entryFloor);
           }
           appendEntries(previous, encodedEntries);
@@ -116,9 +121,6 @@ final class RecoveryGate {
   }
 
   private void appendEntries(LogPosition previous, List<byte[]> encodedEntries) throws IOException {
-    if (encodedEntries.isEmpty()) {
-      return;
-    }
     if (previous.index() < disk.getLog().getLastLogIndex()) {
       disk.getLog().removeAfter(previous.index());
     }

@@ -143,7 +143,7 @@ public final class RecoveryProtocol {
 
   private boolean isProven(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
     boolean isComplete = survey.listMissingIds().isEmpty();
-    if (survey.isJoining() || hasForgottenNothing(local, survey)) {
+    if (survey.isJoining() || hasForgottenNothing(local, survey, floor)) {
       return true;
     }
     if (isMetadataGroup()) {
@@ -157,7 +157,7 @@ public final class RecoveryProtocol {
             && (isNewGroup(survey, floor) || !survey.hasRestartedMajority()));
   }
 
-  private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey) {
+  private boolean hasForgottenNothing(ReplicaStatus local, GroupSurvey survey, CommitFloor floor) {
     if (isDiskConfirmed
         && mayConfirmDisk(survey)
         && (isConfirmationForced || !isDiskSuspect(survey))) {
@@ -168,15 +168,17 @@ public final class RecoveryProtocol {
         || !local.lastPosition().equals(shutdown.lastPosition())) {
       return false;
     }
-    // A later process could not have started the replica without polling one of the witnesses.
-    // Those could have been restored together with this disk, unless they run or it is no copy.
-    return shutdown.incarnation() == membership.getIncarnation()
-        || (survey.isAnsweringQuorum(shutdown.witnessIds())
-            && (origin == DiskOrigin.ORIGINAL
-                || shutdown.witnessIds().stream().allMatch(survey::isRunning))
-            && shutdown.witnessIds().stream()
-                .allMatch(
-                    nodeId -> membership.getPreviousIncarnation(nodeId) == shutdown.incarnation()));
+    if (shutdown.incarnation() == membership.getIncarnation()) {
+      return true;
+    }
+    // A later process could have started the replica without polling a witness only behind a fence,
+    // or on an operator's word. A copy may also have been restored together with its witnesses.
+    return origin == DiskOrigin.ORIGINAL
+        && floor.era() <= Eras.getEra(shutdown.term())
+        && survey.isAnsweringQuorum(shutdown.witnessIds())
+        && shutdown.witnessIds().stream()
+            .map(membership::listPreviousIncarnations)
+            .allMatch(shutdown::isConfirmedBy);
   }
 
   private boolean isDiskSuspect(GroupSurvey survey) {

@@ -2,6 +2,7 @@ package dev.convoy.cluster.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.convoy.cluster.raft.ReplicaStatus.Phase;
+import dev.convoy.transport.RetryHint;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
@@ -32,9 +33,6 @@ public final class Replica<S extends ReplicatedState> {
 
   /** A step of a recovery that takes longer is logged. */
   static final Duration SLOW_RECOVERY = Duration.ofSeconds(3);
-
-  /** Part of the failure of a replica in its gate, which says what the group waits for. */
-  static final String RECOVERING_PHRASE = " is recovering its replica of ";
 
   private static final long MIN_RETRY_MILLIS = 50;
   private static final long MAX_RETRY_MILLIS = 500;
@@ -215,6 +213,10 @@ public final class Replica<S extends ReplicatedState> {
     return exporter.fetchAfter(peerId, previous, current.getLog(), current.disk().getSnapshots());
   }
 
+  void releaseSnapshot(int peerId) {
+    exporter.releaseSnapshots(nodeId -> nodeId == peerId);
+  }
+
   /** Keeps a corrupt file from spreading to a peer, which then copies from another replica. */
   void requireIntactFile(String name) {
     try {
@@ -257,9 +259,10 @@ public final class Replica<S extends ReplicatedState> {
             : SqlState.CANNOT_CONNECT_NOW,
         "node "
             + host.getLocalNodeId()
-            + RECOVERING_PHRASE
+            + " is recovering its replica of "
             + RaftHost.getGroupName(groupId)
-            + (reason == null ? "" : ": " + reason));
+            + (reason == null ? "" : ": " + reason),
+        new RetryHint(0, true));
   }
 
   private void supervise() {
@@ -290,7 +293,10 @@ public final class Replica<S extends ReplicatedState> {
       if (hasPeers() && (hasFailed || snapshotBytes <= SnapshotScrubber.MAX_STARTUP_BYTES)) {
         corruptFiles.addAll(disk.getSnapshots().findCorruptFiles(factory));
       }
-      CleanShutdown shutdown = intactState != null ? intactState : disk.takeCleanShutdown();
+      CleanShutdown shutdown =
+          intactState != null
+              ? intactState
+              : disk.claimCleanShutdown(host.getMembership().getIncarnation());
       intactState = null;
       RecoveryProtocol recovery =
           new RecoveryProtocol(
@@ -299,6 +305,7 @@ public final class Replica<S extends ReplicatedState> {
       RecoveryDecision.Start start =
           passGate(recovery, new RecoveryGate(host, groupId, disk, this::isClosed));
       if (start != null) {
+        disk.deleteCleanShutdown();
         DiskOrigin.markOriginal(directory);
         runUntilFailure(options, getSession(), start.retiredIds());
       }

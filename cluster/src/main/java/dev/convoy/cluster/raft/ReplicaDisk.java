@@ -87,11 +87,21 @@ final class ReplicaDisk implements LogView, JRaftServiceFactory {
     DurableFiles.writeFile(shutdownFile, RecordCodec.encode(shutdown));
   }
 
-  /** Returns and deletes the record of the last shutdown, which is valid for one start only. */
-  @Nullable CleanShutdown takeCleanShutdown() throws IOException {
-    Optional<byte[]> content = DurableFiles.readFile(shutdownFile);
+  /** Returns the record of the last shutdown, and adds the process {@code incarnation} to it. */
+  @Nullable CleanShutdown claimCleanShutdown(long incarnation) throws IOException {
+    CleanShutdown shutdown =
+        DurableFiles.readFile(shutdownFile)
+            .map(bytes -> RecordCodec.decode(bytes, CleanShutdown.class))
+            .orElse(null);
+    if (shutdown != null) {
+      saveCleanShutdown(shutdown.withWaitingIncarnation(incarnation));
+    }
+    return shutdown;
+  }
+
+  /** Call before the replica starts, and sync the directory afterwards. */
+  void deleteCleanShutdown() throws IOException {
     Files.deleteIfExists(shutdownFile);
-    return content.map(bytes -> RecordCodec.decode(bytes, CleanShutdown.class)).orElse(null);
   }
 
   void copySnapshot(String uri, BooleanSupplier isCancelled) throws IOException {

@@ -6,11 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.ProcessTable;
+import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -288,6 +292,60 @@ final class RecoveryTest {
       assertThatThrownBy(() -> accounts.read(3)).hasMessageContaining("different clusters");
       assertThat(cluster.getNode(3).getState()).isEqualTo(NodeState.RECOVERING);
       accounts.commitInsert(1, 0, 10);
+    }
+  }
+
+  @Test
+  void keepsACleanShutdownAcrossAStartThatOnlyWaited() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1, 3)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(3);
+      accounts.commitInsert(1, 0, 10);
+      cluster.stopCleanly(1);
+      cluster.stopCleanly(2);
+      cluster.start(1);
+      Thread.sleep(OBSERVATION_MILLIS);
+      cluster.stopCleanly(1);
+      cluster.start(1, 2);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(2)).hasSize(10);
+    }
+  }
+
+  /** Before each request of the gate, the source drops the log that the last reply led up to. */
+  @Test
+  void passesTheGateAlthoughTheSourceKeepsTruncatingItsLog() {
+    try (TestCluster cluster =
+        new TestCluster(directory, 4, 1, 3, Duration.ofHours(1), TestCluster::listSeparateRoles)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      cluster.stop(4);
+      accounts.commitInsert(1, 0, 100);
+      AtomicLong nextId = new AtomicLong(100);
+      cluster.decorateTransports(
+          transport ->
+              Reflection.newProxy(
+                  Transport.class,
+                  (_, method, arguments) -> {
+                    if (method.getName().equals("call")
+                        && ((Endpoint<?, ?>) arguments[1]).name().equals("raft.fetch")) {
+                      replaceLog(accounts, (int) arguments[0], nextId);
+                    }
+                    return method.invoke(transport, arguments);
+                  }));
+      cluster.start(4);
+      cluster.waitUntilUp();
+      assertThat(accounts.read(1).size()).isGreaterThan(100).isEqualTo(nextId.get());
+    }
+  }
+
+  /** Commits rows until {@code nodeId} has none of the log files that it has now. */
+  private static void replaceLog(Accounts accounts, int nodeId, AtomicLong nextId) {
+    File logDirectory =
+        accounts.cluster().getDirectory(nodeId).resolve("replicas/shard-0/log").toFile();
+    List<File> files = List.of(logDirectory.listFiles());
+    while (files.stream().anyMatch(File::exists)) {
+      long id = nextId.getAndAdd(100);
+      accounts.commitInsert(1, id, id + 100);
     }
   }
 

@@ -201,16 +201,7 @@ final class TestCluster implements AutoCloseable {
    * is complete.
    */
   void moveGroup(int groupId, List<Integer> targetIds) {
-    Transport transport = members.get(1).transport();
-    MetadataClient metadata =
-        new MetadataClient(
-            new LeaderClient(transport, _ -> List.copyOf(members.keySet())),
-            1,
-            new Witness(
-                1,
-                Witness.Evidence.NONE,
-                new TopologyCache(
-                    transport, InitialPlacement.createSeedTopology(initialNodes), List.of())));
+    MetadataClient metadata = createMetadataClient();
     waitUntil(
         "group " + groupId + " is on the nodes " + targetIds,
         () -> {
@@ -228,6 +219,18 @@ final class TestCluster implements AutoCloseable {
           }
           return group.nodeIds().equals(targetIds);
         });
+  }
+
+  MetadataClient createMetadataClient() {
+    Transport transport = members.get(1).transport();
+    return new MetadataClient(
+        new LeaderClient(transport, _ -> List.copyOf(members.keySet())),
+        1,
+        new Witness(
+            1,
+            Witness.Evidence.NONE,
+            new TopologyCache(
+                transport, InitialPlacement.createSeedTopology(initialNodes), List.of())));
   }
 
   /** Waits until a loss is reported, accepts it through {@code nodeId}, and waits for all nodes. */

@@ -46,7 +46,7 @@ final class PlacementTest {
             .collect(Collectors.toSet());
     Topology topology =
         RepairPlanner.planRepairs(
-            start, Maps.asMap(liveIds, _ -> new NodeCondition(true, 200)), lostIds);
+            start, Maps.asMap(liveIds, _ -> new NodeCondition(true, 200)), lostIds, _ -> true);
     if (topology.equals(start)) {
       return topology;
     }
@@ -115,7 +115,8 @@ final class PlacementTest {
         InitialPlacement.createTopology(describeNodes(1, 4, NodeRole.values()), 1, 3)
             .withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(1, 2, 4)));
     assertThat(
-            RepairPlanner.planRepairs(topology, describeCapacities(9, 9, 9), Set.of(4)).getGroup(0))
+            RepairPlanner.planRepairs(topology, describeCapacities(9, 9, 9), Set.of(4), _ -> true)
+                .getGroup(0))
         .isEqualTo(ReplicaSet.createStable(List.of(1, 2, 3)));
   }
 
@@ -123,10 +124,11 @@ final class PlacementTest {
   void movesReplicaOnlyToNodeWithRoom() {
     Topology topology =
         InitialPlacement.createTopology(describeNodes(1, 6, NodeRole.values()), 2, 3);
-    assertThat(RepairPlanner.planRepairs(topology, describeCapacities(1, 1, 1), Set.of(6)))
+    assertThat(
+            RepairPlanner.planRepairs(topology, describeCapacities(1, 1, 1), Set.of(6), _ -> true))
         .isEqualTo(topology);
     assertThat(
-            RepairPlanner.planRepairs(topology, describeCapacities(1, 2, 1), Set.of(6))
+            RepairPlanner.planRepairs(topology, describeCapacities(1, 2, 1), Set.of(6), _ -> true)
                 .getGroup(1)
                 .targetNodeIds())
         .containsExactly(4, 5, 2);
@@ -138,18 +140,23 @@ final class PlacementTest {
     Topology moving = stable.withGroup(1, new ReplicaSet(List.of(4, 5, 6), List.of(4, 5, 1)));
     Topology swapping = moving.withGroup(0, new ReplicaSet(List.of(1, 2, 3), List.of(6, 2, 3)));
     assertThat(
-            RepairPlanner.planRepairs(moving, describeCapacities(2, 2, 2, 2, 2), Set.of()).shards())
+            RepairPlanner.planRepairs(
+                    moving, describeCapacities(2, 2, 2, 2, 2), Set.of(), _ -> true)
+                .shards())
         .isEqualTo(moving.shards());
     assertThat(
-            RepairPlanner.planRepairs(moving, describeCapacities(1, 1, 1, 1, 1), Set.of(6))
+            RepairPlanner.planRepairs(
+                    moving, describeCapacities(1, 1, 1, 1, 1), Set.of(6), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
     assertThat(
-            RepairPlanner.planRepairs(moving, describeCapacities(2, 2, 2, 2, 2, 2), Set.of())
+            RepairPlanner.planRepairs(
+                    moving, describeCapacities(2, 2, 2, 2, 2, 2), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
     assertThat(
-            RepairPlanner.planRepairs(swapping, describeCapacities(1, 1, 1, 1, 1, 1), Set.of())
+            RepairPlanner.planRepairs(
+                    swapping, describeCapacities(1, 1, 1, 1, 1, 1), Set.of(), _ -> true)
                 .shards())
         .isEqualTo(stable.shards());
   }

@@ -67,6 +67,24 @@ final class ModelMetadata {
     }
   }
 
+  private boolean isDrained(int nodeId, Topology topology) {
+    World world = process.world;
+    return world.isReleasedProtocol
+        || world
+            .connect(process.nodeId, nodeId)
+            .map(peer -> peer.getTopology().equals(topology) && peer.disk.logs.isEmpty())
+            .orElseGet(
+                () ->
+                    topology.listGroupIds().stream().allMatch(id -> hasLeaderWithout(id, nodeId)));
+  }
+
+  private boolean hasLeaderWithout(int groupId, int nodeId) {
+    return process.world.listActiveProcesses().stream()
+        .flatMap(peer -> peer.findRaft(groupId).stream())
+        .anyMatch(
+            leader -> leader.isStableLeader() && !leader.getVoters().listIds().contains(nodeId));
+  }
+
   void tick() {
     World world = process.world;
     getState()
@@ -88,7 +106,9 @@ final class ModelMetadata {
         var _ = process.membership.greetNode(node.nodeId());
       }
     }
-    Topology planned = RepairPlanner.planRepairs(topology, conditions, lostIds);
+    Topology planned =
+        RepairPlanner.planRepairs(
+            topology, conditions, lostIds, nodeId -> isDrained(nodeId, topology));
     if (planned.version() != topology.version()) {
       world.trace(
           "node %d plans %s and %s", process.nodeId, planned.metadataGroup(), planned.shards());

@@ -31,7 +31,9 @@ final class ModelReplica {
     log = process.disk.logs.computeIfAbsent(groupId, _ -> new Disk.Log());
     // Backups are images of the volume, which the product cannot tell from the original.
     recovery = new RecoveryProtocol(groupId, process.membership, log.shutdown, DiskOrigin.ORIGINAL);
-    log.shutdown = null;
+    if (log.shutdown != null) {
+      log.shutdown = log.shutdown.withWaitingIncarnation(process.witness.getIncarnation());
+    }
   }
 
   Optional<ModelRaft> findRaft() {
@@ -117,6 +119,7 @@ final class ModelReplica {
       log.copyEntriesAfter(log.findMatchIndex(source), source);
     }
     log.forbidVotesThrough(log.getLastPosition().term(), process.nodeId);
+    log.shutdown = null;
     raft = new ModelRaft(process, groupId, log, start.retiredIds());
   }
 }

@@ -14,6 +14,7 @@ import dev.convoy.runtime.NodeResources;
 import dev.convoy.runtime.QueryResources;
 import dev.convoy.transport.Transport;
 import dev.convoy.transport.WriteBatch;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -88,6 +89,11 @@ public final class QueryCoordinator implements AutoCloseable {
   /** Returns the cores that a plan may count on for each of {@code nodeIds}. */
   public int getMinCoreCount(Set<Integer> nodeIds) {
     return selector.getMinCoreCount(nodeIds);
+  }
+
+  /** Returns the age of the oldest attempt with tasks on this node, or zero. */
+  public Duration getOldestAttemptAge() {
+    return registry.getOldestAge();
   }
 
   /** Returns the number of attempts with tasks on this node. */

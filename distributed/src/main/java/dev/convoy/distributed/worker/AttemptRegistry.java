@@ -12,6 +12,7 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
 import dev.convoy.types.vector.Batch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,6 +101,11 @@ public final class AttemptRegistry {
 
   public long getStartedCount() {
     return startedCount.sum();
+  }
+
+  /** Returns zero if no attempt runs. */
+  public Duration getOldestAge() {
+    return Duration.ofNanos(running.stream().mapToLong(NodeAttempt::getAgeNanos).max().orElse(0));
   }
 
   public int getRunningCount() {

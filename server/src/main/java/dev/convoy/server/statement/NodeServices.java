@@ -48,6 +48,7 @@ public record NodeServices(
     QueryLog queryLog = new QueryLog(transport.getLocalNodeId(), registry);
     QueryCoordinator coordinator = new QueryCoordinator(transport, resources, cluster::openShard);
     cluster.addSuspectListener(coordinator::avoidNode);
+    cluster.trackQueries(coordinator::getOldestAttemptAge);
     cluster.addLoadListener(coordinator::recordLoads);
     SessionRegistry sessions = new SessionRegistry(transport, queryLog);
     long replyCacheBytes = HeapShare.PLAN_CACHE.getBytes() / 4;
