@@ -1,5 +1,6 @@
 package dev.convoy.cli;
 
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.server.NodePorts;
@@ -30,6 +31,9 @@ final class ClusterCommand {
   static final int DEFAULT_NODE_COUNT = 3;
   static final int DEFAULT_SHARD_COUNT = 8;
   static final String DEFAULT_MEMORY = "2g";
+
+/** The sizes that the launcher accepts. A restart keeps the size, so no other may be stored. */
+private static final Pattern MEMORY_SIZE = Pattern.compile("(?:[1-9]\\d{0,6}[gG]|(?:25[6-9]|2[6-9]\\d|[3-9]\\d\\d|[1-9]\\d{3,6})[mM])(?:i?[bB])?");
 
   private static final int MAX_NODE_COUNT = 256;
 
@@ -84,15 +88,19 @@ final class ClusterCommand {
       return 0;
     }
 
-    LocalCluster startCluster() throws IOException, InterruptedException {
+    /** Returns the first member. */
+    LocalNode startCluster() throws IOException, InterruptedException {
+      if (memory != null && !MEMORY_SIZE.matcher(memory).matches()) {
+        throw new IllegalArgumentException(
+            "--memory " + memory + ": expected a size such as 2g or 1500m, of at least 256m");
+      }
       LocalCluster cluster =
           LocalCluster.exists(directory)
               ? updateCluster(LocalCluster.load(directory))
               : createCluster();
       NodeCommand.checkRange("--nodes", cluster.nodeCount(), MAX_NODE_COUNT);
       NodeCommand.checkLayout(cluster.founderCount(), cluster.shardCount(), cluster.replicaCount());
-      cluster.start(nodeOptions);
-      return cluster;
+      return cluster.start(nodeOptions);
     }
 
     private LocalCluster createCluster() {

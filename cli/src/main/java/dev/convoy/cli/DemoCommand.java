@@ -77,8 +77,8 @@ final class DemoCommand implements Callable<Integer> {
                     Stream.of("--directory=" + directory, "--memory=1g"),
                     Stream.ofNullable(port).map(first -> "--port=" + first))
                 .toArray(String[]::new));
-    LocalCluster cluster = start.startCluster();
-    String hosts = "--hosts=" + LocalNode.HOST + ":" + cluster.firstPort();
+    LocalNode node = start.startCluster();
+    String hosts = "--hosts=" + LocalNode.HOST + ":" + node.ports().sqlPort();
     int status =
         BenchMain.executeCommand(
             "freight",
@@ -98,11 +98,11 @@ final class DemoCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%nConnect:      %s%nStatus page:  http://%s:%d/%nStop:         %s cluster stop --directory %s%n",
-        cluster.getPsqlCommand(),
+        node.getPsqlCommand(),
         LocalNode.HOST,
-        cluster.getNodes().getFirst().ports().getHttpPort(),
+        node.ports().getHttpPort(),
         LocalCluster.getLauncher(),
-        cluster.directory());
+        node.clusterDirectory());
     return status;
   }
 

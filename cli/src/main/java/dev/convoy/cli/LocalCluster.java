@@ -1,5 +1,7 @@
 package dev.convoy.cli;
 
+import java.util.Set;
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.bench.client.ConnectionOptions;
@@ -92,14 +94,23 @@ record LocalCluster(
         .toList();
   }
 
-  String getPsqlCommand() {
-    return "psql -h " + LocalNode.HOST + " -p " + firstPort + " -U convoy convoy";
-  }
-
-  /** Starts the nodes that are not running, and waits until all are up. */
-  void start(List<String> nodeOptions) throws IOException, InterruptedException {
+  /**
+   * Starts the members that are not running, and waits until all are up. Returns the first of them.
+   */
+  LocalNode start(List<String> nodeOptions) throws IOException, InterruptedException {
+    // Removed founders without their directories would found a second cluster.
+    Set<Integer> retiredIds =
+        getNodes().stream()
+            .flatMap(node -> node.readRetiredIds().stream())
+            .collect(Collectors.toSet());
+    List<LocalNode> members = new ArrayList<>();
     List<LocalNode> stoppedNodes = new ArrayList<>();
     for (LocalNode node : getNodes()) {
+      if (retiredIds.contains(node.nodeId())) {
+        stopRemovedNode(node, null);
+        continue;
+      }
+      members.add(node);
       if (node.getPidFile().findRunningPid().isEmpty()) {
         checkPortsAreFree(node.ports());
         stoppedNodes.add(node);
@@ -135,7 +146,24 @@ record LocalCluster(
     for (LocalNode node : stoppedNodes) {
       processes.put(node, node.startProcess(options));
     }
-    waitUntilUp(processes);
+    waitUntilUp(members, processes);
+    if (members.isEmpty()) {
+      throw new IOException("every node in " + directory + " was removed from the cluster");
+    }
+    return members.getFirst();
+  }
+
+  /** A {@code startedProcess} may not have locked its pid file yet. */
+  private static void stopRemovedNode(LocalNode node, @Nullable Process startedProcess)
+      throws IOException, InterruptedException {
+    System.out.println("Node " + node.nodeId() + " was removed from the cluster, and stays stopped.");
+    if (startedProcess != null) {
+      startedProcess.destroyForcibly().waitFor();
+    }
+    OptionalLong pid = node.getPidFile().findRunningPid();
+    if (pid.isPresent()) {
+      ProcessHandle.of(pid.getAsLong()).ifPresent(ProcessHandle::destroyForcibly);
+    }
   }
 
   /** Returns the number of nodes that were running. */
@@ -161,21 +189,18 @@ record LocalCluster(
     return runningCount;
   }
 
-  private void waitUntilUp(Map<LocalNode, Process> processes)
+  /** Takes the nodes that turn out to be removed out of {@code members}. */
+  private void waitUntilUp(List<LocalNode> members, Map<LocalNode, Process> processes)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + START_TIMEOUT.toNanos();
     long nextMembershipCheck = System.nanoTime();
-    for (LocalNode node : getNodes()) {
+    for (LocalNode node : List.copyOf(members)) {
       while (node.getState() != NodeState.UP) {
         if (System.nanoTime() > nextMembershipCheck) {
           nextMembershipCheck = System.nanoTime() + MEMBERSHIP_CHECK_PERIOD.toNanos();
           if (isRemoved(node)) {
-            System.out.println(
-                "Node " + node.nodeId() + " was removed from the cluster, and stays stopped.");
-            processes.remove(node);
-            node.getPidFile()
-                .findRunningPid()
-                .ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+            stopRemovedNode(node, processes.remove(node));
+            members.remove(node);
             break;
           }
         }
@@ -263,7 +288,11 @@ record LocalCluster(
     if (coreCount != null) {
       properties.setProperty("cores", coreCount.toString());
     }
-    Path temporary = Files.createDirectories(directory).resolve(FILE_NAME + ".new");
+    // The logs of the nodes contain statements.
+    Files.createDirectories(requireNonNull(directory.getParent()));
+    Files.createDirectories(
+        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Path temporary = directory.resolve(FILE_NAME + ".new");
     try (Writer writer =
         Files.newBufferedWriter(
             temporary,

@@ -1,5 +1,7 @@
 package dev.convoy.cli;
 
+import java.util.Set;
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.cluster.NodeState;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
@@ -29,6 +31,20 @@ record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {
   /** Returns a file that exists once the node has been up, and so has been a member. */
   Path getJoinMarker() {
     return clusterDirectory.resolve("node-" + nodeId + ".joined");
+  }
+
+  /** Returns the removed and abandoned ids that the node's data directory records. */
+  Set<Integer> readRetiredIds() {
+    try {
+      return NodeDirectory.readRetiredIds(getDataDirectory());
+    } catch (IOException _) {
+      // The node reports an unreadable file itself, when it starts.
+      return Set.of();
+    }
+  }
+
+  String getPsqlCommand() {
+    return "psql -h " + HOST + " -p " + ports.sqlPort() + " -U convoy convoy";
   }
 
   PidFile getPidFile() {

@@ -1,5 +1,6 @@
 package dev.convoy.cluster.node;
 
+import java.util.Set;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
@@ -19,7 +20,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
-final class NodeDirectory implements AutoCloseable {
+public final class NodeDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
 
   private final Path directory;
@@ -78,7 +79,16 @@ final class NodeDirectory implements AutoCloseable {
         .map(bytes -> RecordCodec.decode(bytes, Topology.class));
   }
 
+  /** Returns the removed and abandoned ids that {@code directory} records. Its node may be running. */
+  public static Set<Integer> readRetiredIds(Path directory) throws IOException {
+    return readEvidence(directory).knowledge().retiredIds();
+  }
+
   Witness.Evidence readEvidence() throws IOException {
+    return readEvidence(directory);
+  }
+
+  private static Witness.Evidence readEvidence(Path directory) throws IOException {
     return DurableFiles.readFile(directory.resolve("evidence"))
         .map(bytes -> RecordCodec.decode(bytes, Witness.Evidence.class))
         .orElse(Witness.Evidence.NONE);
