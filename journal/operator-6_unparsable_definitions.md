@@ -8,6 +8,8 @@ table named `pg_class` failed the whole restore.
 **Fix.** A default that the parser does not read back from a column definition follows in an `ALTER TABLE`. A sort key with such names is
 printed as a list. Grants name the schema.
 
+`DefinitionUpgrade` repairs the same three forms in the backups of earlier releases (`repairsTheDefinitionsInABackupOfAnEarlierRelease`).
+
 **Test.** `BackupFidelityTest.restoresDefinitionsThatOnlyAlterTableAccepts` and `restoresKeysAndPrivilegesWhateverTheNamesAre`.
 
 **Cost.** `convoy.definitions` parses each default.

@@ -1,6 +1,5 @@
 package dev.convoy.cli;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.convoy.server.NodePorts;
@@ -12,6 +11,7 @@ import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,8 +32,10 @@ final class ClusterCommand {
   static final int DEFAULT_SHARD_COUNT = 8;
   static final String DEFAULT_MEMORY = "2g";
 
-/** The sizes that the launcher accepts. A restart keeps the size, so no other may be stored. */
-private static final Pattern MEMORY_SIZE = Pattern.compile("(?:[1-9]\\d{0,6}[gG]|(?:25[6-9]|2[6-9]\\d|[3-9]\\d\\d|[1-9]\\d{3,6})[mM])(?:i?[bB])?");
+  /** The sizes that the launcher accepts. A restart keeps the size, so no other may be stored. */
+  private static final Pattern MEMORY_SIZE =
+      Pattern.compile(
+          "(?:[1-9]\\d{0,6}[gG]|(?:25[6-9]|2[6-9]\\d|[3-9]\\d\\d|[1-9]\\d{3,6})[mM])(?:i?[bB])?");
 
   private static final int MAX_NODE_COUNT = 256;
 

@@ -1,7 +1,5 @@
 package dev.convoy.cli;
 
-import java.util.Set;
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.bench.client.ConnectionOptions;
@@ -17,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -156,7 +156,8 @@ record LocalCluster(
   /** A {@code startedProcess} may not have locked its pid file yet. */
   private static void stopRemovedNode(LocalNode node, @Nullable Process startedProcess)
       throws IOException, InterruptedException {
-    System.out.println("Node " + node.nodeId() + " was removed from the cluster, and stays stopped.");
+    System.out.println(
+        "Node " + node.nodeId() + " was removed from the cluster, and stays stopped.");
     if (startedProcess != null) {
       startedProcess.destroyForcibly().waitFor();
     }
@@ -291,7 +292,8 @@ record LocalCluster(
     // The logs of the nodes contain statements.
     Files.createDirectories(requireNonNull(directory.getParent()));
     Files.createDirectories(
-        directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Path temporary = directory.resolve(FILE_NAME + ".new");
     try (Writer writer =
         Files.newBufferedWriter(

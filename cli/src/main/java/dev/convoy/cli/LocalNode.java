@@ -1,8 +1,7 @@
 package dev.convoy.cli;
 
-import java.util.Set;
-import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.cluster.NodeState;
+import dev.convoy.cluster.node.NodeDirectory;
 import dev.convoy.server.NodePorts;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** One node of a local cluster. Its log and process id are kept beside its data directory. */
 record LocalNode(Path clusterDirectory, int nodeId, NodePorts ports) {

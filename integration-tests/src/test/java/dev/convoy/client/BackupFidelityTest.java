@@ -111,6 +111,19 @@ class BackupFidelityTest {
   }
 
   @Test
+  void copiesMarkersAndControlCharactersAsPostgresDoes() throws Exception {
+    client.execute("CREATE TABLE notes (note text); INSERT INTO notes VALUES ('\b\f\u000b\t')");
+    CopyManager copier = client.connection().unwrap(PGConnection.class).getCopyAPI();
+    StringWriter data = new StringWriter();
+    copier.copyOut("COPY notes TO STDOUT (DELIMITER '|')", data);
+    assertThat(data).hasToString("\\b\\f\\v\\t\n");
+    copier.copyIn("COPY notes FROM STDIN", new StringReader(data.toString()));
+    copier.copyIn("COPY notes FROM STDIN (FORMAT csv)", new StringReader("a\n\\."));
+    assertThat(client.queryRows("TABLE notes"))
+        .containsExactlyInAnyOrder("\b\f\u000b\t", "\b\f\u000b\t", "a", "\\.");
+  }
+
+  @Test
   void givesRestoredRelationsOnlyThePrivilegesOfTheBackup() throws Exception {
     client.execute(
         """
@@ -167,6 +180,58 @@ class BackupFidelityTest {
     assertThat(result.output()).contains("checksum");
     assertThat(result.exitStatus()).isEqualTo(1);
     assertThat(client.queryRows("TABLE debits")).isEmpty();
+  }
+
+  @Test
+  void restoresRowsWhoseTextIsLongerThanTheyAre() throws Exception {
+    client.execute(
+        "CREATE TABLE notes AS SELECT 1 AS id, repeat(chr(10), 17 * 1024 * 1024) AS note");
+    assertRestoredEqual("SELECT id, md5(note) FROM notes");
+  }
+
+  @Test
+  void restoresTheMostNegativeIntervals() throws Exception {
+    client.execute(
+        """
+        CREATE TABLE delays AS SELECT interval '-2147483647 days' - interval '1 day' AS days,
+          interval '-2147483647 months' - interval '1 month' AS months,
+          interval '-2562047788:00:54.775807' - interval '1 microsecond' AS time""");
+    assertRestoredEqual("TABLE delays");
+  }
+
+  @Test
+  void takesABackupOfTheLastInstantInAnyZone() throws Exception {
+    client.execute(
+        "CREATE TABLE ends AS SELECT timestamptz '290000-12-31 23:59:59.999999+00' AS instant");
+    TransferCommands.runCommandInZone("Asia/Tokyo", cluster, "backup", "--directory", directory)
+        .getCheckedOutput();
+    client.execute("DROP TABLE ends");
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryValue("SELECT instant = '290000-12-31 23:59:59.999999+00' FROM ends"))
+        .isEqualTo("t");
+  }
+
+  @Test
+  void repairsTheDefinitionsInABackupOfAnEarlierRelease() throws Exception {
+    Files.writeString(
+        directory.resolve("manifest.properties"),
+        """
+        format=2
+        snapshot_version=7
+        part_count=0
+        statement_count=2
+        statement.0=CREATE TABLE "pg_class" ("a" text DEFAULT $$), "b" DEFAULT $$, "b, c" boolean NOT NULL DEFAULT 6 IN (6, 7), PRIMARY KEY ("a")) WITH (shard_key = 'a', sort_key = 'b, c, a')
+        statement.0.kind=table
+        statement.0.table=pg_class
+        statement.1=GRANT SELECT ON "pg_class" TO "public"
+        statement.1.kind=privileges
+        statement.1.table=pg_class
+        """);
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryValue("INSERT INTO public.pg_class DEFAULT VALUES RETURNING *"))
+        .isEqualTo("), \"b\" DEFAULT |t");
+    assertThat(String.join("\n", client.queryRows(DEFINITIONS_QUERY)))
+        .contains("sort_key = ('b, c', 'a')", "GRANT SELECT ON public.\"pg_class\"");
   }
 
   private void assertRestoredEqual(String query) throws SQLException {

@@ -159,6 +159,14 @@ class ImportFidelityTest {
   }
 
   @Test
+  void skipsLinesWhateverQuotesTheyHave() throws Exception {
+    client.execute("CREATE TABLE fidelity (id integer, size text)");
+    importFiles(List.of("\"Pipes\r\n1,3\r\n2,5\"\r\n3,7\r\n"), "--skip-lines=1", "--no-header")
+        .getCheckedOutput();
+    assertThat(client.queryRows("TABLE fidelity")).containsExactlyInAnyOrder("1|3", "2|5\"", "3|7");
+  }
+
+  @Test
   void prefersTheColumnWhoseNameDiffersOnlyInCase() throws Exception {
     client.execute("CREATE TABLE fidelity (id integer, \"Margin %\" integer, margin integer)");
     assertRefused(importFiles(List.of("ID,Margin ($)\n1,500\n")), "fits each of the columns");

@@ -17,7 +17,8 @@ class RemovedNodeStartTest {
         client.execute("CREATE TABLE shipments AS SELECT 1 AS id");
       }
       cluster.startNodes("--nodes=2");
-      TestCluster.runConvoy("admin", "remove-node", "--hosts=127.0.0.1:" + cluster.getSqlPort(2), "1")
+      TestCluster.runConvoy(
+              "admin", "remove-node", "--hosts=127.0.0.1:" + cluster.getSqlPort(2), "1")
           .getCheckedOutput();
       ProcessHandle founder = cluster.getProcess(1);
       founder.destroyForcibly();

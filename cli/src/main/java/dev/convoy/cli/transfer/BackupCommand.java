@@ -63,6 +63,7 @@ public final class BackupCommand implements Callable<Integer> {
       BackupManifest plan = isResumed ? loadPlan() : createPlan(client);
       BackupManifest.Part[] parts = plan.parts().toArray(BackupManifest.Part[]::new);
       boolean isShared = plan.snapshotId() != 0;
+      MemoryRetry retry = new MemoryRetry();
       ParallelTasks.runAll(
           isShared ? jobCount : 1,
           IntStream.range(0, parts.length)
@@ -71,7 +72,7 @@ public final class BackupCommand implements Callable<Integer> {
                       () ->
                           parts[index] =
                               isShared
-                                  ? copySharedPart(plan, index)
+                                  ? retry.runJob(() -> copySharedPart(plan, index))
                                   : copyPart(client, parts[index]))
               .toList());
       new BackupManifest(

@@ -38,6 +38,17 @@ record BackupManifest(
       return kind.equals("privileges");
     }
 
+    Definition upgradeSql() {
+      return new Definition(
+          kind,
+          table,
+          switch (kind) {
+            case "table" -> DefinitionUpgrade.upgradeTable(sql);
+            case "privileges" -> DefinitionUpgrade.upgradePrivileges(sql, table);
+            default -> sql;
+          });
+    }
+
     boolean isDefaultSettings() {
       return kind.equals("configuration") && sql.startsWith("ALTER ROLE ");
     }
@@ -107,6 +118,10 @@ record BackupManifest(
       } else {
         definitions.add(new Definition("other", "", RoleUpgrade.upgradeDefinition(sql)));
       }
+    }
+    // Only earlier releases wrote no checksums.
+    if (!properties.containsKey("part.0.sha256")) {
+      definitions.replaceAll(Definition::upgradeSql);
     }
     return new BackupManifest(
         Integer.parseInt(properties.getProperty("snapshot_id", "0")),

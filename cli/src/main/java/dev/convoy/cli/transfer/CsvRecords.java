@@ -10,6 +10,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
@@ -24,6 +26,7 @@ import java.util.stream.Collectors;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the records of a CSV file that have at least one value. */
@@ -57,14 +60,12 @@ final class CsvRecords implements Closeable {
   private final CsvReader<Row> reader;
   private final Iterator<Row> rows;
   private final Charset charset;
-  private final int skippedLineCount;
 
   CsvRecords(Path path, CsvOptions options, String delimiter, UnaryOperator<InputStream> tracker)
       throws IOException {
     BOMInputStream input = openFile(path, tracker);
     charset = getCharset(input, options);
     boolean isSpaced = delimiter.length() == 2 && delimiter.endsWith(" ");
-    skippedLineCount = options.skippedLineCount;
     reader =
         CsvReader.builder()
             .fieldSeparator(isSpaced ? delimiter.substring(0, 1) : delimiter)
@@ -74,8 +75,30 @@ final class CsvRecords implements Closeable {
             .allowUnclosedQuote(false)
             .build(
                 new RowBuilder(options.nullText, isSpaced),
-                new InputStreamReader(input, charset.newDecoder()));
+                blankLines(
+                    new InputStreamReader(input, charset.newDecoder()), options.skippedLineCount));
     rows = reader.iterator();
+  }
+
+  /** Empties the first lines, so that a quote in them opens no field, and line numbers stay. */
+  private Reader blankLines(Reader input, int lineCount) throws IOException {
+    BufferedReader text = new BufferedReader(input);
+    int blankedCount = 0;
+    try {
+      while (blankedCount < lineCount && text.readLine() != null) {
+        blankedCount++;
+      }
+    } catch (CharacterCodingException failure) {
+      text.close();
+      throw new IllegalArgumentException(formatEncodingError(), failure);
+    }
+    return new SequenceReader(new StringReader("\n".repeat(blankedCount)), text);
+  }
+
+  private String formatEncodingError() {
+    return "the file is not valid "
+        + charset
+        + "; name its character set with --encoding, such as windows-1252";
   }
 
   /** Returns the first lines after the skipped ones. Invalid bytes become U+FFFD. */
@@ -117,7 +140,7 @@ final class CsvRecords implements Closeable {
     try {
       while (rows.hasNext()) {
         Row row = rows.next();
-        if (row.line() > skippedLineCount && row.hasValue()) {
+        if (row.hasValue()) {
           return row;
         }
       }
@@ -125,9 +148,7 @@ final class CsvRecords implements Closeable {
     } catch (CsvParseException | UncheckedIOException failure) {
       throw new IllegalArgumentException(
           failure.getCause() instanceof CharacterCodingException
-              ? "the file is not valid "
-                  + charset
-                  + "; name its character set with --encoding, such as windows-1252"
+              ? formatEncodingError()
               : failure.getMessage()
                   + (failure.getCause() == null ? "" : ": " + failure.getCause().getMessage()),
           failure);

@@ -42,6 +42,7 @@ record ParallelLoader(Connector connector, int jobCount) {
     AtomicBoolean hasFailed = new AtomicBoolean();
     try (ProgressBar progress = new ProgressBar(loads.stream().mapToLong(Load::byteCount).sum())) {
       List<Callable<?>> tasks = new ArrayList<>();
+      MemoryRetry retry = new MemoryRetry();
       for (int index : IntStream.range(0, loads.size()).toArray()) {
         Load load = loads.get(index);
         tasks.add(
@@ -50,7 +51,7 @@ record ParallelLoader(Connector connector, int jobCount) {
                 if (hasFailed.get()) {
                   throw new IOException("not loaded, because another load has failed");
                 }
-                runLoad(load, index, progress);
+                runLoad(load, index, progress, retry);
               } catch (IOException failure) {
                 hasFailed.set(true);
                 failures[index] = load.label() + ": " + failure.getMessage();
@@ -72,16 +73,25 @@ record ParallelLoader(Connector connector, int jobCount) {
     }
   }
 
-  private void runLoad(Load load, int hostIndex, ProgressBar progress) throws IOException {
-    boolean isCommitSent = false;
-    try (Client client = connector.openClient(hostIndex)) {
-      long rowCount = load.task().writeRows(client, progress);
-      isCommitSent = true;
-      client.execute("COMMIT");
-      progress.printLine(load.label() + ": " + rowCount + " rows loaded");
+  private void runLoad(Load load, int hostIndex, ProgressBar progress, MemoryRetry retry)
+      throws IOException {
+    AtomicBoolean isCommitSent = new AtomicBoolean();
+    try {
+      long loadedRowCount =
+          retry.runJob(
+              () -> {
+                isCommitSent.set(false);
+                try (Client client = connector.openClient(hostIndex)) {
+                  long rowCount = load.task().writeRows(client, progress);
+                  isCommitSent.set(true);
+                  client.execute("COMMIT");
+                  return rowCount;
+                }
+              });
+      progress.printLine(load.label() + ": " + loadedRowCount + " rows loaded");
     } catch (SQLException | IOException | IllegalArgumentException failure) {
       boolean isOutcomeUnknown =
-          isCommitSent
+          isCommitSent.get()
               && failure instanceof SQLException error
               && String.valueOf(error.getSQLState()).startsWith(CONNECTION_EXCEPTION_CLASS);
       throw new IOException(

@@ -1,6 +1,5 @@
 package dev.convoy.cluster.node;
 
-import java.util.Set;
 import dev.convoy.cluster.membership.Witness;
 import dev.convoy.cluster.placement.Topology;
 import dev.convoy.cluster.raft.DurableFiles;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** A node's data directory. It belongs to one node id and to one process at a time. */
@@ -79,7 +79,9 @@ public final class NodeDirectory implements AutoCloseable {
         .map(bytes -> RecordCodec.decode(bytes, Topology.class));
   }
 
-  /** Returns the removed and abandoned ids that {@code directory} records. Its node may be running. */
+  /**
+   * Returns the removed and abandoned ids that {@code directory} records. Its node may be running.
+   */
   public static Set<Integer> readRetiredIds(Path directory) throws IOException {
     return readEvidence(directory).knowledge().retiredIds();
   }

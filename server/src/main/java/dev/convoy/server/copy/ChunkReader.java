@@ -1,5 +1,6 @@
 package dev.convoy.server.copy;
 
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +8,8 @@ import java.util.Arrays;
 
 /** Cuts an input stream at row boundaries. */
 final class ChunkReader {
-  static final int MAX_ROW_BYTES = 32 << 20;
+  /** Holds the text of any stored row: a backslash in an array element takes four bytes. */
+  static final int MAX_ROW_BYTES = 4 * CopyMemory.MAX_STORED_ROW_BYTES + (1 << 20);
 
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
@@ -42,25 +44,37 @@ final class ChunkReader {
       if (isAtEnd || chunk.end > 0) {
         break;
       }
-      if (size >= MAX_ROW_BYTES) {
-        throw new CopyException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            1,
-            null,
-            "row is longer than "
-                + MAX_ROW_BYTES
-                + " bytes"
-                + (options.isCsv() ? "; check for an unterminated quote" : ""));
-      }
-      int capacity = Math.min(MAX_ROW_BYTES, 2 * size);
-      memory.reserveInput(capacity);
-      chunk.ensureCapacity(capacity);
+      growChunk(chunk);
     }
     remainder = Arrays.copyOfRange(chunk.bytes, chunk.end, size);
     chunk.isFirst = isFirst;
     chunk.start = isFirst ? skipByteOrderMark(chunk) : 0;
     isFirst = false;
     return chunk.start < chunk.end;
+  }
+
+  /** Grows a large chunk in small steps, so that it holds little more than one row. */
+  private void growChunk(Chunk chunk) {
+    int size = chunk.getCapacity();
+    String hint = options.isCsv() ? "; check for an unterminated quote" : "";
+    if (size >= MAX_ROW_BYTES) {
+      throw new CopyException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          1,
+          null,
+          "row is longer than " + MAX_ROW_BYTES + " bytes" + hint);
+    }
+    int capacity = Math.min(MAX_ROW_BYTES, size + (chunk.isLarge() ? size / 4 : size));
+    try {
+      memory.reserveInput(capacity);
+    } catch (SqlException failure) {
+      throw new CopyException(
+          failure.getState(),
+          1,
+          null,
+          failure.getMessage() + ", for a row of over " + size + " bytes" + hint);
+    }
+    chunk.ensureCapacity(capacity);
   }
 
   private static int skipByteOrderMark(Chunk chunk) {

@@ -90,6 +90,10 @@ public final class CopyLoader {
                 parser,
                 CompletableFuture.supplyAsync(
                     () -> loadChunk(parser, query.createTask()), executor)));
+        if (parser.getChunk().isLarge()) {
+          // The reservation covers one such chunk.
+          finishAllTasks();
+        }
       }
     } catch (CopyException exception) {
       throw exception.toSqlException(copy.table().name(), lineCount);

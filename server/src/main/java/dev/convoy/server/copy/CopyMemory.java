@@ -4,9 +4,13 @@ import dev.convoy.types.MemoryReservation;
 
 /** Reserves the buffers of one COPY FROM, which grow with its widest row and do not shrink. */
 final class CopyMemory {
-  // The input, the parsed vectors, the write buffer, the encoder and the log entries each hold
-  // copies.
-  private static final int COPY_COUNT = 8;
+  /** The limit of a written row. */
+  static final int MAX_STORED_ROW_BYTES = 64 << 20;
+
+  // Several small chunks are parsed at once.
+  private static final int SMALL_INPUT_COPY_COUNT = 8;
+  // Besides a large chunk: the parsed vectors and the write buffer, which hold no escapes.
+  private static final int VALUE_COPY_COUNT = 2;
 
   private final MemoryReservation reservation;
   private int maxByteCount;
@@ -18,7 +22,10 @@ final class CopyMemory {
   /** Call before buffering {@code byteCount} bytes of input. Raises 53200. */
   void reserveInput(int byteCount) {
     if (byteCount > maxByteCount) {
-      reservation.resize((long) COPY_COUNT * byteCount);
+      reservation.resize(
+          Math.max(
+              (long) SMALL_INPUT_COPY_COUNT * Math.min(byteCount, Chunk.MAX_SMALL_CAPACITY),
+              byteCount + (long) VALUE_COPY_COUNT * Math.min(byteCount, MAX_STORED_ROW_BYTES)));
       maxByteCount = byteCount;
     }
   }

@@ -111,7 +111,7 @@ final class RowTokenizer {
     if (bytes[position] != '\\'
         || end > limit
         || bytes[position + 1] != '.'
-        || (end < limit && !isLineBreak(bytes[end]))) {
+        || (end < limit ? !isLineBreak(bytes[end]) : options.isCsv())) {
       return false;
     }
     while (end < limit && isLineBreak(bytes[end])) {

@@ -14,6 +14,10 @@ import java.util.List;
 
 /** Formats the rows of COPY TO as text or CSV. */
 final class TextCopyFormatter implements CopyFormatter {
+  private static final byte VERTICAL_TAB = 0x0B;
+  private static final ByteSearch CONTROL_CHARACTERS =
+      new ByteSearch('\t', '\b', '\f', VERTICAL_TAB);
+
   private final CopyOptions options;
   private final List<String> columnNames;
   private final ValueWriter[] writers;
@@ -98,7 +102,8 @@ final class TextCopyFormatter implements CopyFormatter {
     } else if (hasMark) {
       output.writeByte('\\');
       writeEscaped(bytes, length, output);
-    } else if (hasSpecial) {
+    } else if (hasSpecial
+        || (!options.isCsv() && CONTROL_CHARACTERS.findNext(bytes, 0, length) < length)) {
       writeEscaped(bytes, length, output);
     } else {
       output.writeBytes(bytes, 0, length);
@@ -129,6 +134,9 @@ final class TextCopyFormatter implements CopyFormatter {
             case '\n' -> 'n';
             case '\r' -> 'r';
             case '\t' -> 't';
+            case '\b' -> 'b';
+            case '\f' -> 'f';
+            case VERTICAL_TAB -> 'v';
             default -> bytes[i];
           };
       if (escaped != bytes[i] || escaped == '\\' || escaped == options.delimiter()) {

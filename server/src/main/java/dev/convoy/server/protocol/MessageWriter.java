@@ -161,8 +161,9 @@ final class MessageWriter {
     int start = startMessage('D');
     try {
       Tuples.writeTuple(vectors, writers, row, buffer);
-    } catch (RuntimeException failure) {
-      throw discardMessage(start, failure);
+    } catch (RuntimeException | Error failure) {
+      discardMessage(start);
+      throw failure;
     }
     endMessage(start);
   }
@@ -182,15 +183,15 @@ final class MessageWriter {
     int start = startMessage('d');
     try {
       contentWriter.accept(buffer);
-    } catch (RuntimeException failure) {
-      throw discardMessage(start, failure);
+    } catch (RuntimeException | Error failure) {
+      discardMessage(start);
+      throw failure;
     }
     endMessage(start);
   }
 
-  private RuntimeException discardMessage(int lengthOffset, RuntimeException failure) {
+  private void discardMessage(int lengthOffset) {
     discardMessagesAfter(sentByteCount + lengthOffset - 1);
-    return failure;
   }
 
   private void sendBuffer(ByteWriter messages) throws IOException {

@@ -21,6 +21,8 @@ import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.FlatVector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -34,10 +36,12 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.input.InfiniteCircularInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyLoaderTest {
@@ -199,11 +203,21 @@ class CopyLoaderTest {
         option("header"));
     assertFails(
         SqlState.BAD_COPY_FILE_FORMAT, "data follows the end-of-copy marker", "1\ta\n\\.\n2\tb\n");
-    assertFails(
-        SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "unterminated quote (COPY t, line 2)",
-        "1,a\n2,\"" + "x".repeat(ChunkReader.MAX_ROW_BYTES),
-        CSV);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1024, PROGRAM_LIMIT_EXCEEDED", "16, OUT_OF_MEMORY"})
+  void refusesAnEndlessRow(long memoryMegabytes, SqlState expectedState) {
+    memoryBytes = memoryMegabytes << 20;
+    InputStream endlessRow =
+        new SequenceInputStream(
+            new ByteArrayInputStream("1,a\n2,\"".getBytes(UTF_8)),
+            new InfiniteCircularInputStream(new byte[] {'x'}));
+    assertThatThrownBy(() -> loadRows(endlessRow, CSV))
+        .hasMessageContaining("unterminated quote (COPY t, line 2)")
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            exception -> assertThat(exception.getState()).isEqualTo(expectedState));
   }
 
   @Test
@@ -253,6 +267,10 @@ class CopyLoaderTest {
   }
 
   private List<List<Object>> loadRows(byte[] input, Option... options) throws IOException {
+    return loadRows(new ByteArrayInputStream(input), options);
+  }
+
+  private List<List<Object>> loadRows(InputStream input, Option... options) throws IOException {
     Queue<List<Object>> rows = new ConcurrentLinkedQueue<>();
     CopyLoader loader =
         new CopyLoader(
@@ -261,7 +279,7 @@ class CopyLoaderTest {
             new NodeResources(4, memoryBytes, spillDirectory, 0),
             batch ->
                 IntStream.range(0, batch.getRowCount()).mapToObj(batch::getRow).forEach(rows::add));
-    assertThat(loader.loadRows(new ByteArrayInputStream(input))).isEqualTo(rows.size());
+    assertThat(loader.loadRows(input)).isEqualTo(rows.size());
     return rows.stream().sorted(Comparator.comparing(row -> (Long) row.getFirst())).toList();
   }
 

@@ -68,14 +68,16 @@ final class IntervalText {
     int end = 0;
     while (part.find()) {
       end = part.end();
+      // Each count gets the sign, because the most negative values have no positive counterpart.
+      String sign = part.group("sign").equals("-") != isPast ? "-" : "";
       Interval value;
       if (part.group("hours") != null) {
-        value = parseTime(part);
+        value = parseTime(part, sign);
       } else if (part.group("years") != null) {
         value =
             Intervals.add(
-                multiplyUnit(TimeField.YEAR, part.group("years")),
-                multiplyUnit(TimeField.MONTH, part.group("months")));
+                multiplyUnit(TimeField.YEAR, sign + part.group("years")),
+                multiplyUnit(TimeField.MONTH, sign + part.group("months")));
       } else {
         // A number without a unit counts days before a time, and seconds at the end.
         TimeField defaultUnit = end < parts.length() ? TimeField.DAY : TimeField.SECOND;
@@ -84,16 +86,14 @@ final class IntervalText {
         if (unit == null || !unit.isUnit() || unit == TimeField.QUARTER || !units.add(unit)) {
           return null;
         }
-        value = multiplyUnit(unit, part.group("count"));
+        value = multiplyUnit(unit, sign + part.group("count"));
       }
-      total =
-          Intervals.add(
-              total, part.group("sign").equals("-") != isPast ? Intervals.negate(value) : value);
+      total = Intervals.add(total, value);
     }
     return end > 0 && end == parts.length() ? total : null;
   }
 
-  private static Interval parseTime(Matcher part) {
+  private static Interval parseTime(Matcher part, String sign) {
     String first = part.group("hours");
     String second = part.group("minutes");
     String third = Objects.requireNonNullElse(part.group("seconds"), "0");
@@ -102,12 +102,14 @@ final class IntervalText {
     }
     if (second.contains(".")) {
       return Intervals.add(
-          multiplyUnit(TimeField.MINUTE, first), multiplyUnit(TimeField.SECOND, second));
+          multiplyUnit(TimeField.MINUTE, sign + first),
+          multiplyUnit(TimeField.SECOND, sign + second));
     }
     return Intervals.add(
-        multiplyUnit(TimeField.HOUR, first),
+        multiplyUnit(TimeField.HOUR, sign + first),
         Intervals.add(
-            multiplyUnit(TimeField.MINUTE, second), multiplyUnit(TimeField.SECOND, third)));
+            multiplyUnit(TimeField.MINUTE, sign + second),
+            multiplyUnit(TimeField.SECOND, sign + third)));
   }
 
   private static @Nullable Interval parseIso(String parts) {
