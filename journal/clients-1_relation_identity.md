@@ -19,6 +19,7 @@ list by value with the snapshot's. Nothing said whether a name still denoted the
 
 - Each relation has an identity, the property `identity/NAME`, which moves with a rename. A relation of an earlier release has no such property, and its name serves as its identity; so nothing is migrated.
 - Role and privilege statements resolve names and read lists in the newest state alone, which is read once per statement. The commit compares with that state, and with the identity.
+  A name that denotes another relation in the snapshot gives 40001.
 - `Authorizer` finds the newest list through the identity. If the relation is gone, so are the revocations, and a role that depends on the list gets 40001.
   A view must be readable by its owner in the snapshot and by its newest owner.
 - A statement that searches all lists for a role must notice a list that starts to name the role before its commit. Each new mention of a role
@@ -27,7 +28,11 @@ list by value with the snapshot's. Nothing said whether a name still denoted the
 
 ## Tests
 
-`SchemaRaceTest` has a test for each case.
+`SchemaRaceTest` has a test for each case, and `RelationIdentityTest` for relations of earlier releases, whose rename the first version mistook for a drop.
+`CatalogInterleavingTest` compares all pairs of 17 changes, at both isolation levels, with their serial orders; on the old code it finds clients-1, leads-2 and leads-6.
+One run with 47 changes found nothing on the new code.
+
+A stricter oracle, which demanded the order in which the statements ran, was wrong: a later `GRANT ... ON ALL TABLES` rightly misses an uncommitted table.
 
 ## Cost
 

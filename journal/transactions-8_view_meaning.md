@@ -24,7 +24,8 @@ Comparing the plans before and after the change was rejected without building it
 
 ## Tests
 
-`ViewMeaningTest`.
+`ViewMeaningTest`, and `StoredViewsTest` for the views of earlier releases. `RandomViewTest` applies random changes below random views; it finds
+transactions-8 on the old code, and found nothing in 250 histories on the new.
 
 ## Cost
 

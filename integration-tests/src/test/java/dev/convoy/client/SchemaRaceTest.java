@@ -98,6 +98,14 @@ class SchemaRaceTest {
   }
 
   @Test
+  void failsAGrantOnANameThatTheSnapshotGivesAnotherTable() throws SQLException {
+    otherAdministrator.execute(BEGIN_SNAPSHOT);
+    administrator.execute(
+        "ALTER TABLE salaries RENAME TO old_salaries; CREATE TABLE salaries (id integer)");
+    otherAdministrator.assertFails("40001", "GRANT SELECT ON salaries TO anna");
+  }
+
+  @Test
   void commitsAGrantBesideChangesThatKeepTheTable() throws SQLException {
     otherAdministrator.execute("BEGIN; GRANT SELECT ON salaries TO anna");
     administrator.execute(

@@ -2,7 +2,6 @@ package dev.convoy.server.security;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.schema.Schema;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -34,17 +33,20 @@ record RelationIdentity(String value) {
    * another state.
    */
   Optional<Securable> findRelation(Schema schema, String formerName) {
-    Optional<String> name =
-        equals(read(schema, formerName))
-            ? Optional.of(formerName)
-            : schema.properties().entrySet().stream()
-                .filter(entry -> entry.getValue().equals(value))
-                .map(Map.Entry::getKey)
-                .filter(key -> key.startsWith(KEY_PREFIX))
-                .map(key -> key.substring(KEY_PREFIX.length()))
-                .findFirst();
-    return name.map(Securable::ofRelation)
-        .filter(relation -> schema.containsRelation(relation.getRelationName()));
+    if (isIdentityOf(schema, formerName)) {
+      return Optional.of(Securable.ofRelation(formerName));
+    }
+    return schema.properties().keySet().stream()
+        .filter(key -> key.startsWith(KEY_PREFIX))
+        .map(key -> key.substring(KEY_PREFIX.length()))
+        .filter(name -> isIdentityOf(schema, name))
+        .findFirst()
+        .map(Securable::ofRelation);
+  }
+
+  private boolean isIdentityOf(Schema schema, String relationName) {
+    return equals(read(schema, relationName))
+        && schema.containsRelation(Securable.ofRelation(relationName).getRelationName());
   }
 
   private static RelationIdentity decode(String relationName, Optional<String> property) {

@@ -167,7 +167,12 @@ record PrivilegeWriter(
                 () ->
                     new SqlException(
                         SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist")));
-    return Securable.ofRelation(name.name());
+    Securable relation = Securable.ofRelation(name.name());
+    if (containsRelation(context.snapshot().getCatalog(), Securable.SCHEMA.name(), name.name())) {
+      // The transaction's queries read the relation of the snapshot under this name.
+      store.requireSameRelation(relation, context.snapshot());
+    }
+    return relation;
   }
 
   private Optional<String> findSchema(QualifiedName name) {
@@ -176,11 +181,13 @@ record PrivilegeWriter(
     return (name.schema() == null
             ? Stream.of(QualifiedName.TEMPORARY_SCHEMA, "pg_catalog", Securable.SCHEMA.name())
             : Stream.of(name.schema()))
-        .filter(
-            schema ->
-                catalog.findTable(schema, name.name()).isPresent()
-                    || catalog.findView(schema, name.name()).isPresent())
+        .filter(schema -> containsRelation(catalog, schema, name.name()))
         .findFirst();
+  }
+
+  private static boolean containsRelation(Catalog catalog, String schema, String name) {
+    return catalog.findTable(schema, name).isPresent()
+        || catalog.findView(schema, name).isPresent();
   }
 
   private static void checkSchemaName(String name) {
