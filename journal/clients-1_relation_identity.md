@@ -39,6 +39,16 @@ A stricter oracle, which demanded the order in which the statements ran, was wro
 - Three new kinds of `SchemaChange` in the metadata log (`IncrementProperty`, `RequireRelation`, `RequireDependents`), which earlier releases cannot read. No old entry changes its result.
 - A `REPEATABLE READ` transaction of a role that is no superuser, and in no predefined group, gets 40001 for a table that was dropped after its snapshot.
 - More pairs of concurrent statements conflict: for example an open `CREATE TABLE` and a change of its owner's role or default privileges.
+- Each statement has more steps. While every step applied all earlier ones again, large transactions took two to five times as long; `SchemaOverlay` now applies each once.
+  On one busy machine, one run each, in seconds:
+
+| | Before | Reapplying | Now |
+|---|---|---|---|
+| 2,000 `CREATE TABLE` in one transaction | 15.2 | 27.6 | 11.5 |
+| 1,000 `CREATE VIEW` in one transaction | 4.6 | 19.1 | 6.0 |
+| `GRANT` on those 3,000 | 3.0 | 12.5 | 1.7 |
+| 200 more `CREATE TABLE`, each committed | 3.5 | 7.8 | 4.5 |
+| `DROP OWNED` of all | 17.1 | 79.1 | 2.7 |
 
 ## Rejected without building
 

@@ -65,7 +65,37 @@ class HiddenValueTest {
   }
 
   @Test
-  void hidesTheKeyOfADuplicate() throws SQLException, IOException {
+  void hidesTheRowsThatAViewExcludesInErrors() throws SQLException {
+    administrator.execute(
+        """
+        INSERT INTO hidden_payments VALUES (1, '1'), (2, '%s');
+        CREATE VIEW hidden_open AS SELECT * FROM hidden_payments p
+          WHERE NOT EXISTS (SELECT FROM hidden_payments q WHERE q.id = p.id AND q.id > 1);
+        CREATE VIEW hidden_total AS SELECT sum(account::integer) FROM hidden_payments;
+        GRANT SELECT ON hidden_open, hidden_total TO hidden_viewer"""
+            .formatted(SECRET));
+    assertThat(administrator.assertFails("22P02", "TABLE hidden_total")).contains(SECRET);
+    assertThat(viewer.assertFails("22P02", "TABLE hidden_total"))
+        .contains("invalid text representation")
+        .doesNotContain(SECRET);
+    for (String condition :
+        List.of(
+            "account::integer = 1",
+            "convoy_require(CASE account WHEN '1' THEN true END, 'QUERY_CANCELED', account)")) {
+      for (String command : List.of("", "EXPLAIN ANALYZE ")) {
+        // Whether the condition fails depends on the plan.
+        String reply;
+        try {
+          reply = viewer.queryRows(command + "SELECT id FROM hidden_open WHERE " + condition).toString();
+        } catch (SQLException failure) {
+          reply = failure.getMessage();
+        }
+        assertThat(reply).doesNotContain(SECRET);
+      }
+    }
+  }
+
+  @Test void hidesTheKeyOfADuplicate() throws SQLException, IOException {
     administrator.execute(
         "INSERT INTO hidden_payments VALUES (1, '%1$s'), (2, '%1$s'); GRANT UPDATE ON hidden_payments TO hidden_viewer"
             .formatted(SECRET));

@@ -54,7 +54,9 @@ final class GatewayTransaction implements Transaction {
 
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
-  private final Set<Long> reservedTableIds = new HashSet<>();
+  private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
+private final SchemaOverlay latestOverlay = new SchemaOverlay();
+private final Set<Long> reservedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private @Nullable ClusterView view;
 
@@ -129,14 +131,6 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
-  /**
-   * Returns the schema changes without their preconditions, which are about the newest state and
-   * need not hold in a snapshot.
-   */
-  private List<SchemaChange> listEffects() {
-    return schemaChanges.stream().filter(change -> !change.isPrecondition()).toList();
-  }
-
   private ViewSnapshot.@Nullable OwnWrites describeOwnWrites(ClusterView statementView) {
     Participants current = participants;
     if (current == null) {
@@ -148,8 +142,7 @@ final class GatewayTransaction implements Transaction {
             listPreparedShardIds(),
             shardId -> current.createReadToken(statementView, shardId, statementNumber)),
         Set.copyOf(tableChanges.keySet()),
-        listEffects(),
-        maintainedIndexes.listUnusableIds(
+        SchemaOverlay.listEffects(schemaChanges), maintainedIndexes.listUnusableIds(
             statementView.catalog().schema(), gateway.getLatestSchema()));
   }
 
@@ -427,11 +420,14 @@ final class GatewayTransaction implements Transaction {
       latestSchema = repeatableView == null ? getView().catalog().schema() : gateway.readSchema();
     }
     checkPreconditions(latestSchema);
-    return latestSchema.applyChanges(listEffects());
+    return repeatableView == null ? getSchema() : latestOverlay.applyChanges(latestSchema, schemaChanges);
   }
 
+  /** {@code precondition} holds in the statement's snapshot, which may not be the newest state. */
   private void checkAndAddPrecondition(SchemaChange precondition) {
-    var _ = readLatestSchema().applyChanges(List.of(precondition));
+    if (repeatableView != null) {
+      var _ = readLatestSchema().applyChanges(List.of(precondition));
+    }
     addPrecondition(precondition);
   }
 
@@ -440,15 +436,30 @@ final class GatewayTransaction implements Transaction {
     schemaChanges.add(precondition);
   }
 
-  void changeSchema(SchemaChange change) {
+  synchronized void changeSchema(SchemaChange change) {
     getParticipants().checkFailure();
-    List<SchemaChange> changes = Stream.concat(listEffects().stream(), Stream.of(change)).toList();
-    var _ = getView().catalog().schema().applyChanges(CatalogLimit.appendCheck(changes));
     schemaChanges.add(change);
+    try {
+      if (needsSizeCheck(change)) {
+        var _ =
+            getView()
+                .catalog()
+                .schema()
+                .applyChanges(CatalogLimit.appendCheck(SchemaOverlay.listEffects(schemaChanges)));
+      }
+      var _ = getSchema();
+    } catch (SqlException e) {
+      schemaChanges.removeLast();
+      throw e;
+    }
   }
 
-  private Schema getSchema() {
-    return getView().catalog().schema().applyChanges(listEffects());
+  private static boolean needsSizeCheck(SchemaChange change) {
+    return CatalogLimit.appendCheck(List.of(change)).getLast() instanceof SchemaChange.RequireSize;
+  }
+
+  private synchronized Schema getSchema() {
+    return snapshotOverlay.applyChanges(getView().catalog().schema(), schemaChanges);
   }
 
   private ClusterView getView() {
@@ -500,6 +511,8 @@ final class GatewayTransaction implements Transaction {
     statementNumber++;
     savepoints.subList(savepointId + 1, savepoints.size()).clear();
     schemaChanges.subList(savepoint.schemaChangeCount(), schemaChanges.size()).clear();
+snapshotOverlay.discardChanges();
+latestOverlay.discardChanges();
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());
     maintainedIndexes.retainTables(tableChanges.keySet());

@@ -51,7 +51,7 @@ public final class StatementTrace {
   private volatile CompletableFuture<QueryStatistics> statistics =
       CompletableFuture.completedFuture(QueryStatistics.EMPTY);
   private volatile boolean readsLastQuery;
-  private volatile boolean hidesPlanConstants;
+  private volatile boolean hidesSourceValues;
   private volatile boolean hidesKeyValues;
 
   StatementTrace(long id, int processId, RoleIdentity owner, String sql) {
@@ -161,13 +161,13 @@ public final class StatementTrace {
     }
   }
 
-  /** Call if the statement uses a table that its role may not select from. */
-  public void hidePlanConstants() {
-    hidesPlanConstants = true;
+  /** Call if a view of the statement reads a table that its role may not select from. */
+  public void hideSourceValues() {
+    hidesSourceValues = true;
   }
 
-  public boolean hidesPlanConstants() {
-    return hidesPlanConstants;
+  public boolean hidesSourceValues() {
+    return hidesSourceValues;
   }
 
   /** Call if the statement writes to a table that its role may not select from. */
@@ -177,6 +177,10 @@ public final class StatementTrace {
 
   public boolean hidesKeyValues() {
     return hidesKeyValues;
+  }
+
+  public boolean hidesPlanConstants() {
+    return hidesSourceValues || hidesKeyValues;
   }
 
   public void setPlan(OptimizedPlan plan) {
@@ -291,7 +295,7 @@ public final class StatementTrace {
       try {
         planSummary =
             PlanSummary.of(
-                lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles(), hidesPlanConstants);
+                lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles(), hidesPlanConstants());
       } catch (RuntimeException | StackOverflowError failure) {
         // The statement has its outcome, and the caller may be another session.
         planSummary =

@@ -1,5 +1,6 @@
 package dev.convoy.server.session;
 
+import dev.convoy.server.security.ErrorRedaction;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -181,7 +182,7 @@ final class DataStatementRunner {
               successor,
               context -> runAttempt(statement, parameters, context, reservation, resultCheck));
     } catch (SqlException failure) {
-      throw trace.hidesKeyValues() ? DuplicateKeyErrors.removeKeyValues(failure) : failure;
+      throw trace.hidesKeyValues() ? ErrorRedaction.removeKeyValues(failure) : failure;
     }
     if (createdIndex != null) {
       new IndexBuildWaiter(node.cluster(), activity.getCanceller(), createdIndex)

@@ -46,7 +46,7 @@ record PrivilegeChecker(
             .forViewOwners(enclosingView.name())
             .forEach(owner -> owner.checkPrivilege(Securable.ofRelation(name), Privilege.SELECT));
         if (!isSelectable(name)) {
-          trace.hidePlanConstants();
+          trace.hideSourceValues();
         }
       }
     }
@@ -176,7 +176,6 @@ record PrivilegeChecker(
 
   private void hideValuesUnlessSelectable(TableDescriptor target) {
     if (OwnershipWriter.isPermanent(target) && !isSelectable(target.name())) {
-      trace.hidePlanConstants();
       trace.hideKeyValues();
     }
   }

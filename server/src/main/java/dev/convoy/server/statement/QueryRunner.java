@@ -1,5 +1,6 @@
 package dev.convoy.server.statement;
 
+import dev.convoy.server.security.ErrorRedaction;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
@@ -188,8 +189,16 @@ public final class QueryRunner {
             .trace()
             .measurePhase(
                 Phase.PLANNING,
-                () -> context.callInSlices(() -> planner.apply(query, environment)));
+                () -> callHidingValues(() -> context.callInSlices(() -> planner.apply(query, environment))));
     return createAdaptivePlan(first, () -> query, environment);
+  }
+
+  private <T extends @Nullable Object> T callHidingValues(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (SqlException failure) {
+      throw context.trace().hidesSourceValues() ? ErrorRedaction.removeRowValues(failure) : failure;
+    }
   }
 
   private PlanCache.Entry planWithCache(BoundQuery query, PlanCache.Environment environment) {
@@ -271,7 +280,7 @@ public final class QueryRunner {
                     .thenApply(statistics -> statistics.addRoundTrips(planningRequestCount, 1))
                 : execution.getStatistics());
     return new QueryRows(
-        () -> context.session().getCanceller().readBatch(execution),
+        () -> callHidingValues(() -> context.session().getCanceller().readBatch(execution)),
         execution::close,
         context.node().resources().openQuery(0).createReservation());
   }

@@ -1,5 +1,6 @@
 package dev.convoy.types.function;
 
+import java.util.stream.Stream;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -39,7 +40,7 @@ final class CatalogFunctions {
                         call -> {
                           if (!call.hasValue(0) && call.hasValue(2)) {
                             throw new SqlException(
-                                SqlState.valueOf(call.getText(1)), call.getText(2));
+                                getLookupState(call.getText(1)), call.getText(2));
                           }
                           return call.getValue(0);
                         })
@@ -90,5 +91,17 @@ final class CatalogFunctions {
           SqlState.INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"" + name + "\"");
     }
     return parts;
+  }
+
+  /** Any role can call convoy_require, and must not put values into an operational error. */
+  private static SqlState getLookupState(String name) {
+    return Stream.of(
+            SqlState.UNDEFINED_OBJECT,
+            SqlState.UNDEFINED_TABLE,
+            SqlState.INVALID_CATALOG_NAME,
+            SqlState.INVALID_SCHEMA_NAME)
+        .filter(state -> state.name().equals(name))
+        .findFirst()
+        .orElse(SqlState.INVALID_PARAMETER_VALUE);
   }
 }

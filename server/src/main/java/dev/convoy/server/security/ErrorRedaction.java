@@ -1,0 +1,42 @@
+package dev.convoy.server.security;
+
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import java.util.Locale;
+import java.util.Set;
+
+/** Removes values from errors, which shards and workers format without knowing the role. */
+public final class ErrorRedaction {
+  private static final String END_OF_CONSTRAINT_NAME = "_pkey\"";
+
+  /** The prefixes of the SQLSTATEs whose messages describe nodes and resources, and never rows. */
+  private static final Set<String> OPERATIONAL_PREFIXES =
+      Set.of("08", "40", "53", "54001", "57", "58", "72", "XX001");
+
+  private ErrorRedaction() {}
+
+  /** Removes the key from a 23505, and returns any other {@code failure} as it is. */
+  public static SqlException removeKeyValues(SqlException failure) {
+    int nameEnd = failure.getMessage().indexOf(END_OF_CONSTRAINT_NAME);
+    return failure.getState() == SqlState.UNIQUE_VIOLATION && nameEnd >= 0
+        ? new SqlException(
+            SqlState.UNIQUE_VIOLATION,
+            failure.getMessage().substring(0, nameEnd) + END_OF_CONSTRAINT_NAME)
+        : failure;
+  }
+
+  /**
+   * Keeps only the SQLSTATE of an error of a query, whose expressions may have been evaluated on rows
+   * that a view excludes.
+   */
+  public static SqlException removeRowValues(SqlException failure) {
+    SqlState state = failure.getState();
+    return OPERATIONAL_PREFIXES.stream().anyMatch(state.getCode()::startsWith)
+        ? failure
+        : new SqlException(
+            state,
+            state.name().toLowerCase(Locale.ROOT).replace('_', ' ')
+                + "; the details are hidden, because a view reads a table that the role may not select from",
+            failure);
+  }
+}
