@@ -86,7 +86,10 @@ class HiddenValueTest {
         // Whether the condition fails depends on the plan.
         String reply;
         try {
-          reply = viewer.queryRows(command + "SELECT id FROM hidden_open WHERE " + condition).toString();
+          reply =
+              viewer
+                  .queryRows(command + "SELECT id FROM hidden_open WHERE " + condition)
+                  .toString();
         } catch (SQLException failure) {
           reply = failure.getMessage();
         }
@@ -95,7 +98,8 @@ class HiddenValueTest {
     }
   }
 
-  @Test void hidesTheKeyOfADuplicate() throws SQLException, IOException {
+  @Test
+  void hidesTheKeyOfADuplicate() throws SQLException, IOException {
     administrator.execute(
         "INSERT INTO hidden_payments VALUES (1, '%1$s'), (2, '%1$s'); GRANT UPDATE ON hidden_payments TO hidden_viewer"
             .formatted(SECRET));

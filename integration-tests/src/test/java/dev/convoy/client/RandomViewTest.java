@@ -98,7 +98,9 @@ class RandomViewTest {
       for (Map.Entry<String, Contents> view : views.entrySet()) {
         Contents contents = newViews.get(view.getKey());
         if (contents == null) {
-          assertThat(readsRelation(view.getKey(), sql.split(" ", -1)[2])).as("%s", history).isTrue();
+          assertThat(readsRelation(view.getKey(), sql.split(" ", -1)[2]))
+              .as("%s", history)
+              .isTrue();
         } else if (definesView && readsRelation(view.getKey(), viewName)) {
           assertThat(contents.columns())
               .as("%s", history)

@@ -55,8 +55,8 @@ final class GatewayTransaction implements Transaction {
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
-private final SchemaOverlay latestOverlay = new SchemaOverlay();
-private final Set<Long> reservedTableIds = new HashSet<>();
+  private final SchemaOverlay latestOverlay = new SchemaOverlay();
+  private final Set<Long> reservedTableIds = new HashSet<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private @Nullable ClusterView view;
 
@@ -142,7 +142,8 @@ private final Set<Long> reservedTableIds = new HashSet<>();
             listPreparedShardIds(),
             shardId -> current.createReadToken(statementView, shardId, statementNumber)),
         Set.copyOf(tableChanges.keySet()),
-        SchemaOverlay.listEffects(schemaChanges), maintainedIndexes.listUnusableIds(
+        SchemaOverlay.listEffects(schemaChanges),
+        maintainedIndexes.listUnusableIds(
             statementView.catalog().schema(), gateway.getLatestSchema()));
   }
 
@@ -420,7 +421,9 @@ private final Set<Long> reservedTableIds = new HashSet<>();
       latestSchema = repeatableView == null ? getView().catalog().schema() : gateway.readSchema();
     }
     checkPreconditions(latestSchema);
-    return repeatableView == null ? getSchema() : latestOverlay.applyChanges(latestSchema, schemaChanges);
+    return repeatableView == null
+        ? getSchema()
+        : latestOverlay.applyChanges(latestSchema, schemaChanges);
   }
 
   /** {@code precondition} holds in the statement's snapshot, which may not be the newest state. */
@@ -511,8 +514,8 @@ private final Set<Long> reservedTableIds = new HashSet<>();
     statementNumber++;
     savepoints.subList(savepointId + 1, savepoints.size()).clear();
     schemaChanges.subList(savepoint.schemaChangeCount(), schemaChanges.size()).clear();
-snapshotOverlay.discardChanges();
-latestOverlay.discardChanges();
+    snapshotOverlay.discardChanges();
+    latestOverlay.discardChanges();
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());
     maintainedIndexes.retainTables(tableChanges.keySet());

@@ -295,7 +295,9 @@ public final class StatementTrace {
       try {
         planSummary =
             PlanSummary.of(
-                lastPlan, statistics.getNow(QueryStatistics.EMPTY).profiles(), hidesPlanConstants());
+                lastPlan,
+                statistics.getNow(QueryStatistics.EMPTY).profiles(),
+                hidesPlanConstants());
       } catch (RuntimeException | StackOverflowError failure) {
         // The statement has its outcome, and the caller may be another session.
         planSummary =

@@ -26,8 +26,8 @@ public final class ErrorRedaction {
   }
 
   /**
-   * Keeps only the SQLSTATE of an error of a query, whose expressions may have been evaluated on rows
-   * that a view excludes.
+   * Keeps only the SQLSTATE of an error of a query, whose expressions may have been evaluated on
+   * rows that a view excludes.
    */
   public static SqlException removeRowValues(SqlException failure) {
     SqlState state = failure.getState();

@@ -1,6 +1,5 @@
 package dev.convoy.server.session;
 
-import dev.convoy.server.security.ErrorRedaction;
 import com.google.common.primitives.Ints;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
@@ -17,6 +16,7 @@ import dev.convoy.server.activity.QueryLog;
 import dev.convoy.server.activity.SessionActivity;
 import dev.convoy.server.activity.StatementTrace;
 import dev.convoy.server.security.Authorizer;
+import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.statement.ClientChannel;
 import dev.convoy.server.statement.LiteralPlans;

@@ -1,6 +1,5 @@
 package dev.convoy.server.statement;
 
-import dev.convoy.server.security.ErrorRedaction;
 import com.google.common.base.Suppliers;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.distributed.coordinator.QueryExecution;
@@ -18,6 +17,7 @@ import dev.convoy.plan.node.OperatorProfile;
 import dev.convoy.plan.node.PlanNode;
 import dev.convoy.server.activity.Phase;
 import dev.convoy.server.copy.CopyFormatter;
+import dev.convoy.server.security.ErrorRedaction;
 import dev.convoy.server.settings.Setting;
 import dev.convoy.server.system.SystemCatalog;
 import dev.convoy.types.SqlException;
@@ -189,7 +189,9 @@ public final class QueryRunner {
             .trace()
             .measurePhase(
                 Phase.PLANNING,
-                () -> callHidingValues(() -> context.callInSlices(() -> planner.apply(query, environment))));
+                () ->
+                    callHidingValues(
+                        () -> context.callInSlices(() -> planner.apply(query, environment))));
     return createAdaptivePlan(first, () -> query, environment);
   }
 

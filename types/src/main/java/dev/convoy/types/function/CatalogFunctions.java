@@ -1,6 +1,5 @@
 package dev.convoy.types.function;
 
-import java.util.stream.Stream;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Functions that clients use in their catalog queries. */
 final class CatalogFunctions {
