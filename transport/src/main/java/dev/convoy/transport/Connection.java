@@ -1,5 +1,6 @@
 package dev.convoy.transport;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
@@ -47,6 +48,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final boolean isOutbound;
   private final Map<Long, CompletableFuture<ByteReader>> pendingRequests =
       new ConcurrentHashMap<>();
+  private final SilenceDetector silence = new SilenceDetector();
   private volatile int peerId;
   private volatile TrafficClass trafficClass;
   private volatile ProcessId peerProcess = new ProcessId(0, 0);
@@ -107,6 +109,31 @@ final class Connection extends ChannelInboundHandlerAdapter {
       isWriting = true;
     }
     flushQueue();
+    scheduleSilenceCheck();
+  }
+
+  private void scheduleSilenceCheck() {
+    if (!isClosed()) {
+      var _ =
+          getChannel()
+              .eventLoop()
+              .schedule(this::checkSilence, SilenceDetector.PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void checkSilence() {
+    switch (silence.finishPeriod(!pendingRequests.isEmpty())) {
+      case NONE -> {}
+      case PING -> ping(() -> {});
+      case PONG -> {
+        var _ = write(Frame.encode(Frame.Kind.PONG, 0, 0, null));
+      }
+      case CLOSE ->
+          close(
+              "it has delivered nothing for %d s"
+                  .formatted(SilenceDetector.TIMEOUT_PERIOD_COUNT * SilenceDetector.PERIOD_SECONDS));
+    }
+    scheduleSilenceCheck();
   }
 
   synchronized Channel getChannel() {
@@ -129,6 +156,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       enqueueTableChanges(queue.size());
     }
     enqueue(queue.size(), frame);
+    silence.recordWrite();
     if (isWriting && !isFlushRequested && !tryDeferFlush()) {
       isFlushRequested = true;
       requireNonNull(channel).eventLoop().execute(this::flushQueue);
@@ -232,9 +260,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    silence.recordFrame();
     if (!isClosed()) {
       listener.handleFrame(this, (Frame) message);
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silence.recordRead();
   }
 
   @Override
