@@ -36,6 +36,7 @@ class StoredLayoutTest {
           "cluster.shard.ShardEntry",
           "server.security.AccessCatalog$DefaultSettings",
           "server.security.AccessControlList",
+          "server.security.AdministratorPassword$SavedPassword",
           "server.security.Role",
           "server.security.RoleCodec$Format1$Role",
           "storage.checkpoint.Manifest",

@@ -1,6 +1,5 @@
 package dev.convoy.transport;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.convoy.types.SqlException;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,7 +131,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
       case CLOSE ->
           close(
               "it has delivered nothing for %d s"
-                  .formatted(SilenceDetector.TIMEOUT_PERIOD_COUNT * SilenceDetector.PERIOD_SECONDS));
+                  .formatted(
+                      SilenceDetector.TIMEOUT_PERIOD_COUNT * SilenceDetector.PERIOD_SECONDS));
     }
     scheduleSilenceCheck();
   }

@@ -74,9 +74,8 @@ class SilentConnectionTest {
   }
 
   private static Transport startNode(int nodeId) {
-    return
-        Transport.start(
-            new TransportConfiguration(nodeId, "a", new InetSocketAddress(LOOPBACK, 0), null));
+    return Transport.start(
+        new TransportConfiguration(nodeId, "a", new InetSocketAddress(LOOPBACK, 0), null));
   }
 
   private void acceptConnections() {

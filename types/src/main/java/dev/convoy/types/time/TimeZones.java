@@ -103,7 +103,7 @@ public final class TimeZones {
     }
     if (!offset.matches() || Math.abs(getSeconds(offset)) >= MAX_LITERAL_OFFSET_SECONDS) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
+          SqlState.INVALID_TIME_ZONE_DISPLACEMENT,
           "time zone displacement out of range: \"" + name + "\"");
     }
     return createOffset(getSeconds(offset), name);
