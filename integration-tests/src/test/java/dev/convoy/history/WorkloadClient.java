@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLException;
 
 /** One client of one node, which records each of its operations. */
 final class WorkloadClient implements AutoCloseable {
@@ -98,9 +99,7 @@ final class WorkloadClient implements AutoCloseable {
     try {
       sendWrite(writeId, kind, startTime);
     } catch (SQLException failure) {
-      // Class 08 is a lost connection or an unknown outcome, and 57P01 a node that shuts down.
-      boolean isUnknown =
-          isCommitSent && String.valueOf(failure.getSQLState()).matches("08.*|57P01");
+      boolean isUnknown = isCommitSent && leavesOutcomeUnknown(failure);
       history.writes.add(
           new History.Write(
               writeId,
@@ -119,6 +118,13 @@ final class WorkloadClient implements AutoCloseable {
             ? new History.Write(
                 writeId, span, History.Outcome.COMMITTED, readCounters(true).commitVersion())
             : new History.Write(writeId, span, History.Outcome.FAILED, History.UNKNOWN_VERSION));
+  }
+
+  /** Returns true for a lost connection and for 08007. After any other error nothing is stored. */
+  private static boolean leavesOutcomeUnknown(SQLException failure) {
+    boolean isFromServer =
+        failure instanceof PSQLException error && error.getServerErrorMessage() != null;
+    return String.valueOf(failure.getSQLState()).matches(isFromServer ? "08007" : "08.*");
   }
 
   private void sendWrite(int writeId, WriteKind kind, long startTime) throws SQLException {
