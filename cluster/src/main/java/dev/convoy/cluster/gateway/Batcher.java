@@ -73,24 +73,29 @@ final class Batcher<T, R> {
     return batch;
   }
 
+  /** Loops over replies that are immediate: a recursion would last for as long as items arrive. */
   private void sendNextBatch() {
-    List<Entry<T, R>> batch = takeBatch();
-    if (batch.isEmpty()) {
-      return;
+    for (List<Entry<T, R>> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+      CompletableFuture<?> sent = sendBatch(batch);
+      if (!sent.isDone()) {
+        var _ = sent.whenComplete((_, _) -> sendNextBatch());
+        return;
+      }
     }
-    var _ =
-        CompletableFuture.completedFuture(batch.stream().map(Entry::item).toList())
-            .thenCompose(sender)
-            .whenComplete(
-                (results, failure) -> {
-                  for (int i = 0; i < batch.size(); i++) {
-                    if (failure == null) {
-                      batch.get(i).result().complete(results.get(i));
-                    } else {
-                      batch.get(i).result().completeExceptionally(failure);
-                    }
-                  }
-                  sendNextBatch();
-                });
+  }
+
+  private CompletableFuture<?> sendBatch(List<Entry<T, R>> batch) {
+    return CompletableFuture.completedFuture(batch.stream().map(Entry::item).toList())
+        .thenCompose(sender)
+        .whenComplete(
+            (results, failure) -> {
+              for (int i = 0; i < batch.size(); i++) {
+                if (failure == null) {
+                  batch.get(i).result().complete(results.get(i));
+                } else {
+                  batch.get(i).result().completeExceptionally(failure);
+                }
+              }
+            });
   }
 }
