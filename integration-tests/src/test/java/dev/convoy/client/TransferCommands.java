@@ -22,7 +22,10 @@ final class TransferCommands {
   /** Removes all relations, roles, default privileges and default settings. */
   static void clearCluster(SqlClient client) throws SQLException {
     client.execute(
-        "ALTER ROLE ALL RESET ALL; ALTER ROLE convoy RESET ALL; ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC");
+        """
+        ALTER ROLE ALL RESET ALL; ALTER ROLE convoy RESET ALL; REVOKE pg_read_all_data FROM convoy;
+        ALTER DEFAULT PRIVILEGES REVOKE ALL ON TABLES FROM PUBLIC, convoy;
+        REVOKE ALL ON SCHEMA public FROM convoy; GRANT CONNECT, TEMPORARY ON DATABASE convoy TO PUBLIC""");
     for (String kind : List.of("view", "table", "role")) {
       for (String name :
           client.queryRows("SELECT name FROM convoy.definitions WHERE kind = '" + kind + "'")) {

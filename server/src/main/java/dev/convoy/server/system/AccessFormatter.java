@@ -40,6 +40,14 @@ record AccessFormatter(AccessCatalog catalog) {
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .forEachOrdered(role -> addStatements("role", role.name(), formatRole(role), sink));
+    Role administrator = catalog.findRole(Role.ADMINISTRATOR.name()).orElseThrow();
+    String administratorGroups = joinGroupNames(administrator);
+    if (!administratorGroups.isEmpty()) {
+      sink.addDefinition(
+          "configuration",
+          "memberships",
+          "GRANT " + administratorGroups + " TO " + quoteName(administrator.name()));
+    }
     for (Securable object : catalog.listObjects(relations)) {
       boolean isRelation = object.kind() == Securable.Kind.RELATION;
       addStatements(
@@ -49,7 +57,6 @@ record AccessFormatter(AccessCatalog catalog) {
           sink);
     }
     // The administrator's settings come with the defaults, because they may be exemptions.
-    Role administrator = catalog.findRole(Role.ADMINISTRATOR.name()).orElseThrow();
     List<String> settings = new ArrayList<>(formatSettings("ALL", catalog.getDefaultSettings()));
     settings.addAll(formatRoleSettings(administrator));
     addStatements("configuration", "settings", settings, sink);
@@ -63,11 +70,7 @@ record AccessFormatter(AccessCatalog catalog) {
 
   private List<String> formatRole(Role role) {
     String name = quoteName(role.name());
-    String groups =
-        role.groupNames().stream()
-            .filter(catalog::isGrantee)
-            .map(SchemaFormatter::quoteName)
-            .collect(Collectors.joining(", "));
+    String groups = joinGroupNames(role);
     List<String> statements = new ArrayList<>();
     // By INHERIT, restore tells this from a definition that predates table privileges.
     statements.add(
@@ -89,6 +92,13 @@ record AccessFormatter(AccessCatalog catalog) {
             + (groups.isEmpty() ? "" : " IN ROLE " + groups));
     statements.addAll(formatRoleSettings(role));
     return statements;
+  }
+
+  private String joinGroupNames(Role role) {
+    return role.groupNames().stream()
+        .filter(catalog::isGrantee)
+        .map(SchemaFormatter::quoteName)
+        .collect(Collectors.joining(", "));
   }
 
   /** Emits the values with which a session of the role starts. */
