@@ -69,6 +69,7 @@ final class DiskFailureTest {
     LongVector numbers = new LongVector(SqlType.BIGINT);
     LongStream.range(0, 1000).forEach(numbers::appendLong);
     byte[] payload = PayloadEncoder.encodeRows(TABLE, new Batch(1000, numbers), 1);
-    return new SegmentFiles(directory, reports::add).create(payload, payload.length - 1);
+    return new SegmentFiles(directory, reports::add, () -> true)
+        .create(payload, payload.length - 1);
   }
 }

@@ -10,6 +10,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.storage.checkpoint.Checkpoint;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -35,16 +36,26 @@ import java.util.stream.IntStream;
 
 /** A store with a log: it numbers transactions and versions, and runs compactions when asked. */
 final class TestShard implements AutoCloseable {
+  private static final long DISK_BYTES = 1L << 40;
+
   final ReplicaStore store;
   final Queue<Runnable> backgroundTasks = new ConcurrentLinkedQueue<>();
   final List<SqlException> corruptions = new ArrayList<>();
   final List<ShardCommand> log = new ArrayList<>();
   long version;
+  boolean hasPeers = true;
+  long usableDiskBytes = DISK_BYTES;
   private long nextRowId = 1;
   private int nextNumber;
 
   TestShard(Path directory) {
-    store = new ReplicaStore(directory, backgroundTasks::add, corruptions::add);
+    store =
+        new ReplicaStore(
+            directory,
+            backgroundTasks::add,
+            corruptions::add,
+            () -> hasPeers,
+            new DiskSpace(() -> usableDiskBytes, () -> DISK_BYTES));
   }
 
   static TableDescriptor createTable(

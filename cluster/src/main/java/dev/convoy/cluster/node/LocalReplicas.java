@@ -203,7 +203,13 @@ final class LocalReplicas {
       replicas.put(groupId, replica);
     } else {
       Replica<ShardState> replica =
-          host.openReplica(groupId, ShardState.createFactory(groupId, compactionExecutor));
+          host.openReplica(
+              groupId,
+              ShardState.createFactory(
+                  groupId,
+                  compactionExecutor,
+                  () -> host.hasPeers(groupId),
+                  shardService.getDiskSpace()));
       shardService.addReplica(groupId, replica);
       replicas.put(groupId, replica);
     }

@@ -225,6 +225,11 @@ public final class RaftHost implements AutoCloseable {
     return transport;
   }
 
+  /** Returns whether {@code groupId} has a member other than this node. */
+  public boolean hasPeers(int groupId) {
+    return getMembership().listMemberIds(groupId).stream().anyMatch(id -> id != getLocalNodeId());
+  }
+
   Membership getMembership() {
     return membership;
   }

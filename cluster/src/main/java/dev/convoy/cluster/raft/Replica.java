@@ -416,8 +416,7 @@ public final class Replica<S extends ReplicatedState> {
   }
 
   private boolean hasPeers() {
-    return host.getMembership().listMemberIds(groupId).stream()
-        .anyMatch(id -> id != host.getLocalNodeId());
+    return host.hasPeers(groupId);
   }
 
   private boolean isClosed() {

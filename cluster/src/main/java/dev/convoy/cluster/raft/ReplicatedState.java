@@ -46,6 +46,11 @@ public interface ReplicatedState extends AutoCloseable {
     return 0;
   }
 
+  /** Returns whether the disk is nearly full, so that old files and log entries must go early. */
+  default boolean isShortOfSpace() {
+    return false;
+  }
+
   /** Replaces the state with the one that a {@link Capture} wrote, on any replica. */
   void restore(Path directory) throws IOException;
 

@@ -14,6 +14,9 @@ final class SnapshotScheduler {
   /** Deleted files may take this much space, or an eighth of the stored bytes if that is more. */
   private static final long MIN_GARBAGE_LIMIT_BYTES = 128 << 20;
 
+  /** On a nearly full disk, a log may have only one part in this many of its limit. */
+  private static final int FULL_DISK_LOG_DIVISOR = 16;
+
   /** A save links every file, so the idle interval grows by this much per unit of stored bytes. */
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -55,7 +58,7 @@ final class SnapshotScheduler {
     long deletedBytes = index == savedIndex ? savedDeletedBytes : state.getDeletedBytes();
     boolean isUrgent =
         index != savedIndex
-            && (logBytes - savedLogBytes > jitterFactor * maxLogBytes || hasGarbage());
+            && (isLogTooLong(logBytes - savedLogBytes, maxLogBytes) || hasGarbage());
     // Without a new entry, a save drops the log that JRaft keeps for lagging followers.
     if (isUrgent || (isIdleIntervalOver() && node.getFirstIndex() <= index)) {
       isSaving = true;
@@ -64,11 +67,15 @@ final class SnapshotScheduler {
     }
   }
 
+  private boolean isLogTooLong(long logBytes, long maxLogBytes) {
+    return logBytes > jitterFactor * maxLogBytes
+        || (logBytes > maxLogBytes / FULL_DISK_LOG_DIVISOR && state.isShortOfSpace());
+  }
+
   private boolean hasGarbage() {
-    return state.getDeletedBytes() - savedDeletedBytes
-        > (isIdleIntervalOver()
-            ? 0
-            : Math.max(MIN_GARBAGE_LIMIT_BYTES, state.getStoredBytes() / 8));
+    long garbageBytes = state.getDeletedBytes() - savedDeletedBytes;
+    return garbageBytes > Math.max(MIN_GARBAGE_LIMIT_BYTES, state.getStoredBytes() / 8)
+        || (garbageBytes > 0 && (isIdleIntervalOver() || state.isShortOfSpace()));
   }
 
   private boolean isIdleIntervalOver() {

@@ -8,23 +8,30 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Admits requests in order of arrival while the admitted bytes are below a limit. Thread-safe. */
 final class ByteWindow {
+  private static final int LOCAL_OWNER_ID = 0;
+
   private final long maxBytes;
   private final Map<Long, Ticket> waiting = new LinkedHashMap<>();
   private final Map<Long, Ticket> admitted = new HashMap<>();
   private long admittedBytes;
 
   private static final class Ticket {
+    final int ownerId;
     final int byteCount;
     final CompletableFuture<Void> admission = new CompletableFuture<>();
     long admissionNanos;
     boolean isInUse;
 
-    Ticket(int byteCount) {
+    Ticket(int ownerId, int byteCount) {
+      this.ownerId = ownerId;
       this.byteCount = byteCount;
     }
   }
@@ -33,14 +40,19 @@ final class ByteWindow {
     this.maxBytes = maxBytes;
   }
 
-  /** Completes once the ticket is admitted. A repeated request keeps its position in the queue. */
+  /** Requests a ticket for this node. */
   CompletableFuture<Void> request(long ticketId, int byteCount) {
+    return request(LOCAL_OWNER_ID, ticketId, byteCount);
+  }
+
+  /** Completes once the ticket is admitted. A repeated request keeps its position in the queue. */
+  CompletableFuture<Void> request(int ownerId, long ticketId, int byteCount) {
     Ticket ticket;
     synchronized (this) {
       ticket =
           admitted.containsKey(ticketId)
               ? admitted.get(ticketId)
-              : waiting.computeIfAbsent(ticketId, _ -> new Ticket(byteCount));
+              : waiting.computeIfAbsent(ticketId, _ -> new Ticket(ownerId, byteCount));
     }
     admitWaiting();
     return ticket.admission;
@@ -66,19 +78,31 @@ final class ByteWindow {
 
   /** Releases the tickets that were admitted over {@code timeout} ago and are still not in use. */
   void expireUnused(Duration timeout) {
-    List<Long> expiredIds;
-    synchronized (this) {
-      long now = System.nanoTime();
-      expiredIds =
-          admitted.entrySet().stream()
-              .filter(
-                  entry ->
-                      !entry.getValue().isInUse
-                          && now - entry.getValue().admissionNanos >= timeout.toNanos())
-              .map(Map.Entry::getKey)
-              .toList();
+    long now = System.nanoTime();
+    listUnusedIds(ticket -> now - ticket.admissionNanos >= timeout.toNanos())
+        .forEach(this::release);
+  }
+
+  /** Returns the nodes with admitted tickets that are not in use. */
+  synchronized Set<Integer> listUnusedOwnerIds() {
+    return admitted.values().stream()
+        .filter(ticket -> !ticket.isInUse)
+        .map(ticket -> ticket.ownerId)
+        .collect(Collectors.toSet());
+  }
+
+  /** Releases the unused tickets of {@code ownerId}, and those that this admits. */
+  void releaseUnused(int ownerId) {
+    while (listUnusedOwnerIds().contains(ownerId)) {
+      listUnusedIds(ticket -> ticket.ownerId == ownerId).forEach(this::release);
     }
-    expiredIds.forEach(this::release);
+  }
+
+  private synchronized List<Long> listUnusedIds(Predicate<Ticket> isIncluded) {
+    return admitted.entrySet().stream()
+        .filter(entry -> !entry.getValue().isInUse && isIncluded.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Fails the waiting requests with {@code failure}. */

@@ -8,6 +8,7 @@ import dev.convoy.runtime.MemoryPool;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.transport.Transport;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -28,9 +29,6 @@ import java.util.function.IntToLongFunction;
 
 /** Serves reads and writes from this node's shard replicas. */
 public final class ShardService {
-  /** Inserts stop this far before the disk is full, so that deletes and compaction still work. */
-  private static final long MAX_RESERVE_BYTES = 256 << 20;
-
   /** The large entries that may be on their way to one leader, or not yet applied by it. */
   private static final long WINDOW_BYTES = 8 << 20;
 
@@ -40,7 +38,8 @@ public final class ShardService {
   private final Map<Integer, ByteWindow> windows = new ConcurrentHashMap<>();
   private final WriteMemory writeMemory;
   private final int localNodeId;
-  private final Path directory;
+  private final DiskSpace diskSpace;
+  private final Transport transport;
   private final Map<Integer, Replica<ShardState>> replicas = new ConcurrentHashMap<>();
   private DiskUsage usage = DiskUsage.UNKNOWN;
   private List<Integer> measuredIds = List.of();
@@ -52,9 +51,10 @@ public final class ShardService {
       Transport transport, Path directory, Executor summaryExecutor, MemoryPool memoryPool) {
     writeMemory = new WriteMemory(memoryPool);
     this.localNodeId = transport.getLocalNodeId();
-    this.directory = directory;
+    this.transport = transport;
+    diskSpace = new DiskSpace(directory);
     transport.registerHandler(ShardProtocol.APPEND, (_, request) -> append(request));
-    transport.registerHandler(ShardProtocol.RESERVE, (_, request) -> reserve(request));
+    transport.registerHandler(ShardProtocol.RESERVE, this::reserve);
     transport.registerHandler(ShardProtocol.BULK_APPEND, (_, request) -> appendReserved(request));
     transport.registerHandler(
         ShardProtocol.MEASURE,
@@ -116,10 +116,11 @@ public final class ShardService {
     writeMemory.updateUsage(
         running.stream().map(replica -> replica.getState().getStore()).toList());
     for (RunningReplica<ShardState> replica : running) {
+      ReplicaStore store = replica.getState().getStore();
+      store.scheduleCompaction();
       if (!replica.isLeader()) {
         continue;
       }
-      ReplicaStore store = replica.getState().getStore();
       List<ShardCommand> commands = new ArrayList<>(store.planCompactions());
       commands.addAll(store.planTableRemovals());
       if (!commands.isEmpty()) {
@@ -160,12 +161,12 @@ public final class ShardService {
 
   /** Measures the free space. Call several times a second. */
   public void checkDiskSpace() {
-    spareBytes = directory.toFile().getUsableSpace() - getReserveBytes();
+    spareBytes = diskSpace.measureSpareBytes();
   }
 
   /** Raises 53100 while there is still room for writes, which an index build must not take. */
   public void requireBuildSpace() {
-    long spareLimit = getReserveBytes();
+    long spareLimit = diskSpace.getReserveBytes();
     if (spareBytes < spareLimit) {
       throw new SqlException(
           SqlState.DISK_FULL,
@@ -176,15 +177,18 @@ public final class ShardService {
     }
   }
 
-  private long getReserveBytes() {
-    return Math.min(MAX_RESERVE_BYTES, directory.toFile().getTotalSpace() / 8);
+  public DiskSpace getDiskSpace() {
+    return diskSpace;
   }
 
   public void setFullPeers(List<Integer> nodeIds) {
     fullPeerIds = nodeIds;
   }
 
-  /** Frees the room that senders did not use, and turns senders away from lost leaderships. */
+  /**
+   * Frees the room that senders did not or cannot use, and turns senders away from lost
+   * leaderships.
+   */
   public void checkReservations() {
     windows.forEach(
         (shardId, window) -> {
@@ -195,13 +199,20 @@ public final class ShardService {
             window.rejectWaiting(() -> createNotLeader(shardId));
           }
           window.expireUnused(RESERVATION_TIMEOUT);
+          for (int senderId : window.listUnusedOwnerIds()) {
+            transport.probe(senderId);
+            if (!transport.isReachable(senderId)) {
+              window.releaseUnused(senderId);
+            }
+          }
         });
   }
 
-  private CompletableFuture<ShardProtocol.Reserved> reserve(ShardProtocol.Reserve request) {
+  private CompletableFuture<ShardProtocol.Reserved> reserve(
+      int senderId, ShardProtocol.Reserve request) {
     var _ = getLeader(request.shardId());
     return getWindow(request.shardId())
-        .request(request.ticketId(), request.byteCount())
+        .request(senderId, request.ticketId(), request.byteCount())
         .thenApply(_ -> new ShardProtocol.Reserved());
   }
 

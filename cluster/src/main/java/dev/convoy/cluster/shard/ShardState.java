@@ -10,6 +10,7 @@ import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.checkpoint.Checkpoint;
 import dev.convoy.storage.replica.ReplicaStore;
 import dev.convoy.storage.scan.TableReader;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.io.RecordCodec;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Applies {@link ShardEntry} records to a {@link ReplicaStore}. */
@@ -37,13 +39,19 @@ public final class ShardState implements ReplicatedState {
     this.store = store;
   }
 
-  public static Factory<ShardState> createFactory(int shardId, Executor compactionExecutor) {
+  public static Factory<ShardState> createFactory(
+      int shardId, Executor compactionExecutor, BooleanSupplier hasPeers, DiskSpace diskSpace) {
     return new Factory<>() {
       @Override
       public ShardState createState(Path workDirectory, Runnable corruptionListener) {
         return new ShardState(
             shardId,
-            new ReplicaStore(workDirectory, compactionExecutor, _ -> corruptionListener.run()));
+            new ReplicaStore(
+                workDirectory,
+                compactionExecutor,
+                _ -> corruptionListener.run(),
+                hasPeers,
+                diskSpace));
       }
 
       @Override
@@ -122,6 +130,9 @@ public final class ShardState implements ReplicatedState {
           .filter(pending::remove)
           .forEach(transaction -> outcomes.add(new Outcome(transaction, Outcome.ABORTED)));
     }
+    if (entry.isLossAccepted()) {
+      store.forgetRejections();
+    }
     if (isComplete || entry.isLossAccepted()) {
       store.apply(new ShardCommand.Resolve(outcomes, resolution.version(), entry.horizon()));
       return true;
@@ -154,6 +165,11 @@ public final class ShardState implements ReplicatedState {
   @Override
   public long getDeletedBytes() {
     return store.getDeletedBytes();
+  }
+
+  @Override
+  public boolean isShortOfSpace() {
+    return store.isShortOfSpace();
   }
 
   @Override

@@ -24,6 +24,17 @@ final class ByteWindowTest {
   }
 
   @Test
+  void releasesAdmittedAndWaitingTicketsOfDeadSender() {
+    assertThat(window.request(4, 1, 10)).isDone();
+    assertThat(window.request(4, 2, 10)).isNotDone();
+    CompletableFuture<Void> other = window.request(5, 3, 10);
+    assertThat(window.listUnusedOwnerIds()).containsExactly(4);
+    window.releaseUnused(4);
+    assertThat(other).isCompleted();
+    assertThat(window.listUnusedOwnerIds()).containsExactly(5);
+  }
+
+  @Test
   void expiresOnlyUnusedTickets() {
     assertThat(window.request(1, 10)).isDone();
     CompletableFuture<Void> second = window.request(2, 10);

@@ -12,6 +12,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
@@ -45,7 +46,9 @@ final class ShardStateTest {
 
   @BeforeEach
   void createState(@TempDir Path directory) {
-    state = ShardState.createFactory(0, Runnable::run).createState(directory, () -> {});
+    state =
+        ShardState.createFactory(0, Runnable::run, () -> true, new DiskSpace(directory))
+            .createState(directory, () -> {});
   }
 
   @AfterEach

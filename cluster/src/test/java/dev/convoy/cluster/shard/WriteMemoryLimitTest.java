@@ -12,6 +12,7 @@ import dev.convoy.storage.Outcome;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.replica.ReplicaStore;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.write.PayloadEncoder;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -41,7 +42,8 @@ final class WriteMemoryLimitTest {
 
   @BeforeEach
   void createStore(@TempDir Path directory) {
-    store = new ReplicaStore(directory, Runnable::run, _ -> {});
+    store =
+        new ReplicaStore(directory, Runnable::run, _ -> {}, () -> true, new DiskSpace(directory));
     memory.updateUsage(List.of(store));
   }
 

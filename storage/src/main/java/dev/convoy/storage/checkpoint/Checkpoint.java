@@ -49,6 +49,7 @@ public final class Checkpoint implements AutoCloseable {
       StoredTable table,
       TableDescriptor descriptor,
       long lastCommitVersion,
+      boolean isDamaged,
       SegmentIndex segments,
       RecentRows recentRows,
       List<@Nullable WriteStamp> deleteStamps) {}
@@ -71,6 +72,7 @@ public final class Checkpoint implements AutoCloseable {
                         table,
                         table.getDescriptor(),
                         table.getLastCommitVersion(),
+                        table.isDamaged(),
                         table.getSegmentIndex(),
                         table.getRecentRows(),
                         table.getRecentRows().copyDeleteStamps()))
@@ -95,6 +97,9 @@ public final class Checkpoint implements AutoCloseable {
                 chunks
                     .values()
                     .forEach(chunk -> leadingEntries.add(new ManifestEntry.Chunk(chunk))));
+    transaction.rejectedWrites.forEach(
+        (writeNumber, write) ->
+            leadingEntries.add(new ManifestEntry.Rejection(id, writeNumber, write)));
     transaction.stampsByWriteNumber.forEach(
         (writeNumber, stamp) -> {
           leadingEntries.add(
@@ -124,6 +129,9 @@ public final class Checkpoint implements AutoCloseable {
     }
     for (TableCapture table : tables) {
       manifest.writeEntry(new ManifestEntry.Table(table.descriptor(), table.lastCommitVersion()));
+      if (table.isDamaged()) {
+        manifest.writeEntry(new ManifestEntry.Damage());
+      }
       for (StoredSegment stored : table.segments().listSegments()) {
         File file = new File(getSegmentFileName(stored.id()), stored.checksum());
         stored.segment().sync(path -> hasChecksum(path, file.checksum()));

@@ -101,6 +101,12 @@ public final class CheckpointLoader {
           pendingStamps.add(stamp);
         }
       }
+      case ManifestEntry.Rejection rejection ->
+          state
+              .getOrCreateTransaction(rejection.transaction())
+              .rejectedWrites
+              .put(rejection.writeNumber(), rejection.write());
+      case ManifestEntry.Damage _ -> requireNonNull(currentTable).markDamaged();
       case ManifestEntry.Chunk(ShardCommand.PayloadChunk chunk) ->
           state.getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
       case ManifestEntry.Table(TableDescriptor descriptor, Long lastCommitVersion) -> {

@@ -4,6 +4,7 @@ import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.ShardCommand;
 import dev.convoy.storage.TransactionId;
 import dev.convoy.storage.write.CompactionJob;
+import dev.convoy.storage.write.RejectedWrite;
 import dev.convoy.types.io.Appended;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ sealed interface ManifestEntry {
       List<CompactionJob> compactionJobs)
       implements ManifestEntry {}
 
-  /** Precedes its writes and chunks. */
+  /** Precedes its writes, rejections and chunks. */
   record Transaction(
       TransactionId id,
       long version,
@@ -44,11 +45,17 @@ sealed interface ManifestEntry {
       @Appended @Nullable TableDescriptor widerTable)
       implements ManifestEntry {}
 
+  record Rejection(TransactionId transaction, int writeNumber, RejectedWrite write)
+      implements ManifestEntry {}
+
   record Chunk(ShardCommand.PayloadChunk chunk) implements ManifestEntry {}
 
   /** The entries up to the next table belong to this one. */
   record Table(TableDescriptor descriptor, @Appended @Nullable Long lastCommitVersion)
       implements ManifestEntry {}
+
+  /** The table lacks a committed write. */
+  record Damage() implements ManifestEntry {}
 
   record SegmentFile(
       long id,

@@ -149,6 +149,11 @@ public final class Compaction implements AutoCloseable {
     return delete != null && delete.isCommittedThrough(job.horizon());
   }
 
+  /** Returns about the size of what survives of the input segments. It is 0 for a flush. */
+  public long estimateMergedBytes() {
+    return inputs.stream().mapToLong(input -> input.estimateSurvivingBytes(job.horizon())).sum();
+  }
+
   /** Writes the output segment, unless no row survives. */
   public void merge() {
 

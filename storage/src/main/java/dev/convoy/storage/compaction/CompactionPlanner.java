@@ -101,29 +101,59 @@ public final class CompactionPlanner {
     return flushes;
   }
 
+  /** Returns a job that only frees disk space, and whose output has at most {@code maxBytes}. */
+  public Optional<ShardCommand.Compact> planCleanup(long maxBytes) {
+    List<StoredSegment> committed = listCommittedSegments();
+    return findDeadSegments(committed)
+        .or(
+            () ->
+                findRewrite(
+                    committed.stream()
+                        .filter(
+                            stored ->
+                                !stored.segment().isCorrupt()
+                                    && stored.estimateSurvivingBytes(state.horizon) <= maxBytes)
+                        .toList()))
+        .map(this::createCommand);
+  }
+
+  /** Newest first: those are read most, and merges lag behind a large load. */
+  private List<StoredSegment> listCommittedSegments() {
+    return table.getSegments().reversed().stream()
+        .filter(stored -> stored.stamp().isCommitted())
+        .toList();
+  }
+
+  /** Dropping these reads and writes nothing, so one job takes many. */
+  private Optional<List<StoredSegment>> findDeadSegments(List<StoredSegment> committed) {
+    return Optional.of(
+            committed.stream()
+                .filter(stored -> stored.isDeletedThrough(state.horizon))
+                .limit(MAX_INPUT_COUNT)
+                .toList())
+        .filter(dead -> !dead.isEmpty());
+  }
+
+  private Optional<List<StoredSegment>> findRewrite(List<StoredSegment> readable) {
+    return readable.stream().filter(this::hasManyCollectableRows).findFirst().map(List::of);
+  }
+
   /**
    * Needs no lock. Old segments that are rarely read are merged only if {@code
    * includesColdSegments}.
    */
   public Optional<ShardCommand.Compact> planMerge(boolean includesColdSegments) {
-    // Newest first: those are read most, and merges lag behind a large load.
-    List<StoredSegment> committed =
-        table.getSegments().reversed().stream()
-            .filter(stored -> stored.stamp().isCommitted())
-            .toList();
-    // Dropping these reads and writes nothing, so one job takes many.
-    List<StoredSegment> dead =
-        committed.stream()
-            .filter(stored -> stored.isDeletedThrough(state.horizon))
-            .limit(MAX_INPUT_COUNT)
-            .toList();
-    if (!dead.isEmpty()) {
-      return Optional.of(createCommand(dead));
+    List<StoredSegment> committed = listCommittedSegments();
+    Optional<List<StoredSegment>> dead = findDeadSegments(committed);
+    if (dead.isPresent()) {
+      return dead.map(this::createCommand);
     }
+    List<StoredSegment> readable =
+        committed.stream().filter(stored -> !stored.segment().isCorrupt()).toList();
     boolean includesAll = includesColdSegments || committed.size() > URGENT_SEGMENT_COUNT;
     List<Candidate> small = new ArrayList<>();
     double newerFill = 0;
-    for (StoredSegment stored : committed) {
+    for (StoredSegment stored : readable) {
       if (includesAll
           || newerFill < URGENT_FILL
           || stored.segment().getScanCount() >= URGENT_SCAN_COUNT) {
@@ -136,7 +166,7 @@ public final class CompactionPlanner {
     }
     return findNeighbours(small, true)
         .or(() -> findNeighbours(small, false))
-        .or(() -> committed.stream().filter(this::hasManyCollectableRows).findFirst().map(List::of))
+        .or(() -> findRewrite(readable))
         .map(this::createCommand);
   }
 

@@ -14,6 +14,7 @@ import dev.convoy.storage.compaction.CompactionPlanner;
 import dev.convoy.storage.scan.TableReader;
 import dev.convoy.storage.statistics.TableSummarizer;
 import dev.convoy.storage.statistics.TableSummary;
+import dev.convoy.storage.table.DiskSpace;
 import dev.convoy.storage.table.SegmentFiles;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.write.CompactionJob;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -62,6 +64,7 @@ public final class ReplicaStore implements AutoCloseable {
   private static final int STALL_FACTOR = 4;
 
   private final SegmentFiles files;
+  private final DiskSpace diskSpace;
   private final Executor compactionExecutor;
   private final Consumer<SqlException> corruptionListener;
   // Held by whatever changes the state or needs all of it.
@@ -83,10 +86,16 @@ public final class ReplicaStore implements AutoCloseable {
    * after it.
    *
    * @param corruptionListener is told when a stored block fails its checksum; it must not block
+   * @param hasPeers whether another replica can replace a corrupt file
    */
   public ReplicaStore(
-      Path directory, Executor compactionExecutor, Consumer<SqlException> corruptionListener) {
-    this.files = new SegmentFiles(directory, corruptionListener);
+      Path directory,
+      Executor compactionExecutor,
+      Consumer<SqlException> corruptionListener,
+      BooleanSupplier hasPeers,
+      DiskSpace diskSpace) {
+    this.diskSpace = diskSpace;
+    this.files = new SegmentFiles(directory, corruptionListener, hasPeers);
     this.compactionExecutor = compactionExecutor;
     this.corruptionListener = corruptionListener;
     this.state = new ReplicaState(files);
@@ -114,6 +123,13 @@ public final class ReplicaStore implements AutoCloseable {
       scheduleCompaction();
     }
     return result;
+  }
+
+  /** See {@link ReplicaState#forgetRejections}. */
+  public void forgetRejections() {
+    synchronized (commandLock) {
+      state.forgetRejections();
+    }
   }
 
   /** The caller ensures that this replica has applied every prepare that {@code snapshot} sees. */
@@ -258,9 +274,11 @@ public final class ReplicaStore implements AutoCloseable {
     if (now - searchEndNanos < searchPause * (double) settlingTime.toNanos()) {
       return List.of();
     }
-    Optional<ShardCommand.Compact> merge = planMerge(planners, false);
+    boolean isShortOfSpace = isShortOfSpace();
+    Optional<ShardCommand.Compact> merge =
+        isShortOfSpace ? planCleanup(planners) : planMerge(planners, false);
     boolean isFruitless = merge.isEmpty();
-    if (isFruitless && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
+    if (isFruitless && !isShortOfSpace && now - coldSearchNanos >= coldMergeInterval.toNanos()) {
       coldSearchNanos = now;
       merge = planMerge(planners, true);
     }
@@ -285,6 +303,17 @@ public final class ReplicaStore implements AutoCloseable {
     }
   }
 
+  /** A job that waited for space would block those that free some. */
+  private Optional<ShardCommand.Compact> planCleanup(List<CompactionPlanner> planners) {
+    long maxBytes = diskSpace.measureMergeLimitBytes();
+    return planners.stream().flatMap(planner -> planner.planCleanup(maxBytes).stream()).findFirst();
+  }
+
+  /** Returns whether the disk's reserve is in use. */
+  public boolean isShortOfSpace() {
+    return diskSpace.measureSpareBytes() < 0;
+  }
+
   private static Optional<ShardCommand.Compact> planMerge(
       List<CompactionPlanner> planners, boolean includesColdSegments) {
     return planners.stream()
@@ -293,10 +322,10 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /**
-   * Starts the next job, unless one is running. A job that failed is tried again after the next
-   * resolution.
+   * Starts the next job, unless one is running. Call regularly, to try again one that has failed or
+   * lacked disk space.
    */
-  private void scheduleCompaction() {
+  public void scheduleCompaction() {
     synchronized (commandLock) {
       if (isCompacting || state.compactionJobs.isEmpty()) {
         return;
@@ -318,7 +347,7 @@ public final class ReplicaStore implements AutoCloseable {
         });
   }
 
-  /** Runs the next job. Returns false if there is none, or if it fails. */
+  /** Runs the next job. Returns false if there is none, or if it fails or lacks disk space. */
   private boolean tryRunCompaction() {
     try {
       synchronized (compactionLock) {
@@ -346,15 +375,40 @@ public final class ReplicaStore implements AutoCloseable {
           new Compaction(job, requireNonNull(state.tables.get(job.command().tableId())), files);
     }
     try (compaction) {
-      compaction.merge();
+      long outputBytes = compaction.estimateMergedBytes();
+      if (!diskSpace.tryStartMerge(outputBytes)) {
+        return false;
+      }
+      boolean isMerged;
+      try {
+        isMerged = tryMerge(compaction);
+      } finally {
+        diskSpace.finishMerge(outputBytes);
+      }
       synchronized (commandLock) {
         if (state.compactionJobs.peek() == job) {
-          compaction.install();
+          if (isMerged) {
+            compaction.install();
+          }
           state.compactionJobs.remove();
         }
       }
     }
     return true;
+  }
+
+  /** Returns false if an input is corrupt for good. Its job would block all later ones. */
+  private boolean tryMerge(Compaction compaction) {
+    try {
+      compaction.merge();
+      return true;
+    } catch (SqlException e) {
+      if (!files.isPermanentCorruption(e)) {
+        throw e;
+      }
+      LOGGER.error("Skipping a merge: {}", e.getMessage());
+      return false;
+    }
   }
 
   /** Captures the state after the last applied command. */

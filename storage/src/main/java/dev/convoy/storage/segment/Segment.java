@@ -57,6 +57,7 @@ public final class Segment implements AutoCloseable {
   // A race only loses a count.
   private int scanCount;
   private volatile boolean isSynced;
+  private volatile boolean isCorrupt;
   private volatile @Nullable IOException syncFailure;
 
   /**
@@ -383,7 +384,13 @@ public final class Segment implements AutoCloseable {
     Thread.yield();
   }
 
+  /** Returns whether a read by this process has failed its check. */
+  public boolean isCorrupt() {
+    return isCorrupt;
+  }
+
   private SqlException reportCorruption(String reason) {
+    isCorrupt = true;
     SqlException failure =
         new SqlException(
             SqlState.DATA_CORRUPTED, "segment " + getPath() + " is corrupt: " + reason);

@@ -2,6 +2,7 @@ package dev.convoy.storage.table;
 
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.vector.VectorHasher;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,6 +28,7 @@ public final class SegmentFiles {
 
   private final Path directory;
   private final Consumer<SqlException> corruptionListener;
+  private final BooleanSupplier hasPeers;
   private final AtomicLong storedBytes = new AtomicLong();
   private final AtomicLong deletedBytes = new AtomicLong();
   // A generation ends whenever segments are retired. A pin protects what is retired in or after its
@@ -35,7 +38,9 @@ public final class SegmentFiles {
   private long generation;
 
   /** Creates {@code directory}, or deletes the files in it. */
-  public SegmentFiles(Path directory, Consumer<SqlException> corruptionListener) {
+  public SegmentFiles(
+      Path directory, Consumer<SqlException> corruptionListener, BooleanSupplier hasPeers) {
+    this.hasPeers = hasPeers;
     this.directory = directory;
     this.corruptionListener = corruptionListener;
     try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
@@ -45,6 +50,11 @@ public final class SegmentFiles {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot clear " + directory, e);
     }
+  }
+
+  /** Returns whether {@code failure} reports a corrupt file that no other replica can replace. */
+  public boolean isPermanentCorruption(SqlException failure) {
+    return failure.getState() == SqlState.DATA_CORRUPTED && !hasPeers.getAsBoolean();
   }
 
   /** Keeps the segments that were not retired at its creation readable. */

@@ -23,6 +23,13 @@ public record StoredSegment(
     return marks.count(delete -> delete.isCommittedThrough(version)) == segment.getRowCount();
   }
 
+  /** Returns the file's size without the share of the rows deleted through {@code version}. */
+  public long estimateSurvivingBytes(long version) {
+    long rowCount = segment.getRowCount();
+    long survivorCount = rowCount - marks.count(delete -> delete.isCommittedThrough(version));
+    return Math.ceilDiv(segment.getByteCount() * survivorCount, rowCount);
+  }
+
   StoredSegment withMarks(DeleteMarks newMarks) {
     return new StoredSegment(id, segment, checksum, stamp, newMarks, creationNanos);
   }

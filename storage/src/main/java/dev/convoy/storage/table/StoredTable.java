@@ -3,6 +3,8 @@ package dev.convoy.storage.table;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.storage.segment.Segment;
 import dev.convoy.storage.segment.ValueSet;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.vector.Batch;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ public final class StoredTable {
   private RecentRows recentRows;
   private volatile long recentBytes;
   private long lastCommitVersion;
+  private volatile boolean isDamaged;
 
   public StoredTable(TableDescriptor table, SegmentFiles files) {
     descriptor = StoredColumns.intern(StoredColumns.describeOriginal(table));
@@ -57,9 +60,12 @@ public final class StoredTable {
     lastCommitVersion = Math.max(lastCommitVersion, version);
   }
 
-  /** Returns whether the table has no segment, and no recent row that is not aborted. */
+  /**
+   * Returns whether the table is intact, and has no segment and no recent row that is not aborted.
+   */
   public boolean isEmpty() {
-    return segments.getTotals().segmentCount() == 0
+    return !isDamaged
+        && segments.getTotals().segmentCount() == 0
         && !recentRows.hasInsert(stamp -> !stamp.isAborted());
   }
 
@@ -73,6 +79,23 @@ public final class StoredTable {
     if (recentRows.getRowCount() > 0 && !recentRows.hasInsert(stamp -> !stamp.isAborted())) {
       replaceContents(List.of(), List.of(), new RecentRows(descriptor));
     }
+  }
+
+  /**
+   * Returns whether a committed write is missing, so that this replica must not serve the table.
+   */
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  public void markDamaged() {
+    isDamaged = true;
+  }
+
+  public static SqlException createDamageError(TableDescriptor table) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "a replica of table \"" + table.name() + "\" lacks a committed write");
   }
 
   public SketchCache getSketchCache() {

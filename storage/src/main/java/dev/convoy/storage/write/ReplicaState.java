@@ -10,35 +10,36 @@ import dev.convoy.storage.scan.ScanFilter;
 import dev.convoy.storage.scan.ScanRequest;
 import dev.convoy.storage.scan.ScanTask;
 import dev.convoy.storage.scan.TableScan;
-import dev.convoy.storage.segment.Segment;
-import dev.convoy.storage.table.DeleteMarks;
-import dev.convoy.storage.table.RowLocations;
 import dev.convoy.storage.table.SegmentFiles;
-import dev.convoy.storage.table.StoredColumns;
-import dev.convoy.storage.table.StoredSegment;
 import dev.convoy.storage.table.StoredTable;
 import dev.convoy.storage.table.Visibility;
 import dev.convoy.storage.table.WriteStamp;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
-import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state that commands change. One thread at a time applies commands; scans may start
  * concurrently.
  */
 public final class ReplicaState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaState.class);
   private static final long DISCARDED_HORIZON = Long.MAX_VALUE;
+
+  private static final int MAX_REJECTED_TRANSACTION_COUNT = 256;
 
   // Fewer aborted marks stay until their segment changes, which saves a search for them.
   private static final int MIN_SWEPT_MARK_COUNT = 1024;
@@ -50,6 +51,12 @@ public final class ReplicaState {
 
   /** The logged compactions that are not finished, in log order. */
   public final Deque<CompactionJob> compactionJobs = new ArrayDeque<>();
+
+  /**
+   * The latest transactions that have only rejected prepares. No command's result depends on them.
+   */
+  private final SequencedMap<TransactionId, TransactionState> rejectedTransactions =
+      new LinkedHashMap<>();
 
   public volatile long resolvedVersion;
   public volatile long horizon;
@@ -63,7 +70,8 @@ public final class ReplicaState {
   public CommandResult apply(ShardCommand command) {
     switch (command) {
       case ShardCommand.Prepare prepare -> {
-        return applyPrepare(prepare);
+        return new PrepareExecution(this, prepare, findOrCreateTransaction(prepare.transaction()))
+            .applyPrepare();
       }
       case ShardCommand.PayloadChunk chunk ->
           getOrCreateTransaction(chunk.transaction()).addChunk(chunk);
@@ -80,140 +88,41 @@ public final class ReplicaState {
   }
 
   public TransactionState getOrCreateTransaction(TransactionId id) {
-    return transactions.computeIfAbsent(id, _ -> new TransactionState());
+    TransactionState transaction = findOrCreateTransaction(id);
+    registerTransaction(id, transaction);
+    return transaction;
   }
 
-  private CommandResult applyPrepare(ShardCommand.Prepare prepare) {
-    TransactionState transaction =
-        Objects.requireNonNullElseGet(
-            transactions.get(prepare.transaction()), TransactionState::new);
-    if (transaction.isRolledBack(prepare.statementNumber())) {
-      return new CommandResult.Failed(
-          SqlState.SERIALIZATION_FAILURE,
-          "statement "
-              + prepare.statementNumber()
-              + " of "
-              + prepare.transaction()
-              + " was rolled back");
-    }
-    if (transaction.stampsByWriteNumber.containsKey(prepare.writeNumber())) {
-      return CommandResult.ACCEPTED;
-    }
-    byte[] payload = transaction.assemblePayload(prepare);
-    if (payload == null || !transaction.isPending()) {
-      return new CommandResult.Failed(
-          SqlState.SERIALIZATION_FAILURE,
-          prepare.transaction() + " ended before write " + prepare.writeNumber());
-    }
-    long heapBytes = transaction.heapBytes + TransactionState.estimateHeapBytes(payload);
-    if (heapBytes > TransactionState.MAX_HEAP_BYTES) {
-      return new CommandResult.Failed(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the small writes of one transaction exceed "
-              + (TransactionState.MAX_HEAP_BYTES >> 20)
-              + " MB on one shard: commit more often, or use COPY");
-    }
-    StoredTable table =
-        tables.computeIfAbsent(
-            prepare.table().tableId(), _ -> new StoredTable(prepare.table(), files));
-    WriteStamp stamp =
-        new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
-    long[] checkedRowIds = prepare.checkedRowIds();
-    CommandResult result =
-        checkedRowIds == null
-            ? CommandResult.ACCEPTED
-            : ConflictChecks.checkRowsExist(table, checkedRowIds, prepare.transaction());
-    if (result instanceof CommandResult.Accepted) {
-      result = deleteRows(table, prepare.deletedRowIds(), stamp);
-    }
-    if (result instanceof CommandResult.Accepted && payload.length > 0) {
-      result = insertPayload(table, prepare, payload, stamp, transaction);
-    }
-    if (result instanceof CommandResult.Accepted) {
-      transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
-      transaction.heapBytes = heapBytes;
-      transaction.markCounts.merge(
-          prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
-      transaction.removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());
-      transactions.put(prepare.transaction(), transaction);
-    } else {
-      stamp.decide(Outcome.ABORTED);
-    }
-    return result;
+  private TransactionState findOrCreateTransaction(TransactionId id) {
+    TransactionState found = transactions.getOrDefault(id, rejectedTransactions.get(id));
+    return found == null ? new TransactionState() : found;
   }
 
-  private static CommandResult deleteRows(StoredTable table, long[] rowIds, WriteStamp stamp) {
-    if (rowIds.length == 0) {
-      return CommandResult.ACCEPTED;
-    }
-    RowLocations locations = RowLocations.find(table, rowIds, stamp.getTransaction());
-    CommandResult result =
-        ConflictChecks.checkDeletes(table, rowIds, locations, stamp.getTransaction());
-    if (result instanceof CommandResult.Accepted) {
-      table.markDeleted(locations, stamp);
-    }
-    return result;
+  void registerTransaction(TransactionId id, TransactionState transaction) {
+    rejectedTransactions.remove(id);
+    transactions.put(id, transaction);
   }
 
-  private CommandResult insertPayload(
-      StoredTable table,
-      ShardCommand.Prepare prepare,
-      byte[] payload,
-      WriteStamp stamp,
-      TransactionState transaction) {
-    TableDescriptor columns = StoredColumns.describe(prepare.table());
-    if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
-      return PayloadEncoder.isSegment(payload)
-          ? insertSegment(table, payload, stamp, transaction)
-          : insertRows(table, columns, payload, stamp);
+  /** Keeps the rejections of {@code transaction}, without making it pending. */
+  void rememberRejections(TransactionId id, TransactionState transaction) {
+    if (!transactions.containsKey(id)) {
+      rejectedTransactions.putLast(id, transaction);
+      if (rejectedTransactions.size() > MAX_REJECTED_TRANSACTION_COUNT) {
+        rejectedTransactions.pollFirstEntry();
+      }
     }
-    // The transaction may have added the columns itself. Until it commits, only its segments have
-    // them.
-    CommandResult result =
-        insertSegment(table, PayloadEncoder.convertToSegment(columns, payload), stamp, transaction);
-    if (result instanceof CommandResult.Accepted) {
-      transaction.addWiderTable(prepare.writeNumber(), columns);
-    }
-    return result;
   }
 
-  private static CommandResult insertRows(
-      StoredTable table, TableDescriptor columns, byte[] payload, WriteStamp stamp) {
-    Batch rows = PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
-    CommandResult result =
-        PayloadEncoder.isReinserted(payload)
-            ? CommandResult.ACCEPTED
-            : ConflictChecks.checkPrimaryKeys(
-                table,
-                PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows),
-                stamp.getTransaction());
-    if (result instanceof CommandResult.Accepted) {
-      table.appendRows(rows, stamp);
-    }
-    return result;
-  }
-
-  private CommandResult insertSegment(
-      StoredTable table, byte[] payload, WriteStamp stamp, TransactionState transaction) {
-    TableDescriptor descriptor = table.getDescriptor();
-    Segment segment = files.create(payload, payload.length - 1);
-    CommandResult result =
-        PayloadEncoder.isReinserted(payload)
-            ? CommandResult.ACCEPTED
-            : ConflictChecks.checkPrimaryKeys(
-                table,
-                TableScan.readSegment(segment, descriptor, descriptor.primaryKey()),
-                stamp.getTransaction());
-    if (result instanceof CommandResult.Accepted) {
-      String checksum = SegmentFiles.computeChecksum(payload, payload.length - 1);
-      table.addSegment(
-          new StoredSegment(
-              nextSegmentId++, segment, checksum, stamp, DeleteMarks.NONE, System.nanoTime()));
-      transaction.firstSegmentIds.putIfAbsent(descriptor.tableId(), nextSegmentId - 1);
-    } else {
-      files.delete(segment);
-    }
-    return result;
+  /**
+   * Call before the outcomes of a loss: the accepted retry of a write may be among the lost
+   * entries.
+   */
+  public void forgetRejections() {
+    transactions
+        .values()
+        .forEach(
+            transaction ->
+                transaction.rejectedWrites.values().removeIf(write -> !write.isStored()));
   }
 
   private void applyRollback(ShardCommand.Rollback rollback) {
@@ -271,12 +180,25 @@ public final class ReplicaState {
       transaction.version = outcome.version();
       transaction.removeChunks(_ -> true);
       widenTables(transaction);
+      transaction
+          .streamIncompleteTableIds()
+          .forEach(tableId -> findTable(tableId).ifPresent(table -> reportDamage(table, outcome)));
       for (long tableId : transaction.markCounts.keySet()) {
         findTable(tableId).ifPresent(table -> table.recordCommit(outcome.version()));
       }
     } else {
       transactions.remove(outcome.transaction());
       removeAbortedWrites(transaction);
+    }
+  }
+
+  private static void reportDamage(StoredTable table, Outcome commit) {
+    if (!table.isDamaged()) {
+      table.markDamaged();
+      LOGGER.error(
+          "This replica lacks a write of version {} to table {}, and serves it no longer. Start the node with an empty data directory or, with --replicas 1, drop the table",
+          commit.version(),
+          table.getDescriptor().name());
     }
   }
 
@@ -357,10 +279,14 @@ public final class ReplicaState {
     while (true) {
       long initialResolvedVersion = resolvedVersion;
       Visibility visibility =
-          Visibility.forSnapshot(snapshot, findUnresolvedCommits(snapshot, initialResolvedVersion));
+          Visibility.forSnapshot(
+              snapshot, findUnresolvedCommits(snapshot, initialResolvedVersion, request.table()));
       StoredTable table =
           Objects.requireNonNullElseGet(
               tables.get(request.table().tableId()), () -> new StoredTable(request.table(), files));
+      if (table.isDamaged()) {
+        throw StoredTable.createDamageError(request.table());
+      }
       StoredTable.Contents contents = table.captureContents(filter, visibility);
       // Both versions are read again after the capture. Rows are removed only after the horizon has
       // passed them, and a duplicate of a carried transaction can appear only after that
@@ -382,13 +308,19 @@ public final class ReplicaState {
     }
   }
 
-  private Set<TransactionId> findUnresolvedCommits(ReadSnapshot snapshot, long resolvedThrough) {
+  private Set<TransactionId> findUnresolvedCommits(
+      ReadSnapshot snapshot, long resolvedThrough, TableDescriptor table) {
     Set<TransactionId> committed = new HashSet<>();
     for (Outcome outcome : snapshot.outcomes()) {
       if (outcome.version() > resolvedThrough && outcome.version() <= snapshot.version()) {
-        if (!transactions.containsKey(outcome.transaction())
-            && outcome.version() > resolvedVersion) {
+        TransactionState transaction = transactions.get(outcome.transaction());
+        if (transaction == null && outcome.version() > resolvedVersion) {
           throw createMissingPrepareError(outcome);
+        }
+        if (transaction != null
+            && !transaction.rejectedWrites.isEmpty()
+            && transaction.streamIncompleteTableIds().anyMatch(id -> id == table.tableId())) {
+          throw StoredTable.createDamageError(table);
         }
         committed.add(outcome.transaction());
       }

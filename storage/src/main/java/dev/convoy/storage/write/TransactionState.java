@@ -12,9 +12,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,9 @@ public final class TransactionState {
 
   /** The stored columns of each write that has some which its table lacks, by write number. */
   public final Map<Integer, TableDescriptor> widerTables = new TreeMap<>();
+
+  /** By write number. A rollback or a later acceptance removes an entry. */
+  public final Map<Integer, RejectedWrite> rejectedWrites = new ConcurrentHashMap<>();
 
   /** The commit version, or {@link WriteStamp#PENDING}. */
   public volatile long version = WriteStamp.PENDING;
@@ -89,6 +94,14 @@ public final class TransactionState {
           }
         });
     removeChunks(this::isRolledBack);
+    rejectedWrites.values().removeIf(write -> isRolledBack(write.statementNumber()));
+  }
+
+  /** Returns the tables that lack a write if this transaction commits. */
+  LongStream streamIncompleteTableIds() {
+    return rejectedWrites.values().stream()
+        .filter(write -> !write.isStored())
+        .mapToLong(RejectedWrite::tableId);
   }
 
   /** Records an accepted write with {@code columns}, some of which its table lacks. */

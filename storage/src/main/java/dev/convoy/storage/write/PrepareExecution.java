@@ -1,0 +1,199 @@
+package dev.convoy.storage.write;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.CommandResult;
+import dev.convoy.storage.Outcome;
+import dev.convoy.storage.ShardCommand;
+import dev.convoy.storage.scan.TableScan;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.storage.table.DeleteMarks;
+import dev.convoy.storage.table.RowLocations;
+import dev.convoy.storage.table.SegmentFiles;
+import dev.convoy.storage.table.StoredColumns;
+import dev.convoy.storage.table.StoredSegment;
+import dev.convoy.storage.table.StoredTable;
+import dev.convoy.storage.table.WriteStamp;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.vector.Batch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one prepare.
+ *
+ * <p>A replica without peers cannot replace a corrupt block, and does not know whether it is
+ * replaying a prepare that it accepted before the corruption. So it answers XX001, but stores what
+ * it can. The outcome of the transaction then decides.
+ */
+final class PrepareExecution {
+  private final ReplicaState state;
+  private final ShardCommand.Prepare prepare;
+  private final TransactionState transaction;
+  private final WriteStamp stamp;
+  private @Nullable SqlException corruption;
+
+  PrepareExecution(ReplicaState state, ShardCommand.Prepare prepare, TransactionState transaction) {
+    this.state = state;
+    this.prepare = prepare;
+    this.transaction = transaction;
+    stamp = new WriteStamp(prepare.transaction(), prepare.statementNumber(), WriteStamp.PENDING);
+  }
+
+  CommandResult applyPrepare() {
+    if (transaction.isRolledBack(prepare.statementNumber())) {
+      return new CommandResult.Failed(
+          SqlState.SERIALIZATION_FAILURE,
+          "statement "
+              + prepare.statementNumber()
+              + " of "
+              + prepare.transaction()
+              + " was rolled back");
+    }
+    if (transaction.stampsByWriteNumber.containsKey(prepare.writeNumber())) {
+      return transaction.rejectedWrites.containsKey(prepare.writeNumber())
+          ? new CommandResult.Failed(
+              SqlState.DATA_CORRUPTED, "table \"" + prepare.table().name() + "\" is corrupt")
+          : CommandResult.ACCEPTED;
+    }
+    byte[] payload = transaction.assemblePayload(prepare);
+    if (payload == null || !transaction.isPending()) {
+      return new CommandResult.Failed(
+          SqlState.SERIALIZATION_FAILURE,
+          prepare.transaction() + " ended before write " + prepare.writeNumber());
+    }
+    CommandResult result = storeWrite(payload);
+    boolean isStored = result instanceof CommandResult.Accepted;
+    if (isStored && corruption == null) {
+      transaction.rejectedWrites.remove(prepare.writeNumber());
+    } else {
+      transaction.rejectedWrites.put(
+          prepare.writeNumber(),
+          new RejectedWrite(prepare.statementNumber(), prepare.table().tableId(), isStored));
+    }
+    if (isStored || corruption != null) {
+      state.registerTransaction(prepare.transaction(), transaction);
+    } else {
+      state.rememberRejections(prepare.transaction(), transaction);
+    }
+    return corruption == null
+        ? result
+        : new CommandResult.Failed(corruption.getState(), corruption.getMessage());
+  }
+
+  private CommandResult storeWrite(byte[] payload) {
+    long heapBytes = transaction.heapBytes + TransactionState.estimateHeapBytes(payload);
+    if (heapBytes > TransactionState.MAX_HEAP_BYTES) {
+      return new CommandResult.Failed(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the small writes of one transaction exceed "
+              + (TransactionState.MAX_HEAP_BYTES >> 20)
+              + " MB on one shard: commit more often, or use COPY");
+    }
+    StoredTable table =
+        state.tables.computeIfAbsent(
+            prepare.table().tableId(), _ -> new StoredTable(prepare.table(), state.files));
+    if (table.isDamaged()) {
+      corruption = StoredTable.createDamageError(prepare.table());
+    }
+    CommandResult result =
+        runReadingSegments(() -> deleteRows(table), new CommandResult.Conflict());
+    if (result instanceof CommandResult.Accepted && payload.length > 0) {
+      result = insertPayload(table, payload);
+    }
+    if (result instanceof CommandResult.Accepted) {
+      transaction.stampsByWriteNumber.put(prepare.writeNumber(), stamp);
+      transaction.heapBytes = heapBytes;
+      transaction.markCounts.merge(
+          prepare.table().tableId(), (long) prepare.deletedRowIds().length, Long::sum);
+      transaction.removeChunks(chunk -> chunk.writeNumber() == prepare.writeNumber());
+    } else {
+      stamp.decide(Outcome.ABORTED);
+    }
+    return result;
+  }
+
+  /** Returns {@code resultIfCorrupt} if {@code step} meets a block that cannot be replaced. */
+  private CommandResult runReadingSegments(
+      Supplier<CommandResult> step, CommandResult resultIfCorrupt) {
+    try {
+      return step.get();
+    } catch (SqlException e) {
+      if (!state.files.isPermanentCorruption(e)) {
+        throw e;
+      }
+      corruption = e;
+      return resultIfCorrupt;
+    }
+  }
+
+  private CommandResult deleteRows(StoredTable table) {
+    long[] rowIds = prepare.deletedRowIds();
+    if (rowIds.length == 0) {
+      return CommandResult.ACCEPTED;
+    }
+    RowLocations locations = RowLocations.find(table, rowIds, prepare.transaction());
+    CommandResult result =
+        ConflictChecks.checkDeletes(table, rowIds, locations, prepare.transaction());
+    if (result instanceof CommandResult.Accepted) {
+      table.markDeleted(locations, stamp);
+    }
+    return result;
+  }
+
+  private CommandResult insertPayload(StoredTable table, byte[] payload) {
+    TableDescriptor columns = StoredColumns.describe(prepare.table());
+    if (StoredColumns.startsWith(table.getDescriptor(), columns)) {
+      return PayloadEncoder.isSegment(payload)
+          ? insertSegment(table, payload)
+          : insertRows(table, columns, payload);
+    }
+    // The transaction may have added the columns itself. Until it commits, only its segments have
+    // them.
+    CommandResult result = insertSegment(table, PayloadEncoder.convertToSegment(columns, payload));
+    if (result instanceof CommandResult.Accepted) {
+      transaction.addWiderTable(prepare.writeNumber(), columns);
+    }
+    return result;
+  }
+
+  private CommandResult checkPrimaryKeys(StoredTable table, byte[] payload, Supplier<Batch> keys) {
+    return PayloadEncoder.isReinserted(payload)
+        ? CommandResult.ACCEPTED
+        : runReadingSegments(
+            () -> ConflictChecks.checkPrimaryKeys(table, keys.get(), prepare.transaction()),
+            CommandResult.ACCEPTED);
+  }
+
+  private CommandResult insertRows(StoredTable table, TableDescriptor columns, byte[] payload) {
+    Batch rows = PayloadEncoder.readRowList(payload, StoredTable.getTypesWithRowId(columns));
+    CommandResult result =
+        checkPrimaryKeys(
+            table, payload, () -> PayloadEncoder.selectPrimaryKey(table.getDescriptor(), rows));
+    if (result instanceof CommandResult.Accepted) {
+      table.appendRows(rows, stamp);
+    }
+    return result;
+  }
+
+  private CommandResult insertSegment(StoredTable table, byte[] payload) {
+    TableDescriptor descriptor = table.getDescriptor();
+    Segment segment = state.files.create(payload, payload.length - 1);
+    CommandResult result =
+        checkPrimaryKeys(
+            table,
+            payload,
+            () -> TableScan.readSegment(segment, descriptor, descriptor.primaryKey()));
+    if (result instanceof CommandResult.Accepted) {
+      String checksum = SegmentFiles.computeChecksum(payload, payload.length - 1);
+      long segmentId = state.nextSegmentId++;
+      table.addSegment(
+          new StoredSegment(
+              segmentId, segment, checksum, stamp, DeleteMarks.NONE, System.nanoTime()));
+      transaction.firstSegmentIds.putIfAbsent(descriptor.tableId(), segmentId);
+    } else {
+      state.files.delete(segment);
+    }
+    return result;
+  }
+}

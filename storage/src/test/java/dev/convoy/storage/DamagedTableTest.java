@@ -1,0 +1,187 @@
+package dev.convoy.storage;
+
+import static dev.convoy.storage.TestShard.assertSameRows;
+import static dev.convoy.storage.TestShard.createRow;
+import static dev.convoy.storage.TestShard.createRows;
+import static dev.convoy.storage.TestShard.createTable;
+import static dev.convoy.storage.TestShard.readRows;
+import static dev.convoy.storage.TestShard.requestAll;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.storage.scan.ScanRequest;
+import dev.convoy.storage.segment.Segment;
+import dev.convoy.types.SqlException;
+import dev.convoy.types.SqlState;
+import dev.convoy.types.SqlType;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A corrupt block without another replica, or a missing write, affects only its table. */
+final class DamagedTableTest {
+  private static final TableDescriptor TABLE =
+      createTable(List.of(0), List.of(), SqlType.BIGINT, SqlType.BIGINT);
+  private static final TableDescriptor OTHER = TABLE.withTableId(2);
+  private static final ScanRequest SECOND_COLUMN = ScanRequest.createUnfiltered(TABLE, List.of(1));
+  private static final List<List<Object>> NEW_ROW = List.of(createRow(5L, 0L));
+  private static final int ROW_COUNT = 600;
+
+  @TempDir Path directory;
+  private TestShard shard;
+
+  @BeforeEach
+  void createShard() {
+    shard = new TestShard(directory.resolve("work"));
+    shard.hasPeers = false;
+    shard.write(TABLE, createEvenKeys(0, ROW_COUNT));
+  }
+
+  @AfterEach
+  void closeShard() {
+    shard.close();
+  }
+
+  private static List<List<Object>> createEvenKeys(int start, int end) {
+    return createRows(start, end, i -> createRow(2L * i, 0L));
+  }
+
+  /** Flips a bit in the first block of a column of the only segment. */
+  private void corruptColumn(int storedOrdinal) throws IOException {
+    Path path;
+    try (Stream<Path> files = Files.list(directory.resolve("work"))) {
+      path = files.findFirst().orElseThrow();
+    }
+    Files.copy(path, Segment.getPath(directory, 0));
+    try (Segment copy = new Segment(directory, 0, _ -> {});
+        RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      int offset = copy.getColumn(storedOrdinal).offset();
+      file.seek(offset);
+      int changed = file.read() ^ 1;
+      file.seek(offset);
+      file.write(changed);
+    }
+  }
+
+  private void reloadState() throws IOException {
+    Path checkpoint = Files.createTempDirectory(directory, "checkpoint");
+    shard.writeCheckpoint(checkpoint);
+    shard.store.restoreCheckpoint(checkpoint);
+  }
+
+  private static void assertCorrupt(CommandResult result) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            CommandResult.Failed.class,
+            failed -> assertThat(failed.state()).isEqualTo(SqlState.DATA_CORRUPTED));
+  }
+
+  private static void assertRaisesCorruption(ThrowingCallable action) {
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.getState()).isEqualTo(SqlState.DATA_CORRUPTED));
+  }
+
+  @Test
+  void failsOnlyTheInsertWhoseKeyCheckReadsCorruptBlock() throws IOException {
+    reloadState();
+    corruptColumn(0);
+    TransactionId transaction = shard.begin();
+    ShardCommand insert = shard.createPrepare(transaction, 0, TABLE, NEW_ROW);
+    assertCorrupt(shard.apply(insert));
+    reloadState();
+    assertCorrupt(shard.apply(insert));
+    shard.abort(transaction);
+    shard.write(OTHER, NEW_ROW);
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT);
+  }
+
+  @Test
+  void leavesCorruptionToTheRestartIfThereIsPeer() throws IOException {
+    shard.hasPeers = true;
+    corruptColumn(0);
+    assertRaisesCorruption(() -> shard.prepare(shard.begin(), TABLE, NEW_ROW));
+  }
+
+  @Test
+  void keepsReplayedInsertThatCommittedBeforeTheCorruption() throws IOException {
+    corruptColumn(0);
+    TransactionId transaction = shard.begin();
+    shard.prepare(transaction, TABLE, NEW_ROW);
+    shard.commit(transaction);
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
+  }
+
+  @Test
+  void failsTableWhoseReplayedDeleteCannotFindItsRow() throws IOException {
+    reloadState();
+    corruptColumn(Segment.ROW_ID_ORDINAL);
+    TransactionId transaction = shard.begin();
+    assertCorrupt(shard.prepare(transaction, TABLE, List.of(), 1));
+    reloadState();
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT);
+    shard.commit(transaction);
+    reloadState();
+    assertRaisesCorruption(() -> shard.scan(SECOND_COLUMN));
+    assertCorrupt(shard.prepare(shard.begin(), TABLE, NEW_ROW));
+    shard.write(OTHER, NEW_ROW);
+    assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+  }
+
+  @Test
+  void runsLaterJobsAfterMergeOfCorruptSegment() throws IOException {
+    corruptColumn(0);
+    for (int segment = 1; segment < 5; segment++) {
+      shard.write(TABLE, createEvenKeys(segment * ROW_COUNT, (segment + 1) * ROW_COUNT));
+    }
+    assertThat(shard.logCompaction()).isTrue();
+    shard.runBackgroundTasks();
+    assertThat(shard.corruptions).isNotEmpty();
+    assertThat(shard.logCompaction()).isTrue();
+    shard.runBackgroundTasks();
+    try (Stream<Path> files = Files.list(directory.resolve("work"))) {
+      assertThat(files).hasSize(2);
+    }
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(5 * ROW_COUNT);
+  }
+
+  /** Another replica has accepted the prepare that this one rejected. */
+  @Test
+  void servesNoTableInWhichItHasRejectedCommittedWrite() {
+    TransactionId transaction = shard.begin();
+    assertThat(shard.prepare(transaction, TABLE, createEvenKeys(0, 1)))
+        .isInstanceOf(CommandResult.Failed.class);
+    shard.prepare(transaction, OTHER, NEW_ROW);
+    long version = shard.version + 1;
+    ReadSnapshot unresolved = new ReadSnapshot(version, List.of(new Outcome(transaction, version)));
+    assertRaisesCorruption(
+        () -> readRows(shard.store.createReader(unresolved).scan(SECOND_COLUMN)));
+    shard.commit(transaction);
+    assertRaisesCorruption(() -> shard.scan(SECOND_COLUMN));
+    assertSameRows(shard.scan(requestAll(OTHER)), NEW_ROW);
+  }
+
+  @Test
+  void servesTableAfterRejectedWriteIsRolledBackOrAccepted() {
+    TransactionId holder = shard.begin();
+    shard.prepare(holder, TABLE, NEW_ROW);
+    TransactionId transaction = shard.begin();
+    shard.apply(shard.createPrepare(transaction, 1, TABLE, createEvenKeys(0, 1)));
+    shard.apply(new ShardCommand.Rollback(transaction, 1, 1));
+    ShardCommand retried = shard.createPrepare(transaction, 2, TABLE, NEW_ROW);
+    assertThat(shard.apply(retried)).isEqualTo(new CommandResult.Blocked(holder));
+    shard.abort(holder);
+    shard.apply(retried);
+    shard.commit(transaction);
+    assertThat(shard.scan(SECOND_COLUMN)).hasSize(ROW_COUNT + 1);
+  }
+}
