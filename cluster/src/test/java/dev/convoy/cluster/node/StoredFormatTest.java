@@ -46,7 +46,7 @@ final class StoredFormatTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void readsAndExtendsDataDirectory(int formatVersion, @TempDir Path directory) throws IOException {
-    extractFixture(formatVersion, directory);
+    extractFixture("data-directory-" + formatVersion, directory);
     try (TestCluster cluster = new TestCluster(directory, 1, 2, 1);
         Snapshot snapshot = cluster.getNode(1).acquireSnapshot()) {
       Accounts accounts =
@@ -64,7 +64,7 @@ final class StoredFormatTest {
 
   @Test
   void readsAndMaintainsIndexOfFormatVersion2(@TempDir Path directory) throws IOException {
-    extractFixture(2, directory);
+    extractFixture("data-directory-2", directory);
     try (TestCluster cluster = new TestCluster(directory, 1, 2, 1)) {
       TableDescriptor shipments = checkShipments(cluster, SHIPMENT_COUNT);
       insertShipments(cluster, shipments, SHIPMENT_COUNT, 2 * SHIPMENT_COUNT);
@@ -75,10 +75,9 @@ final class StoredFormatTest {
     }
   }
 
-  private static void extractFixture(int formatVersion, Path directory) throws IOException {
-    String name = "data-directory-" + formatVersion + ".zip";
+  static void extractFixture(String name, Path directory) throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(StoredFormatTest.class.getResourceAsStream(name))) {
+        new ZipInputStream(StoredFormatTest.class.getResourceAsStream(name + ".zip"))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
