@@ -247,8 +247,8 @@ final class ReplicaAgreementTest {
     for (ShardCommand command : List.copyOf(log.subList(start, end))) {
       if (logCommand(command)
           && command instanceof ShardCommand.Prepare prepare
-          && acceptedWrites.get(prepare.writeNumber()) instanceof Write write) {
-        repeatedRowIds.addAll(write.insertedRows().keySet());
+          && acceptedWrites.containsKey(prepare.writeNumber())) {
+        repeatedRowIds.addAll(acceptedWrites.get(prepare.writeNumber()).insertedRows().keySet());
       }
     }
   }
