@@ -181,6 +181,20 @@ class SchemaRaceTest {
   }
 
   @Test
+  void readsADroppedColumnInARetainedSnapshot() throws SQLException {
+    administrator.execute(
+        "CREATE TABLE shipments AS SELECT g AS id, g % 50 AS lane, 's' || g AS note, g % 100 AS cost FROM generate_series(1, 9000) g");
+    String query = "SELECT count(*) FROM shipments WHERE lane > 2 AND note > 's' AND cost > 5";
+    String expected = administrator.queryValue(query);
+    administrator.execute("SELECT convoy_retain_snapshot(3)");
+    administrator.execute("ALTER TABLE shipments DROP note");
+    administrator.execute("ANALYZE shipments");
+    otherAdministrator.execute("SET convoy.snapshot_id = 3");
+    assertThat(otherAdministrator.queryValue(query)).isEqualTo(expected);
+    administrator.execute("SELECT convoy_release_snapshot(3)");
+  }
+
+  @Test
   void deniesARetainedSnapshotToAFormerSuperuser() throws SQLException {
     administrator.execute("ALTER ROLE anna SUPERUSER");
     administrator.execute("SELECT convoy_retain_snapshot(2)");

@@ -54,6 +54,7 @@ final class GatewayTransaction implements Transaction {
 
   private final MaintainedIndexes maintainedIndexes = new MaintainedIndexes();
   private final List<SchemaChange> schemaChanges = new ArrayList<>();
+  private final Truncations truncations = new Truncations();
   private final SchemaOverlay snapshotOverlay = new SchemaOverlay();
   private final SchemaOverlay latestOverlay = new SchemaOverlay();
   private final Set<Long> reservedTableIds = new HashSet<>();
@@ -117,7 +118,7 @@ final class GatewayTransaction implements Transaction {
    */
   private void checkPreconditions(Schema committedSchema) {
     if (!committedSchema.equals(checkedSchema)) {
-      var _ = committedSchema.applyChanges(schemaChanges);
+      var _ = removeLateIndexes(committedSchema).applyChanges(schemaChanges);
       if (repeatableView == null) {
         writtenTableNames.forEach(
             (tableId, name) -> {
@@ -142,7 +143,12 @@ final class GatewayTransaction implements Transaction {
             listPreparedShardIds(),
             shardId -> current.createReadToken(statementView, shardId, statementNumber)),
         Set.copyOf(tableChanges.keySet()),
-        SchemaOverlay.listEffects(schemaChanges),
+        Stream.concat(
+                truncations
+                    .listLateIndexDrops(statementView.catalog().schema(), schemaChanges)
+                    .stream(),
+                SchemaOverlay.listEffects(schemaChanges).stream())
+            .toList(),
         maintainedIndexes.listUnusableIds(
             statementView.catalog().schema(), gateway.getLatestSchema()));
   }
@@ -273,6 +279,14 @@ final class GatewayTransaction implements Transaction {
    * Returns whether there were any.
    */
   private boolean reconcileIndexes(Schema committedSchema) {
+    boolean hasLateIndexes =
+        !truncations.listLateIndexDrops(committedSchema, schemaChanges).isEmpty();
+    if (hasLateIndexes) {
+      List<SchemaChange> changes =
+          truncations.moveLateIndexes(committedSchema, schemaChanges, gateway::allocateTableId);
+      retainSchemaChanges(0);
+      schemaChanges.addAll(changes);
+    }
     Schema schema = committedSchema.applyChanges(schemaChanges);
     List<Long> droppedIds = maintainedIndexes.removeDroppedIndexes(schema);
     droppedIds.forEach(tableChanges::remove);
@@ -284,7 +298,7 @@ final class GatewayTransaction implements Transaction {
           writer -> writer.copyOwnWrites(listPreparedShardIds(), lacksInserts));
       maintainedIndexes.addIndex(index);
     }
-    return !droppedIds.isEmpty() || !staleIndexes.isEmpty();
+    return hasLateIndexes || !droppedIds.isEmpty() || !staleIndexes.isEmpty();
   }
 
   @Override
@@ -335,6 +349,7 @@ final class GatewayTransaction implements Transaction {
     List<IndexState> indexes = getSchema().listIndexes(table.tableId());
     dropTable(table);
     TableDescriptor created = createTable(table);
+    truncations.addReplacement(created);
     indexes.forEach(index -> createIndex(created, index.descriptor()));
     return created;
   }
@@ -423,7 +438,7 @@ final class GatewayTransaction implements Transaction {
     checkPreconditions(latestSchema);
     return repeatableView == null
         ? getSchema()
-        : latestOverlay.applyChanges(latestSchema, schemaChanges);
+        : latestOverlay.applyChanges(removeLateIndexes(latestSchema), schemaChanges);
   }
 
   /** {@code precondition} holds in the statement's snapshot, which may not be the newest state. */
@@ -443,11 +458,9 @@ final class GatewayTransaction implements Transaction {
     getParticipants().checkFailure();
     schemaChanges.add(change);
     try {
-      if (needsSizeCheck(change)) {
+      if (CatalogLimit.addsDefinitions(change)) {
         var _ =
-            getView()
-                .catalog()
-                .schema()
+            removeLateIndexes(getView().catalog().schema())
                 .applyChanges(CatalogLimit.appendCheck(SchemaOverlay.listEffects(schemaChanges)));
       }
       var _ = getSchema();
@@ -457,12 +470,17 @@ final class GatewayTransaction implements Transaction {
     }
   }
 
-  private static boolean needsSizeCheck(SchemaChange change) {
-    return CatalogLimit.appendCheck(List.of(change)).getLast() instanceof SchemaChange.RequireSize;
+  /**
+   * Returns {@code committed} without the indexes that the commit will move; see {@link
+   * Truncations}.
+   */
+  private Schema removeLateIndexes(Schema committed) {
+    return committed.applyChanges(truncations.listLateIndexDrops(committed, schemaChanges));
   }
 
   private synchronized Schema getSchema() {
-    return snapshotOverlay.applyChanges(getView().catalog().schema(), schemaChanges);
+    return snapshotOverlay.applyChanges(
+        removeLateIndexes(getView().catalog().schema()), schemaChanges);
   }
 
   private ClusterView getView() {
@@ -513,9 +531,7 @@ final class GatewayTransaction implements Transaction {
     }
     statementNumber++;
     savepoints.subList(savepointId + 1, savepoints.size()).clear();
-    schemaChanges.subList(savepoint.schemaChangeCount(), schemaChanges.size()).clear();
-    snapshotOverlay.discardChanges();
-    latestOverlay.discardChanges();
+    retainSchemaChanges(savepoint.schemaChangeCount());
     tableChanges.clear();
     tableChanges.putAll(savepoint.tableChanges());
     maintainedIndexes.retainTables(tableChanges.keySet());
@@ -585,6 +601,12 @@ final class GatewayTransaction implements Transaction {
           .handle((_, _) -> true)
           .join();
     }
+  }
+
+  private void retainSchemaChanges(int count) {
+    schemaChanges.subList(count, schemaChanges.size()).clear();
+    snapshotOverlay.discardChanges();
+    latestOverlay.discardChanges();
   }
 
   private void discardBuffers() {

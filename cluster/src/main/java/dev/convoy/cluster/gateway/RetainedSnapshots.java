@@ -1,15 +1,24 @@
 package dev.convoy.cluster.gateway;
 
+import com.google.common.collect.Maps;
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.metadata.ClusterView;
 import dev.convoy.cluster.raft.Futures;
+import dev.convoy.cluster.schema.CatalogLimit;
 import dev.convoy.cluster.schema.RetainedSnapshot;
 import dev.convoy.cluster.schema.Schema;
 import dev.convoy.cluster.schema.SchemaCatalog;
 import dev.convoy.cluster.schema.SchemaChange;
+import dev.convoy.plan.catalog.TableDescriptor;
+import dev.convoy.plan.catalog.TableStatistics;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Creates, reads and releases {@link RetainedSnapshot}s. */
 public record RetainedSnapshots(Gateway gateway) {
@@ -27,6 +36,9 @@ public record RetainedSnapshots(Gateway gateway) {
     try (var _ = pinned.pin()) {
       Schema schema = pinned.view().catalog().schema();
       String key = RetainedSnapshot.getPropertyKey(snapshotId);
+      if (!schema.properties().containsKey(key)) {
+        CatalogLimit.checkSnapshotCapacity(schema);
+      }
       RetainedSnapshot snapshot =
           RetainedSnapshot.listAll(schema)
               .getOrDefault(
@@ -67,7 +79,8 @@ public record RetainedSnapshots(Gateway gateway) {
           SqlState.SNAPSHOT_TOO_OLD,
           "snapshot " + snapshotId + " is not retained: it was released, or has expired");
     }
-    SchemaCatalog catalog = new SchemaCatalog(snapshot.schema(), latest.catalog().statistics());
+    SchemaCatalog catalog =
+        new SchemaCatalog(snapshot.schema(), selectStatistics(snapshot.schema(), latest.catalog()));
     // The catalog version is unique, so that no cached plan has it.
     ClusterView view =
         new ClusterView(
@@ -78,6 +91,24 @@ public record RetainedSnapshots(Gateway gateway) {
             snapshot.tableVersions(),
             latest.shards());
     return new ViewSnapshot(gateway, gateway.getViews().pin(view), null);
+  }
+
+  /** The statistics of a table that has lost a column have a placeholder of another type for it. */
+  private static Map<Long, Supplier<TableStatistics>> selectStatistics(
+      Schema retained, SchemaCatalog latest) {
+    Map<Long, TableDescriptor> latestTables =
+        Maps.uniqueIndex(latest.schema().tables().values(), TableDescriptor::tableId);
+    Map<Long, Supplier<TableStatistics>> statistics = new HashMap<>(latest.statistics());
+    for (TableDescriptor table : retained.tables().values()) {
+      TableDescriptor latestTable = latestTables.getOrDefault(table.tableId(), table);
+      if (IntStream.range(0, table.columns().size())
+          .anyMatch(ordinal -> latestTable.findOrdinal(table, ordinal) < 0)) {
+        statistics.computeIfPresent(
+            table.tableId(),
+            (_, stored) -> () -> new TableStatistics(stored.get().rowCount(), List.of()));
+      }
+    }
+    return statistics;
   }
 
   public void releaseExpiredSnapshots() {

@@ -1,12 +1,14 @@
 package dev.convoy.cluster.schema;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogLimit {
   private static final long MAX_BYTES = 16 << 20;
   private static final long MAX_TRANSACTION_BYTES = 4 * MAX_BYTES;
+  private static final long MAX_SNAPSHOT_BYTES = 3 * MAX_BYTES;
   private static final int BYTES_PER_STRING = 8;
 
-  /** Smaller properties are always accepted, so that backups and grants work at the limit. */
+  /** Smaller properties are always accepted, so that grants work at the limit. */
   private static final int MIN_CHECKED_PROPERTY_BYTES = 4096;
 
   private CatalogLimit() {}
@@ -36,8 +39,30 @@ public final class CatalogLimit {
     }
     return addedBytes == 0
         ? changes
-        : Stream.concat(changes.stream(), Stream.of(new SchemaChange.RequireSize(MAX_BYTES)))
+        : Stream.concat(
+                changes.stream(), Stream.of(new SchemaChange.RequireDefinitionSize(MAX_BYTES)))
             .toList();
+  }
+
+  /** Returns whether {@link #appendCheck} counts {@code change}. */
+  public static boolean addsDefinitions(SchemaChange change) {
+    return measureAddition(change) > 0;
+  }
+
+  /**
+   * Throws 54000 if {@code schema} may retain no further snapshot. Each has a copy of the
+   * definitions, and the first is always allowed.
+   */
+  public static void checkSnapshotCapacity(Schema schema) {
+    Map<String, String> snapshots =
+        Maps.filterKeys(schema.properties(), RetainedSnapshot::isPropertyKey);
+    long byteCount = snapshots.values().stream().mapToLong(CatalogLimit::measureText).sum();
+    if (byteCount > MAX_SNAPSHOT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definitions in the retained snapshots %s take %d bytes, above the limit of %d MiB; call convoy_release_snapshot for one"
+              .formatted(snapshots.keySet(), byteCount, MAX_SNAPSHOT_BYTES >> 20));
+    }
   }
 
   /** A catalog of an earlier release may exceed the limit, as long as it does not grow. */
@@ -57,8 +82,9 @@ public final class CatalogLimit {
       case SchemaChange.AlterTable(_, var table) -> measureTable(table);
       case SchemaChange.CreateView(var view, _) -> measureView(view);
       case SchemaChange.CreateIndex(_, var index) -> measureIndex(index);
-      case SchemaChange.SetProperty(_, var value)
-          when measureText(value) >= MIN_CHECKED_PROPERTY_BYTES ->
+      case SchemaChange.SetProperty(var key, var value)
+          when measureText(value) >= MIN_CHECKED_PROPERTY_BYTES
+              && !RetainedSnapshot.isPropertyKey(key) ->
           measureText(value);
       default -> 0;
     };

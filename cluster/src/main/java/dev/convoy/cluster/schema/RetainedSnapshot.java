@@ -20,17 +20,21 @@ public record RetainedSnapshot(
     return PROPERTY_PREFIX + snapshotId;
   }
 
+  static boolean isPropertyKey(String key) {
+    return key.startsWith(PROPERTY_PREFIX);
+  }
+
   /** Returns the snapshots that {@code current} retains, by property key. */
   public static Map<String, RetainedSnapshot> listAll(Schema current) {
     return Maps.transformValues(
-        Maps.filterKeys(current.properties(), key -> key.startsWith(PROPERTY_PREFIX)),
+        Maps.filterKeys(current.properties(), RetainedSnapshot::isPropertyKey),
         value -> RecordCodec.decode(Base64.getDecoder().decode(value), RetainedSnapshot.class));
   }
 
   /** Returns {@code current} without the snapshots that it retains. */
   public static Schema removeSnapshots(Schema current) {
     return current.withProperties(
-        Maps.filterKeys(current.properties(), key -> !key.startsWith(PROPERTY_PREFIX)));
+        Maps.filterKeys(current.properties(), key -> !isPropertyKey(key)));
   }
 
   public String toPropertyValue() {

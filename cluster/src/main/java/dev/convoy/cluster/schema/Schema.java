@@ -149,6 +149,11 @@ public record Schema(
 
   private void applyInPlace(SchemaChange change, long commitVersion, Schema original) {
     switch (change) {
+      case SchemaChange.RequireDefinitionSize(long maxBytes) ->
+          CatalogLimit.requireSize(
+              RetainedSnapshot.removeSnapshots(original),
+              RetainedSnapshot.removeSnapshots(this),
+              maxBytes);
       case SchemaChange.RequireSize(long maxBytes) ->
           CatalogLimit.requireSize(original, this, maxBytes);
       case SchemaChange.CreateTable(TableDescriptor table) -> addTable(table);

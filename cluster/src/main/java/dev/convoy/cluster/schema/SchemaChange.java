@@ -41,6 +41,9 @@ public sealed interface SchemaChange {
   record CreateIndex(TableDescriptor table, IndexDescriptor index) implements SchemaChange {}
 
   /** Fails if the changes of its list make the catalog grow beyond {@code maxBytes}. */
+  record RequireDefinitionSize(long maxBytes) implements SchemaChange {}
+
+  /** The {@link RequireDefinitionSize} of earlier releases, which counts retained snapshots too. */
   record RequireSize(long maxBytes) implements SchemaChange {}
 
   record DropIndex(long indexId) implements SchemaChange {}

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.convoy.cluster.Snapshot;
 import dev.convoy.cluster.Transaction;
+import dev.convoy.cluster.gateway.RetainedSnapshots;
 import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.types.SqlState;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,6 +51,27 @@ final class CatalogLimitTest {
         assertThat(snapshot.getCatalog().getViews())
             .extracting(ViewDescriptor::name)
             .containsExactly("third");
+      }
+    }
+  }
+
+  @Test
+  void limitsRetainedSnapshotsApartFromTheDefinitions() {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1, 1)) {
+      Accounts accounts = Accounts.create(cluster, "accounts");
+      try (Transaction transaction = accounts.begin(1)) {
+        transaction.createView(describeView("first"), false);
+        transaction.commit();
+      }
+      RetainedSnapshots snapshots = cluster.getNode(1).getRetainedSnapshots();
+      IntStream.rangeClosed(1, 4).forEach(snapshots::retainSnapshot);
+      assertFailsWith(SqlState.PROGRAM_LIMIT_EXCEEDED, () -> snapshots.retainSnapshot(5));
+      snapshots.retainSnapshot(4);
+      Accounts.create(cluster, "later_accounts");
+      snapshots.releaseSnapshot(1);
+      snapshots.retainSnapshot(5);
+      try (Snapshot snapshot = snapshots.acquireSnapshot(5)) {
+        assertThat(snapshot.getCatalog().getTables()).hasSize(2);
       }
     }
   }
