@@ -47,6 +47,7 @@ final class SqlLogicTest {
             "reported_faults_2",
             "conditional_evaluation",
             "type_resolution",
+            "single_values",
             "staging",
             "range_correlation",
             "lookups",

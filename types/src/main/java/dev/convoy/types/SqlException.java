@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public final class SqlException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
+  /** A message may quote a value of any length. */
+  private static final int MAX_MESSAGE_LENGTH = 8192;
+
+  private static final int KEPT_CODE_POINT_COUNT = 1000;
+
   private final SqlState state;
   private int position;
 
@@ -16,7 +21,7 @@ public final class SqlException extends RuntimeException {
   }
 
   public SqlException(SqlState state, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    super(abbreviateMessage(message), cause);
     this.state = state;
   }
 
@@ -61,5 +66,18 @@ public final class SqlException extends RuntimeException {
   @Override
   public String getMessage() {
     return requireNonNull(super.getMessage());
+  }
+
+  private static String abbreviateMessage(String message) {
+    if (message.length() <= MAX_MESSAGE_LENGTH) {
+      return message;
+    }
+    int start = message.offsetByCodePoints(0, KEPT_CODE_POINT_COUNT);
+    int end = message.offsetByCodePoints(message.length(), -KEPT_CODE_POINT_COUNT);
+    return message.substring(0, start)
+        + " ["
+        + message.codePointCount(start, end)
+        + " characters omitted] "
+        + message.substring(end);
   }
 }

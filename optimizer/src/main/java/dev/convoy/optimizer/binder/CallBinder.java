@@ -93,8 +93,15 @@ final class CallBinder {
           .rejectCallsIn("COALESCE", new Coalesce(context.factory.unify("COALESCE", arguments)));
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return new Constant(
-          SqlType.TEXT, TypeCoercion.removeModifiers(arguments.getFirst().type()).toString());
+      return new Constant(SqlType.TEXT, TypeCoercion.formatTypeName(arguments.getFirst().type()));
+    }
+    if (name.equals("array_slice") && arguments.size() == 3) {
+      return context.factory.createCall(
+          name,
+          List.of(
+              arguments.getFirst(),
+              context.coerceArgument("a subscript", arguments.get(1), SqlType.INTEGER),
+              context.coerceArgument("a subscript", arguments.get(2), SqlType.INTEGER)));
     }
     if (arguments.size() == 1
         && Set.of("date", "text", "int2", "int4", "int8", "float4", "float8", "bool", "timestamptz")

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.convoy.parser.syntax.Query;
 import dev.convoy.parser.syntax.SelectItem;
 import dev.convoy.parser.syntax.Term;
+import dev.convoy.parser.syntax.TypeName;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.plan.expression.Expression;
 import dev.convoy.plan.expression.IsNull;
@@ -74,6 +75,13 @@ final class CompositeValues {
       }
       case Term.Subquery(Query query) when !scope.block().grouping.isAggregated() ->
           expressions.bindScalarSubquery(query, QueryBinder.Usage.PRINTED);
+      case Term.TypeCast(_, TypeName type) when TypeResolver.isObjectName(type) -> {
+        // A cast from a name gives the OID, which is printed as the name.
+        Expression value = expressions.bindTerm(term);
+        yield value.type().isInteger()
+            ? new CallBinder(scope, expressions).bindScalarCall(type.name() + "out", List.of(value))
+            : value;
+      }
       default -> expressions.bindTerm(term);
     };
   }
@@ -101,7 +109,7 @@ final class CompositeValues {
     return !fields.isEmpty() && requireNonNull(context.owners.get(fields.getFirst())).hasOuterJoin;
   }
 
-  private List<Expression> getFields(Term.Star star) {
+  List<Expression> getFields(Term.Star star) {
     return scope.resolveTable(star.qualifier()).stream()
         .<Expression>map(Namespace.Field::column)
         .toList();

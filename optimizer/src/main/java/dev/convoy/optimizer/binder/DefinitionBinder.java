@@ -53,6 +53,9 @@ final class DefinitionBinder {
   }
 
   static ColumnDescriptor bindColumn(ColumnDefinition column) {
+    if (column.type().name().equals("char")) {
+      throw SqlException.createUnsupported("a column of the one-byte type \"char\"");
+    }
     return new ColumnDescriptor(
         column.name(),
         TypeResolver.resolveType(column.type()),

@@ -27,6 +27,7 @@ import dev.convoy.types.numeric.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the value expressions of one clause. */
@@ -224,6 +225,9 @@ final class ExpressionBinder {
               TimestampRounding.createFunction(time.type(), typeName.modifiers().getFirst()),
               List.of(time));
     }
+    if (Set.of("char", "name").contains(typeName.name()) && typeName.modifiers().isEmpty()) {
+      return bindCatalogTextCast(operand, typeName);
+    }
     SqlType type = TypeResolver.resolveType(typeName);
     SqlType elementType = type.elementType();
     if (elementType != null && operand instanceof Term.ArrayConstructor(List<Term> elements)) {
@@ -250,10 +254,27 @@ final class ExpressionBinder {
     if (typeName.name().equals("oid")) {
       context.parameters.inferOidType(value, typeName.isArray());
     }
+    if (value.type().equals(SqlType.CATALOG_CHAR) && type.equals(SqlType.INTEGER)) {
+      return context.factory.createCall("ascii", List.of(value));
+    }
     Expression result = context.coerce(value, type, CoercionContext.EXPLICIT);
     if (result instanceof Constant) {
       context.castConstants.add(result);
     }
     return result;
+  }
+
+  /** Binds a cast to {@code "char"} or {@code name}, which truncate their text. */
+  private Expression bindCatalogTextCast(Term operand, TypeName typeName) {
+    Expression value =
+        typeName.isArray()
+            ? bindCast(operand, new TypeName("text", List.of(), true))
+            : new CompositeValues(scope, this).bindPrinted(operand);
+    if (typeName.name().equals("char") && value.type().isInteger()) {
+      throw SqlException.createUnsupported("a cast from " + value.type() + " to \"char\"");
+    }
+    Expression text =
+        typeName.isArray() ? value : context.coerce(value, SqlType.TEXT, CoercionContext.EXPLICIT);
+    return context.factory.createCall("convoy_to_" + typeName.name(), List.of(text));
   }
 }

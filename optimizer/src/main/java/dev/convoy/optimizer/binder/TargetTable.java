@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Resolves the columns of a table that a statement writes, and converts values to their types. */
@@ -147,9 +148,19 @@ record TargetTable(BindingContext context, TableDescriptor descriptor) {
         clause.isRow() && clause.value() instanceof Term.Row(List<Term> fields)
             ? fields
             : List.of(clause.value());
-    checkValueCount(ordinals, terms);
+    List<IntFunction<Expression>> values = new ArrayList<>();
+    for (Term term : terms) {
+      if (clause.isRow() && term instanceof Term.Star star) {
+        new CompositeValues(scope, expressions)
+            .getFields(star)
+            .forEach(field -> values.add(ordinal -> assignValue(ordinal, field)));
+      } else {
+        values.add(ordinal -> bindValue(expressions, ordinal, term));
+      }
+    }
+    checkValueCount(ordinals, values);
     return IntStream.range(0, ordinals.size())
-        .mapToObj(index -> bindValue(expressions, ordinals.get(index), terms.get(index)))
+        .mapToObj(index -> values.get(index).apply(ordinals.get(index)))
         .toList();
   }
 

@@ -74,8 +74,12 @@ public final class AggregateDecomposition {
           input.addColumn(
               "value",
               context.factory.coerce(argument, call.output().type(), CoercionContext.IMPLICIT));
-      return context.createTotalCall(
-          "/", addCall("sum", value, call, calls), addCall("count", value, call, calls));
+      Expression sum = addCall("sum", value, call, calls);
+      if (sum.type().kind() == TypeKind.DOUBLE) {
+        // Unlike a sum, an average starts from positive zero.
+        sum = context.createTotalCall("+", sum, new Constant(sum.type(), 0.0));
+      }
+      return context.createTotalCall("/", sum, addCall("count", value, call, calls));
     }
     Expression sum = toNumeric(addCall("sum", argument, call, calls));
     Column rowCount = addCall("count", argument, call, calls);

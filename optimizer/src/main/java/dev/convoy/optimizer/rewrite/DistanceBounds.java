@@ -135,6 +135,8 @@ final class DistanceBounds {
         || operands == null
         || limit.abs().compareTo(MAX_LIMIT) > 0
         || limit.scale() > MICROSECOND_SCALE
+        // date_part rounds a fraction of a second again when it adds the days.
+        || (number instanceof Double seconds && limit.scale() > 0 && Math.abs(seconds) > 86_400)
         || !(operator.isUpperBound() || (operator.isLowerBound() && !distance.isAbsolute()))) {
       return expression;
     }

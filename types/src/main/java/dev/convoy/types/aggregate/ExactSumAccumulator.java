@@ -400,7 +400,9 @@ public final class ExactSumAccumulator implements CountingAccumulator {
     } else {
       output.setDecimal(
           row,
-          divides ? Decimals.divide(getSum(groupId), BigDecimal.valueOf(count)) : getSum(groupId));
+          divides
+              ? Decimals.divide(getSum(groupId), BigDecimal.valueOf(count))
+              : Decimals.checkRange(getSum(groupId)));
     }
   }
 

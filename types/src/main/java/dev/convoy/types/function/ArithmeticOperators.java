@@ -147,19 +147,24 @@ final class ArithmeticOperators {
   private static void registerNumerics(FunctionTable table) {
     List<SqlType> pair = List.of(NUMERIC, NUMERIC);
     table
-        .define("+", NUMERIC, pair, call -> call.getDecimal(0).add(call.getDecimal(1)))
+        .define(
+            "+",
+            NUMERIC,
+            pair,
+            call -> Decimals.checkRange(call.getDecimal(0).add(call.getDecimal(1))))
         .withResultType(ArithmeticOperators::deriveSumType)
         .withFastPath(call -> createNumericAddition(call, 1));
     table
-        .define("-", NUMERIC, pair, call -> call.getDecimal(0).subtract(call.getDecimal(1)))
+        .define(
+            "-",
+            NUMERIC,
+            pair,
+            call -> Decimals.checkRange(call.getDecimal(0).subtract(call.getDecimal(1))))
         .withResultType(ArithmeticOperators::deriveSumType)
         .withFastPath(call -> createNumericAddition(call, -1));
     table
         .define(
-            "*",
-            NUMERIC,
-            pair,
-            call -> Decimals.checkRange(call.getDecimal(0).multiply(call.getDecimal(1))))
+            "*", NUMERIC, pair, call -> Decimals.multiply(call.getDecimal(0), call.getDecimal(1)))
         .withResultType(ArithmeticOperators::deriveProductType)
         .withFastPath(
             call ->
@@ -181,7 +186,7 @@ final class ArithmeticOperators {
         .markFailingUnless(hasSafeDivisor)
         .withFastPath(_ -> NumericPaths.createOperation(Decimal128::tryTakeRemainder));
     table
-        .define("div", NUMERIC, pair, ArithmeticOperators::divideIntegral)
+        .define("div", NUMERIC, pair, call -> Decimals.checkRange(divideIntegral(call)))
         .markFailingUnless(hasSafeDivisor);
     table
         .define("+", NUMERIC, List.of(NUMERIC), call -> call.getValue(0))

@@ -138,10 +138,9 @@ final class ArrayFunctions {
         "a",
         (array, element) ->
             new Overload(INTEGER, List.of(array, INTEGER), call -> hasDimension(call) ? 1L : null));
-    define(
+    defineSubscript(
         table,
         "array_element",
-        "a",
         (array, element) ->
             new Overload(
                 element,
@@ -150,10 +149,9 @@ final class ArrayFunctions {
                     call.getLong(1) < 1 || call.getLong(1) > call.getElements(0).size()
                         ? null
                         : call.getElements(0).get((int) call.getLong(1) - 1)));
-    define(
+    defineSubscript(
         table,
         "array_slice",
-        "a",
         (array, element) ->
             new Overload(
                 array,
@@ -317,22 +315,52 @@ final class ArrayFunctions {
    */
   private static void define(
       FunctionTable table, String names, String shape, ArrayTemplate template) {
+    for (String name : names.split(" ", -1)) {
+      // The other functions cannot take an array's type from an element, or have string overloads.
+      boolean acceptsUntypedArray =
+          name.equals("array_cat") || (name.startsWith("array_") && shape.contains("e"));
+      table.defineTemplate(
+          name,
+          types -> {
+            if (types.size() < shape.length()
+                || (!acceptsUntypedArray
+                    && types.stream().allMatch(type -> type.elementType() == null))) {
+              return null;
+            }
+            SqlType common = getCommonElementType(types.subList(0, shape.length()));
+            return template.instantiate(SqlType.createArray(common), common);
+          });
+    }
+  }
+
+  /** Among types that convert to each other, as the string types do, the first wins. */
+  private static SqlType getCommonElementType(List<SqlType> types) {
+    SqlType common = SqlType.UNKNOWN;
+    for (SqlType type : types) {
+      SqlType element = Objects.requireNonNullElse(type.elementType(), type);
+      if (common.kind() == TypeKind.UNKNOWN
+          || (TypeCoercion.canCoerce(common, element, CoercionContext.IMPLICIT)
+              && !TypeCoercion.canCoerce(element, common, CoercionContext.IMPLICIT))) {
+        common = element;
+      }
+    }
+    if (common.kind() == TypeKind.UNKNOWN) {
+      return TEXT;
+    }
+    return TypeCoercion.removeModifiers(common);
+  }
+
+  /** Defines a subscript operation, whose result keeps the length or scale of the elements. */
+  private static void defineSubscript(FunctionTable table, String name, ArrayTemplate template) {
     table.defineTemplate(
-        names,
+        name,
         types -> {
-          if (types.size() < shape.length()
-              || types.stream().allMatch(type -> type.elementType() == null)) {
+          SqlType element = types.isEmpty() ? null : types.getFirst().elementType();
+          if (element == null) {
             return null;
           }
-          SqlType common = SqlType.UNKNOWN;
-          for (int i = 0; i < shape.length(); i++) {
-            SqlType element = Objects.requireNonNullElse(types.get(i).elementType(), types.get(i));
-            if (TypeCoercion.canCoerce(common, element, CoercionContext.IMPLICIT)
-                && element.kind() != TypeKind.UNKNOWN) {
-              common = TypeCoercion.removeModifiers(element);
-            }
-          }
-          return template.instantiate(SqlType.createArray(common), common);
+          SqlType kept = element.precision() > 0 ? element : TypeCoercion.removeModifiers(element);
+          return template.instantiate(SqlType.createArray(kept), kept);
         });
   }
 
@@ -386,6 +414,10 @@ final class ArrayFunctions {
     if (!call.hasValue(0) || !call.hasValue(1)) {
       return null;
     }
+    call.reserveResult(
+        (long) call.getElements(0).size() * call.getText(1).length()
+            + call.getElements(0).stream().filter(Objects::isNull).count()
+                * call.getText(2, "").length());
     return call.getElements(0).stream()
         .filter(value -> value != null || call.hasValue(2))
         .map(

@@ -109,6 +109,16 @@ public final class Casts {
       return Strings.constrain(text, target, isExplicit);
     }
     if (value instanceof String || value instanceof PaddedText) {
+      SqlType element = target.elementType();
+      if (isExplicit && element != null && TypeCoercion.isString(element)) {
+        SqlType texts = SqlType.createArray(SqlType.TEXT);
+        return convertValue(
+            TextFormat.parse(texts, value.toString(), call.getContext()),
+            texts,
+            target,
+            true,
+            call);
+      }
       return TextFormat.parse(target, value.toString(), call.getContext());
     }
     return switch (target.kind()) {

@@ -15,17 +15,20 @@ import dev.convoy.types.format.Strings;
 import dev.convoy.types.format.TextFormat;
 import dev.convoy.types.kernel.FastPath;
 import dev.convoy.types.kernel.TextPaths;
+import dev.convoy.types.time.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that join the text of values of any type. */
 final class ConcatenationFunctions {
   private static final Pattern FORMAT_SPECIFIER =
-      Pattern.compile("%(?:([1-9]\\d{0,5})\\$)?(-?)(\\d{0,6})(.?)");
+      Pattern.compile(
+          "%(?:(?<position>\\d++)\\$)?(?<left>-*+)(?:(?<width>\\d++)|(?<star>\\*)(?:(?<widthPosition>\\d++)\\$)?)?(?<type>(?s:.)?)");
 
   private ConcatenationFunctions() {}
 
@@ -106,15 +109,40 @@ final class ConcatenationFunctions {
     while (specifier.find()) {
       String text = "%";
       if (!specifier.group().equals("%%")) {
-        index = specifier.group(1) == null ? index + 1 : Integer.parseInt(specifier.group(1));
-        text = formatArgument(call, index, specifier.group(4));
-        String padding =
-            repeat(call, " ", Long.parseLong("0" + specifier.group(3)) - Strings.getLength(text));
-        text = specifier.group(2).isEmpty() ? padding + text : text + padding;
+        long width = specifier.group("width") == null ? 0 : parseCount(specifier.group("width"));
+        if (specifier.group("star") != null) {
+          index = getArgumentIndex(specifier.group("widthPosition"), index);
+          String widthText = formatArgument(call, index, "s");
+          width =
+              call.hasValue(index)
+                  ? (Long) TextFormat.parse(SqlType.INTEGER, widthText, call.getContext())
+                  : 0;
+        }
+        index = getArgumentIndex(specifier.group("position"), index);
+        text = formatArgument(call, index, specifier.group("type"));
+        String padding = repeat(call, " ", Math.abs(width) - Strings.getLength(text));
+        text = specifier.group("left").isEmpty() && width > 0 ? padding + text : text + padding;
       }
+      call.reserveResult((long) result.length() + text.length());
       specifier.appendReplacement(result, Matcher.quoteReplacement(text));
     }
     return specifier.appendTail(result).toString();
+  }
+
+  /** Returns the explicit {@code position} of an argument, else the one after the previous. */
+  private static int getArgumentIndex(@Nullable String position, int previousIndex) {
+    int index = position == null ? previousIndex + 1 : parseCount(position);
+    if (index == 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "format specifies argument 0, but arguments are numbered from 1");
+    }
+    return index;
+  }
+
+  private static int parseCount(String digits) {
+    return Math.toIntExact(
+        (Long) TextFormat.parse(SqlType.INTEGER, digits, EvaluationContext.DEFAULT));
   }
 
   static String formatArgument(Arguments call, int index, String conversion) {

@@ -30,6 +30,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Truncation, zones, construction and formatting of dates, timestamps and intervals. */
 final class DateTimeFunctions {
+  private static final long SECONDS_UNTIL_2000 = 946_684_800;
+
   private DateTimeFunctions() {}
 
   static void register(FunctionTable table) {
@@ -245,9 +247,17 @@ final class DateTimeFunctions {
               }
               return Double.isInfinite(seconds)
                   ? (long) Math.signum(seconds) * Timestamps.INFINITE_TIMESTAMP
-                  : Timestamps.checkTimestamp((long) Math.rint(seconds * 1e6));
+                  : convertEpoch(seconds);
             })
         .markFailing();
+  }
+
+  /** Rounds the microseconds since 2000, as PostgreSQL does. */
+  private static long convertEpoch(double seconds) {
+    double microseconds = Math.rint((seconds - SECONDS_UNTIL_2000) * 1e6);
+    // A sum that overflows is far below the range.
+    return Timestamps.checkTimestamp(
+        (long) microseconds + SECONDS_UNTIL_2000 * Timestamps.MICROSECONDS_PER_SECOND);
   }
 
   private static long createDate(Arguments call) {

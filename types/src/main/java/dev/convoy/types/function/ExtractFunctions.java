@@ -17,6 +17,7 @@ import dev.convoy.types.kernel.IntervalPaths;
 import dev.convoy.types.kernel.LongPaths;
 import dev.convoy.types.numeric.Decimals;
 import dev.convoy.types.time.DayCache;
+import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.TimeField;
 import dev.convoy.types.time.Timestamps;
 import java.math.BigDecimal;
@@ -60,22 +61,13 @@ final class ExtractFunctions {
                               ? IntervalPaths.createDayExtraction()
                               : null);
       table
-          .define(
-              "date_part",
-              DOUBLE,
-              List.of(TEXT, type),
-              call -> {
-                Number field = extractField(call, false);
-                return field == null ? null : field.doubleValue();
-              })
+          .define("date_part", DOUBLE, List.of(TEXT, type), ExtractFunctions::extractDouble)
           .markFailingUnless(hasIntegerField)
           .withFastPath(
               call ->
                   hasIntegerField.test(call)
                       ? DoublePaths.convertResults(createExtraction(call), SqlType.BIGINT)
-                      : hasEpochField.test(call)
-                          ? DoublePaths.convertResults(IntervalPaths.createEpoch(), NUMERIC)
-                          : null);
+                      : hasEpochField.test(call) ? IntervalPaths.createApproximateEpoch() : null);
     }
   }
 
@@ -108,6 +100,38 @@ final class ExtractFunctions {
       throw SqlException.createUnsupported("the numeric value " + field);
     }
     return field;
+  }
+
+  /** Adds the parts of a fractional field as doubles, in PostgreSQL's order. */
+  private static @Nullable Double extractDouble(Arguments call) {
+    Number exact = extractField(call, false);
+    if (!(exact instanceof BigDecimal number)) {
+      return (Double) exact;
+    }
+    TimeField field = FieldArguments.getField(call);
+    double second = Timestamps.MICROSECONDS_PER_SECOND;
+    return switch (field) {
+      case SECOND, MILLISECOND -> {
+        long microseconds = number.unscaledValue().longValueExact();
+        long fraction = microseconds % Timestamps.MICROSECONDS_PER_SECOND;
+        double unit = (double) field.getLength().microseconds();
+        yield (microseconds - fraction) / unit + fraction / unit;
+      }
+      case EPOCH ->
+          call.getValue(1) instanceof Interval interval
+              ? Intervals.approximateSeconds(
+                  interval.months(), interval.days(), interval.microseconds())
+              : number.unscaledValue().doubleValue() / second;
+      case JULIAN -> {
+        long local = call.getLocalTimestamp(1);
+        long time = Timestamps.getTime(local);
+        long fraction = time % Timestamps.MICROSECONDS_PER_SECOND;
+        yield Timestamps.toDate(local)
+            + Timestamps.EPOCH_JULIAN_DAY
+            + ((time - fraction) / second + fraction / second) / 86_400;
+      }
+      default -> number.doubleValue();
+    };
   }
 
   /**

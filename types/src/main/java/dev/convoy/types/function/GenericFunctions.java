@@ -67,13 +67,7 @@ final class GenericFunctions {
         types ->
             types.size() != 1
                 ? null
-                : new Overload(
-                        TEXT,
-                        types,
-                        call ->
-                            TypeCoercion.removeModifiers(call.getType(0))
-                                .toString()
-                                .replace("bpchar", "character"))
+                : new Overload(TEXT, types, call -> TypeCoercion.formatTypeName(call.getType(0)))
                     .acceptNulls());
     table.defineTemplate(
         "representation",
@@ -254,7 +248,7 @@ final class GenericFunctions {
       return null;
     }
     SqlType first = types.getFirst();
-    SqlType compared = TypeCoercion.getComparisonType(first, types.getLast());
+    SqlType compared = getNullIfComparisonType(first, types.getLast());
     boolean keepsType =
         first.kind() == compared.kind()
             || (first.isInteger() && compared.isInteger())
@@ -289,6 +283,16 @@ final class GenericFunctions {
                     : call.getResultType().kind() == TypeKind.NUMERIC
                         ? NumericPaths.createNullIf()
                         : null);
+  }
+
+  /** The result is the same if {@code second} is replaced by it, as a kernel's resolution does. */
+  private static SqlType getNullIfComparisonType(SqlType first, SqlType second) {
+    SqlType compared = TypeCoercion.getComparisonType(first, second);
+    return switch (compared.kind()) {
+      case CHAR -> SqlType.TRIMMED_CHAR;
+      case ARRAY -> TypeCoercion.removeModifiers(compared);
+      default -> compared;
+    };
   }
 
   /** Zero is the same stored long at every scale. */

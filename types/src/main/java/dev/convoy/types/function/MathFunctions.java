@@ -6,6 +6,7 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.NUMERIC;
 
 import dev.convoy.types.BoxedValues;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
@@ -25,7 +26,6 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleUnaryOperator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rounding, powers, logarithms, trigonometry and other functions of numbers. */
@@ -54,12 +54,9 @@ final class MathFunctions {
         "min_scale",
         INTEGER,
         List.of(NUMERIC),
-        call -> (long) Math.max(0, call.getDecimal(0).stripTrailingZeros().scale()));
+        call -> (long) Decimals.trimScale(call.getDecimal(0)).scale());
     table.define(
-        "trim_scale",
-        NUMERIC,
-        List.of(NUMERIC),
-        call -> Decimals.checkRange(call.getDecimal(0).stripTrailingZeros()));
+        "trim_scale", NUMERIC, List.of(NUMERIC), call -> Decimals.trimScale(call.getDecimal(0)));
     table
         .define("random", DOUBLE, List.of(), call -> ThreadLocalRandom.current().nextDouble())
         .markVolatile();
@@ -277,9 +274,12 @@ final class MathFunctions {
       throw new SqlException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "factorial of " + count + " is out of range");
     }
-    return LongStream.rangeClosed(2, count)
-        .mapToObj(BigDecimal::valueOf)
-        .reduce(BigDecimal.ONE, BigDecimal::multiply);
+    BigInteger product = BigInteger.ONE;
+    for (long factor = 2; factor <= count; factor++) {
+      Cancellation.checkCancellation();
+      product = product.multiply(BigInteger.valueOf(factor));
+    }
+    return new BigDecimal(product);
   }
 
   private static BigInteger computeLcm(BigInteger left, BigInteger right) {
@@ -306,11 +306,12 @@ final class MathFunctions {
       return NumberRanges.checkInteger(count + 1, INTEGER);
     }
     if (isDouble) {
-      return (long)
-              (count
-                  * (call.getDouble(0) - call.getDouble(1))
-                  / (call.getDouble(2) - call.getDouble(1)))
-          + 1;
+      double offset = call.getDouble(0) - call.getDouble(1);
+      double width = call.getDouble(2) - call.getDouble(1);
+      double quotient =
+          Double.isFinite(count * offset) ? count * offset / width : count * (offset / width);
+      // The sum is rounded before it is truncated, as in PostgreSQL.
+      return NumberRanges.checkInteger((long) (quotient + 1), INTEGER);
     }
     BigDecimal low = call.getDecimal(1);
     return call.getDecimal(0)

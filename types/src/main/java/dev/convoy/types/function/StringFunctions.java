@@ -6,7 +6,6 @@ import static dev.convoy.types.SqlType.INTEGER;
 import static dev.convoy.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
@@ -16,8 +15,13 @@ import dev.convoy.types.kernel.TextPaths;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -26,10 +30,31 @@ import java.util.regex.Pattern;
  */
 final class StringFunctions {
   private static final int MAX_LENGTH = 1 << 28;
-  private static final int COMPARISONS_PER_CHECKPOINT = 1 << 26;
+
   private static final List<SqlType> ONE_TEXT = List.of(TEXT);
   private static final List<SqlType> TWO_TEXTS = List.of(TEXT, TEXT);
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+
+  /** The key words that PostgreSQL 15 does not accept as a name everywhere. */
+  private static final Set<String> RESTRICTED_WORDS =
+      Set.of(
+          """
+          all analyse analyze and any array as asc asymmetric authorization between bigint binary
+          bit boolean both case cast char character check coalesce collate collation column
+          concurrently constraint create cross current_catalog current_date current_role
+          current_schema current_time current_timestamp current_user dec decimal default
+          deferrable desc distinct do else end except exists extract false fetch float for foreign
+          freeze from full grant greatest group grouping having ilike in initially inner inout int
+          integer intersect interval into is isnull join lateral leading least left like limit
+          localtime localtimestamp national natural nchar none normalize not notnull null nullif
+          numeric offset on only or order out outer overlaps overlay placing position precision
+          primary real references returning right row select session_user setof similar smallint
+          some substring symmetric table tablesample then time timestamp to trailing treat trim
+          true union unique user using values varchar variadic verbose when where window with
+          xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi
+          xmlroot xmlserialize xmltable
+          """
+              .split("\\s"));
 
   private StringFunctions() {}
 
@@ -95,7 +120,7 @@ final class StringFunctions {
             INTEGER,
             TWO_TEXTS,
             call -> {
-              int index = findText(call.getText(0), call.getText(1), 0);
+              int index = findTarget(call, 0);
               return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
             })
         .withFastPath(
@@ -156,13 +181,13 @@ final class StringFunctions {
             "btrim trim",
             TEXT,
             TWO_TEXTS,
-            call -> trimEnd(trimStart(call.getText(0), call.getText(1, " ")), call.getText(1, " ")))
+            call -> trimEnd(trimStart(call.getText(0), getTrimmed(call)), getTrimmed(call)))
         .requireOnly(1);
     table
-        .define("ltrim", TEXT, TWO_TEXTS, call -> trimStart(call.getText(0), call.getText(1, " ")))
+        .define("ltrim", TEXT, TWO_TEXTS, call -> trimStart(call.getText(0), getTrimmed(call)))
         .requireOnly(1);
     table
-        .define("rtrim", TEXT, TWO_TEXTS, call -> trimEnd(call.getText(0), call.getText(1, " ")))
+        .define("rtrim", TEXT, TWO_TEXTS, call -> trimEnd(call.getText(0), getTrimmed(call)))
         .requireOnly(1);
     table
         .define(
@@ -249,7 +274,7 @@ final class StringFunctions {
     }
     List<String> parts = new ArrayList<>();
     int start = 0;
-    for (int end = findText(text, separator, 0); end >= 0; end = findText(text, separator, start)) {
+    for (int end = findTarget(call, 0); end >= 0; end = findTarget(call, start)) {
       parts.add(text.substring(start, end));
       call.reserveElements(parts.size());
       start = end + separator.length();
@@ -259,7 +284,9 @@ final class StringFunctions {
   }
 
   static String quoteIdentifier(String name) {
-    return PLAIN_IDENTIFIER.matcher(name).matches() ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return PLAIN_IDENTIFIER.matcher(name).matches() && !RESTRICTED_WORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   static String quoteLiteral(String text) {
@@ -290,17 +317,25 @@ final class StringFunctions {
         : parts.get((int) (position > 0 ? position - 1 : parts.size() + position));
   }
 
-  private static String trimStart(String text, String characters) {
+  /** Returns the code points that a trim function removes. */
+  private static BitSet getTrimmed(Arguments call) {
+    return call.getCompiled(
+        call.getText(1, " "),
+        BitSet.class,
+        characters -> characters.codePoints().collect(BitSet::new, BitSet::set, BitSet::or));
+  }
+
+  private static String trimStart(String text, BitSet characters) {
     int start = 0;
-    while (start < text.length() && characters.indexOf(text.codePointAt(start)) >= 0) {
+    while (start < text.length() && characters.get(text.codePointAt(start))) {
       start = text.offsetByCodePoints(start, 1);
     }
     return text.substring(start);
   }
 
-  private static String trimEnd(String text, String characters) {
+  private static String trimEnd(String text, BitSet characters) {
     int end = text.length();
-    while (end > 0 && characters.indexOf(text.codePointBefore(end)) >= 0) {
+    while (end > 0 && characters.get(text.codePointBefore(end))) {
       end = text.offsetByCodePoints(end, -1);
     }
     return text.substring(0, end);
@@ -331,18 +366,19 @@ final class StringFunctions {
   }
 
   private static String translate(String text, String source, String target) {
-    StringBuilder result = new StringBuilder();
-    text.codePoints()
+    // A negative replacement removes the code point.
+    Map<Integer, Integer> replacements = new HashMap<>();
+    PrimitiveIterator.OfInt targets = target.codePoints().iterator();
+    source
+        .codePoints()
         .forEach(
-            codePoint -> {
-              int index = source.indexOf(codePoint);
-              int position = source.codePointCount(0, Math.max(index, 0));
-              result.append(
-                  index < 0
-                      ? Character.toString(codePoint)
-                      : Strings.slice(target, position, position + 1L));
-            });
-    return result.toString();
+            codePoint ->
+                replacements.putIfAbsent(codePoint, targets.hasNext() ? targets.nextInt() : -1));
+    return text.codePoints()
+        .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
+        .filter(codePoint -> codePoint >= 0)
+        .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+        .toString();
   }
 
   private static boolean hasSmallWidth(Arguments call) {
@@ -393,35 +429,26 @@ final class StringFunctions {
     if (target.isEmpty()) {
       return text;
     }
-    int growth = call.getText(2).length() - target.length();
-    long length = text.length();
-    for (int index = growth > 0 ? findText(text, target, 0) : -1;
-        index >= 0;
-        index = findText(text, target, index + target.length())) {
-      length += growth;
+    StringBuilder result = new StringBuilder();
+    int start = 0;
+    for (int end = findTarget(call, 0); end >= 0; end = findTarget(call, start)) {
+      call.reserveResult((long) result.length() + call.getText(2).length() + text.length() - start);
+      result.append(text, start, end).append(call.getText(2));
+      start = end + target.length();
     }
-    call.reserveResult(length);
-    return text.replace(target, call.getText(2));
+    return start == 0 ? text : result.append(text, start, text.length()).toString();
   }
 
-  /**
-   * As {@link String#indexOf(String, int)}, whose time is the product of the lengths at worst, but
-   * cancellable.
-   */
-  private static int findText(String text, String target, int start) {
-    int stepLength = Math.max(1, COMPARISONS_PER_CHECKPOINT / Math.max(1, target.length()));
-    for (int from = start; ; from += stepLength) {
-      int end = (int) Math.min(text.length(), (long) from + stepLength + target.length());
-      int index = text.indexOf(target, from, end);
-      if (index >= 0 || end == text.length()) {
-        return index;
-      }
-      Cancellation.checkCancellation();
-    }
+  /** Returns the index of the second argument in the first, from {@code start}; -1 if absent. */
+  private static int findTarget(Arguments call, int start) {
+    return call.getCompiled(call.getText(1), TextSearch.class, TextSearch::new)
+        .findIndex(call.getText(0), start);
   }
 
   /** A search for a short second argument takes nearly linear time. */
   private static boolean hasShortTarget(Arguments call) {
-    return call.hasValue(1) && !call.getText(1).isEmpty() && call.getText(1).length() <= 256;
+    return call.hasValue(1)
+        && !call.getText(1).isEmpty()
+        && call.getText(1).length() <= TextSearch.MAX_SHORT_LENGTH;
   }
 }

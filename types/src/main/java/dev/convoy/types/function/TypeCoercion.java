@@ -126,6 +126,13 @@ public final class TypeCoercion {
         : SqlType.of(type.kind());
   }
 
+  /** Returns the result of {@code pg_typeof}. */
+  public static String formatTypeName(SqlType type) {
+    return type.equals(SqlType.CATALOG_CHAR)
+        ? "\"char\""
+        : removeModifiers(type).toString().replace("bpchar", "character");
+  }
+
   /** Returns the narrowest numeric type that holds every value of {@code type} with its scale. */
   public static SqlType toNumeric(SqlType type) {
     return switch (type.kind()) {

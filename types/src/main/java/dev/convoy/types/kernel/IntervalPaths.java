@@ -1,7 +1,9 @@
 package dev.convoy.types.kernel;
 
 import dev.convoy.types.Interval;
+import dev.convoy.types.time.Intervals;
 import dev.convoy.types.time.Timestamps;
+import dev.convoy.types.vector.DoubleVector;
 import dev.convoy.types.vector.FlatVector;
 import dev.convoy.types.vector.IntervalVector;
 import dev.convoy.types.vector.LongVector;
@@ -130,6 +132,31 @@ public final class IntervalPaths {
         }
         if (!isValid && !result.isNull(row)) {
           return false;
+        }
+      }
+      return true;
+    };
+  }
+
+  /** As {@link #createEpoch}, but returns a double. */
+  public static FastPath createApproximateEpoch() {
+    FlatOperand operand = new FlatOperand();
+    return (arguments, result) -> {
+      FlatVector source = operand.flatten(arguments[1]);
+      double[] values = ((DoubleVector) result).getValues();
+      for (int row = 0, rowCount = result.getRowCount(); row < rowCount; row++) {
+        if (source instanceof IntervalVector intervals) {
+          values[row] =
+              Intervals.approximateSeconds(
+                  intervals.getMonths()[row],
+                  intervals.getDays()[row],
+                  intervals.getMicroseconds()[row]);
+        } else {
+          long timestamp = ((LongVector) source).getValues()[row];
+          values[row] =
+              Timestamps.isInfinite(timestamp)
+                  ? timestamp * Double.POSITIVE_INFINITY
+                  : timestamp / 1e6;
         }
       }
       return true;

@@ -219,6 +219,10 @@ public final class NumericPaths {
               source.tryLoadRow(row, wide)
                   ? wide.toDouble()
                   : ((BigDecimal) requireNonNull(arguments[0].getValue(row))).doubleValue();
+          // The body of the cast tells an overflow or underflow from a zero.
+          if (values[row] == 0 || Double.isInfinite(values[row])) {
+            return false;
+          }
         }
       }
       return true;

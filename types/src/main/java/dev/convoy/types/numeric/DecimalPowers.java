@@ -43,9 +43,9 @@ public final class DecimalPowers {
   }
 
   public static BigDecimal power(BigDecimal base, BigDecimal exponent) {
-    boolean isIntegerExponent = exponent.stripTrailingZeros().scale() <= 0;
+    boolean isIntegerExponent = Decimals.trimScale(exponent).scale() == 0;
     checkPowerArguments(base.signum(), exponent.signum(), isIntegerExponent);
-    if (isIntegerExponent && exponent.abs().compareTo(BigDecimal.valueOf(999_999_999)) <= 0) {
+    if (isIntegerExponent && exponent.toBigInteger().bitLength() < Integer.SIZE) {
       return raiseToInteger(base, exponent.intValueExact());
     }
     if (base.signum() == 0) {
@@ -59,8 +59,13 @@ public final class DecimalPowers {
     double estimate =
         lnEstimate.multiply(exponent).setScale(estimateScale, RoundingMode.HALF_UP).doubleValue();
     int operandScale = Math.max(base.scale(), exponent.scale());
+    // A result that overflows or is zero needs no digits, and a small one only those of its scale.
     int digitCount =
-        (int) Math.min(Math.abs(estimate), MAX_EXP_ARGUMENT) + operandScale + 2 * GUARD_DIGITS;
+        Math.abs(estimate) >= MAX_EXP_ARGUMENT
+            ? GUARD_DIGITS
+            : (int) (Math.max(estimate, 0) * LOG10_E)
+                + Decimals.clampScale(0, operandScale)
+                + 2 * GUARD_DIGITS;
     BigDecimal result =
         expAtScale(computeLn(base.abs(), digitCount).multiply(exponent), estimate, operandScale);
     return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? result.negate() : result;
@@ -102,8 +107,18 @@ public final class DecimalPowers {
     if (weight < -scale - 2) {
       return BigDecimal.valueOf(0, scale);
     }
-    return base.pow(exponent, new MathContext(Math.max((int) weight, 0) + scale + GUARD_DIGITS))
-        .setScale(scale, RoundingMode.HALF_UP);
+    MathContext context = new MathContext(Math.max((int) weight, 0) + scale + 2 * GUARD_DIGITS);
+    BigDecimal power = BigDecimal.ONE;
+    BigDecimal square = base;
+    for (long bits = Math.abs((long) exponent); bits != 0; bits >>= 1) {
+      Cancellation.checkCancellation();
+      power = (bits & 1) == 0 ? power : power.multiply(square, context);
+      square = bits == 1 ? square : square.multiply(square, context);
+    }
+    return Decimals.checkRange(
+        exponent < 0
+            ? BigDecimal.ONE.divide(power, scale, RoundingMode.HALF_UP)
+            : power.setScale(scale, RoundingMode.HALF_UP));
   }
 
   private static BigDecimal expAtScale(BigDecimal value, double estimate, int operandScale) {
@@ -122,15 +137,16 @@ public final class DecimalPowers {
   /** Sums the Taylor series of {@code value / 2^k} and squares the sum k times. */
   private static BigDecimal computeExp(BigDecimal value, MathContext context) {
     int halvingCount = Math.max(0, Math.getExponent(value.doubleValue()) + 8);
-    BigDecimal reduced = value.divide(BigDecimal.TWO.pow(halvingCount), context);
+    // A division with a MathContext strips trailing zeros one by one, so these have a fixed scale.
+    int scale = context.getPrecision();
+    BigDecimal reduced =
+        value.divide(BigDecimal.TWO.pow(halvingCount), scale, RoundingMode.HALF_UP);
     BigDecimal sum = BigDecimal.ONE;
     BigDecimal term = BigDecimal.ONE;
-    for (int i = 1;
-        term.signum() != 0 && term.scale() - term.precision() < context.getPrecision();
-        i++) {
+    for (int i = 1; term.signum() != 0; i++) {
       Cancellation.checkCancellation();
-      term = term.multiply(reduced).divide(BigDecimal.valueOf(i), context);
-      sum = sum.add(term, context);
+      term = term.multiply(reduced).divide(BigDecimal.valueOf(i), scale, RoundingMode.HALF_UP);
+      sum = sum.add(term);
     }
     for (int i = 0; i < halvingCount; i++) {
       sum = sum.multiply(sum, context);
@@ -140,6 +156,11 @@ public final class DecimalPowers {
 
   /** Refines a double estimate by Halley's iteration, which triples the correct digits. */
   private static BigDecimal computeLn(BigDecimal exactValue, int digitCount) {
+    BigDecimal distance = exactValue.subtract(BigDecimal.ONE);
+    if (distance.signum() == 0 || distance.scale() - distance.precision() > digitCount) {
+      // The next term of the series is below the requested digits.
+      return distance;
+    }
     // The logarithm of a value near 1 depends on the digits after its run of zeros or nines.
     int extraDigitCount = GUARD_DIGITS + Math.max(0, -estimateLnWeight(exactValue));
     MathContext context =
@@ -152,7 +173,9 @@ public final class DecimalPowers {
       BigDecimal power = computeExp(estimate, context);
       estimate =
           estimate.add(
-              BigDecimal.TWO.multiply(value.subtract(power)).divide(value.add(power), context),
+              BigDecimal.TWO
+                  .multiply(value.subtract(power))
+                  .divide(value.add(power), context.getPrecision(), RoundingMode.HALF_UP),
               context);
     }
     return estimate;

@@ -69,7 +69,8 @@ public final class Decimals {
     if (divisor.signum() == 0) {
       throw createDivisionByZero();
     }
-    return dividend.divide(divisor, selectDivisionScale(dividend, divisor), RoundingMode.HALF_UP);
+    return checkRange(
+        dividend.divide(divisor, selectDivisionScale(dividend, divisor), RoundingMode.HALF_UP));
   }
 
   public static int selectDivisionScale(BigDecimal dividend, BigDecimal divisor) {
@@ -111,7 +112,49 @@ public final class Decimals {
   /** Rounds to {@code scale} digits, which may be negative; the result's scale never is. */
   public static BigDecimal round(BigDecimal value, long scale, RoundingMode mode) {
     int clamped = Math.clamp(scale, -MAX_INTEGER_DIGITS - 1, MAX_SCALE);
-    return value.setScale(clamped, mode).setScale(Math.max(clamped, 0), mode);
+    return checkRange(value.setScale(clamped, mode));
+  }
+
+  /**
+   * Returns {@code value} at its smallest non-negative scale. {@link BigDecimal#stripTrailingZeros}
+   * divides once for each zero, which takes seconds for a long number.
+   */
+  public static BigDecimal trimScale(BigDecimal value) {
+    if (value.signum() == 0) {
+      return BigDecimal.ZERO;
+    }
+    if (value.scale() <= 0) {
+      return value.setScale(0, RoundingMode.UNNECESSARY);
+    }
+    if (value.precision() <= SqlType.MAX_LONG_PRECISION) {
+      return trimShortScale(value);
+    }
+    BigInteger digits = value.unscaledValue();
+    int scale = value.scale();
+    for (int step = Integer.highestOneBit(Math.min(scale, digits.getLowestSetBit()));
+        step > 0;
+        step /= 2) {
+      if (step <= scale) {
+        BigInteger[] division = digits.divideAndRemainder(BigInteger.TEN.pow(step));
+        if (division[1].signum() == 0) {
+          digits = division[0];
+          scale -= step;
+        }
+      }
+    }
+    return new BigDecimal(digits, scale);
+  }
+
+  private static BigDecimal trimShortScale(BigDecimal value) {
+    BigDecimal stripped = value.stripTrailingZeros();
+    return stripped.scale() < 0 ? stripped.setScale(0, RoundingMode.UNNECESSARY) : stripped;
+  }
+
+  /** Multiplies exactly, except that the scale is limited. Raises 22003. */
+  public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+    BigDecimal product = left.multiply(right);
+    return checkRange(
+        product.scale() > MAX_SCALE ? product.setScale(MAX_SCALE, RoundingMode.HALF_UP) : product);
   }
 
   /** Rounds {@code value} to the scale of a numeric type and checks its precision. Raises 22003. */
@@ -128,7 +171,7 @@ public final class Decimals {
 
   /** Returns {@code value} with a non-negative scale. Raises 22003 past the limits of numeric. */
   public static BigDecimal checkRange(BigDecimal value) {
-    if ((long) value.precision() - value.scale() > MAX_INTEGER_DIGITS
+    if ((value.signum() != 0 && (long) value.precision() - value.scale() > MAX_INTEGER_DIGITS)
         || value.scale() > MAX_SCALE) {
       throw createOverflow();
     }

@@ -95,4 +95,13 @@ public final class Intervals {
   private static double roundToMicro(double value) {
     return Math.rint(value * 1e6) / 1e6;
   }
+
+  /** Returns the epoch of {@code date_part}, in which a year has 365.25 days and a month 30. */
+  public static double approximateSeconds(long months, long days, long microseconds) {
+    long years = months / 12;
+    return microseconds / 1e6
+        + 31_557_600.0 * years
+        + 2_592_000.0 * (months % 12)
+        + 86_400.0 * days;
+  }
 }

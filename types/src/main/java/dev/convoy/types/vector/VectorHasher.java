@@ -3,10 +3,10 @@ package dev.convoy.types.vector;
 import dev.convoy.types.Interval;
 import dev.convoy.types.PaddedText;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.numeric.Decimals;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
@@ -167,9 +167,7 @@ public final class VectorHasher {
   }
 
   private static long hashDecimal(BigDecimal value) {
-    BigDecimal stripped = value.stripTrailingZeros();
-    BigDecimal canonical =
-        stripped.scale() < 0 ? stripped.setScale(0, RoundingMode.UNNECESSARY) : stripped;
+    BigDecimal canonical = Decimals.trimScale(value);
     return hashLong(canonical.unscaledValue().longValue() + canonical.scale() * MULTIPLIER);
   }
 

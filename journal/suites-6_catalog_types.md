@@ -1,0 +1,16 @@
+# suites-6, suites-8, drivers-7, K23, K66: names, formats and messages
+
+Found by independent testers (models), except K23 and K66, which were documented.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A cast to `"char"` or `name` kept the whole text | Both were aliases of `text` | The casts truncate. A non-ASCII `"char"`, a cast to it from an integer and a column of that type raise `0A000`. |
+| `'t'::regclass` printed its OID | The cast gives a `bigint` | A result column or a cast to text prints the name. |
+| `quote_ident('select')` and `%I` added no quotes | No list of key words | The words that `pg_get_keywords()` of PostgreSQL 15 restricts are quoted. |
+| `format('%*s')` raised 22023, `SET (a, b) = ROW(n.*)` 42601 | Not implemented | Implemented |
+| An error quoted a value of 20 MB | Each message was built from the whole value | `SqlException` keeps the first and last 1,000 characters of a message above 8,192. |
+
+**Test.** `single_values.slt`, `LongValueTest`. **Cost:** `CREATE TABLE` with a `"char"` column fails; existing columns are `text` and stay so.
+
+**Not changed.** PostgreSQL cuts identifiers to 63 bytes. Released builds have stored longer names of tables, columns and roles, also inside the text of views. Cutting
+them in the lexer would make those unreachable, and a migration would merge names that share 63 bytes. So a long name stays whole, and its cut form is an unknown name.
