@@ -10,6 +10,8 @@ checked for equal names. `\connect` and every `SET` were ignored.
 relation. A view is left out if it reads a column that became text, or a name that now means another table. A dump without its last comment
 is refused.
 
+A transient error, such as a timeout, now ends the import; it was taken for an unsupported type, default or view.
+
 **Test.** `DumpImportTest`.
 
 **Cost.** A view that only passes such a text column through is left out too.

@@ -10,6 +10,8 @@ printed as a list. Grants name the schema.
 
 `DefinitionUpgrade` repairs the same three forms in the backups of earlier releases (`repairsTheDefinitionsInABackupOfAnEarlierRelease`).
 
+A role of 0.1.0 whose name is now reserved is left out, with a message.
+
 **Test.** `BackupFidelityTest.restoresDefinitionsThatOnlyAlterTableAccepts` and `restoresKeysAndPrivilegesWhateverTheNamesAre`.
 
 **Cost.** `convoy.definitions` parses each default.

@@ -41,7 +41,11 @@ final class CredentialsCommand implements Callable<Integer> {
     generator.createCredentials(hosts);
     System.out.printf(
         "Copy %s to every node and pass it as --credentials.%n", generator.getNodeDirectory());
-    System.out.printf("The password of the role convoy is in %s.%n", generator.getPasswordFile());
+    System.out.printf(
+        "The password of the role convoy is %s.%n",
+        Files.exists(generator.getPasswordFile())
+            ? "in " + generator.getPasswordFile()
+            : "unchanged");
     System.out.printf("Clients verify the nodes with %s.%n", generator.getAuthorityCertificate());
     return 0;
   }

@@ -219,13 +219,16 @@ class BackupFidelityTest {
         format=2
         snapshot_version=7
         part_count=0
-        statement_count=2
+        statement_count=3
         statement.0=CREATE TABLE "pg_class" ("a" text DEFAULT $$), "b" DEFAULT $$, "b, c" boolean NOT NULL DEFAULT 6 IN (6, 7), PRIMARY KEY ("a")) WITH (shard_key = 'a', sort_key = 'b, c, a')
         statement.0.kind=table
         statement.0.table=pg_class
         statement.1=GRANT SELECT ON "pg_class" TO "public"
         statement.1.kind=privileges
         statement.1.table=pg_class
+        statement.2=CREATE ROLE "public" INHERIT LOGIN
+        statement.2.kind=role
+        statement.2.table=
         """);
     runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
     assertThat(client.queryValue("INSERT INTO public.pg_class DEFAULT VALUES RETURNING *"))

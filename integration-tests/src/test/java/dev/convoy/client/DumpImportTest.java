@@ -80,6 +80,26 @@ class DumpImportTest {
     assertThat(client.queryRows("TABLE dumped_ids")).isEmpty();
   }
 
+  @Test
+  void takesNoTimeoutForAnUnsupportedDefault() throws Exception {
+    client.execute(
+        "CREATE USER dumped_loader; GRANT CREATE ON SCHEMA public TO dumped_loader; ALTER ROLE dumped_loader SET statement_timeout = '2s'");
+    try {
+      Path file =
+          Files.writeString(
+              directory.resolve("dump.sql"),
+              formatTable(
+                  "public.dumped",
+                  "id bigint DEFAULT (SELECT count(*) FROM generate_series(1, 1000000000000) n WHERE n % 7 = 8)"));
+      CommandResult result =
+          TransferCommands.runCommand(cluster, "import", file, "--user=dumped_loader");
+      assertThat(result.output()).contains("statement timeout").doesNotContain("left out");
+      client.assertFails("42P01", "TABLE dumped");
+    } finally {
+      client.execute("DROP OWNED BY dumped_loader; DROP ROLE dumped_loader");
+    }
+  }
+
   static Stream<Arguments> listUnclearDumps() {
     String rows = "COPY public.dumped (note) FROM stdin;\nx\n\\.\n";
     return Stream.of(

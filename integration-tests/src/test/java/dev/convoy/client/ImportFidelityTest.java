@@ -130,6 +130,7 @@ class ImportFidelityTest {
       value = {
         ",city,country\\nHAM,Hamburg,Germany\\nOSL,Oslo,Norway | give every column a name",
         "code,city,\\nHAM,Hamburg,Germany\\nOSL,Oslo,Norway | give every column a name",
+        "name,score\\nSmith,John,none\\nDoe,Jane,5 | quote the values",
         "code,\\nHAM,Hamburg\\nOSL,Oslo | give every column a name",
         "\uFEFFcity,code\\nBonn,DE\\n\uFEFFcity,code\\nOslo,NO | line 3 starts with a byte-order mark",
         "city,code\\nBonn,DE\\nCode,City\\nNO,Oslo | line 3 repeats the header",

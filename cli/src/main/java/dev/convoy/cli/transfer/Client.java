@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.PGCopyOutputStream;
@@ -32,6 +33,9 @@ public record Client(Connection connection) implements AutoCloseable {
           "default_transaction_read_only = off",
           "default_transaction_isolation = 'read committed'",
           "TimeZone = 'UTC'");
+
+  /** The SQLSTATE classes of connections, conflicts, resources, operators and system errors. */
+  private static final String TRANSIENT_STATE_PATTERN = "(08|40|53|57|58)...";
 
   /** Produces the data of a COPY. */
   interface DataWriter {
@@ -73,6 +77,19 @@ public record Client(Connection connection) implements AutoCloseable {
 
   public void execute(String sql) throws SQLException {
     Sql.executeStatement(connection, sql);
+  }
+
+  /** Runs {@code sql}, and returns the error if it is invalid. Throws one that may not recur. */
+  Optional<String> tryExecute(String sql) throws SQLException {
+    try {
+      execute(sql);
+      return Optional.empty();
+    } catch (SQLException failure) {
+      if (String.valueOf(failure.getSQLState()).matches(TRANSIENT_STATE_PATTERN)) {
+        throw failure;
+      }
+      return Optional.of(String.valueOf(failure.getMessage()));
+    }
   }
 
   /** Returns the values of a query as text; NULL is the empty string. */

@@ -58,7 +58,7 @@ final class CsvFile implements TableFile {
           .mapToObj(number -> "column" + number)
           .toList();
     }
-    found.checkPrecedingRows(false);
+    found.checkPrecedingRows(CsvHeader.Evidence.TYPES);
     List<String> names = found.row().getNames().stream().map(TableColumn::normalizeName).toList();
     if (names.stream().anyMatch(name -> !name.matches(".*\\p{L}.*"))
         || Set.copyOf(names).size() < names.size()) {
@@ -82,7 +82,7 @@ final class CsvFile implements TableFile {
     if (options.hasNoHeader) {
       return tableColumns;
     }
-    found.checkPrecedingRows(false);
+    found.checkPrecedingRows(CsvHeader.Evidence.TABLE_NAMES);
     if (!found.precedingRows().isEmpty()) {
       System.out.println(
           path
@@ -164,7 +164,7 @@ final class CsvFile implements TableFile {
   @Override
   public void checkInferredColumns(List<TableColumn> columns) throws IOException {
     if (namesNewTable && !options.hasNoHeader && columns.stream().allMatch(TableColumn::isText)) {
-      requireNonNull(header).checkPrecedingRows(true);
+      requireNonNull(header).checkPrecedingRows(CsvHeader.Evidence.NONE);
     }
     writeRows(columns, new CopyRowWriter(OutputStream.nullOutputStream(), columns), input -> input);
   }

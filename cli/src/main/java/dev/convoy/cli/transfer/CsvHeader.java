@@ -36,22 +36,28 @@ record CsvHeader(
 
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
 
-  /**
-   * Refuses a row above the header that could be data, or the real header.
-   *
-   * @param isUnconfirmed whether neither the names of a table nor a column of numbers or dates show
-   *     that this row is a header. Then only a first cell that is padded with delimiters is a
-   *     title.
-   */
-  void checkPrecedingRows(boolean isUnconfirmed) {
+  /** What shows that the row is a header. */
+  enum Evidence {
+    TABLE_NAMES,
+    /** It has names above numbers or dates. */
+    TYPES,
+    /** Only a first cell that is padded with delimiters is then safely a title. */
+    NONE
+  }
+
+  /** Refuses a row above the header that could be data, or the real header. */
+  void checkPrecedingRows(Evidence evidence) {
     int width = row.getNames().size();
     for (CsvRecords.Row other : precedingRows) {
       List<String> names = other.getNames();
       long filledCount = names.stream().filter(name -> !name.isEmpty()).count();
       boolean isWide = other.fields().length >= width;
-      if (isUnconfirmed
-          ? !isWide || names.size() > 1 || width <= 2
-          : isWide && filledCount > 1 && 2 * filledCount > width) {
+      boolean resemblesData = isWide && filledCount > 1 && 2 * filledCount > width;
+      if (switch (evidence) {
+        case TABLE_NAMES -> resemblesData;
+        case TYPES -> resemblesData || filledCount >= Math.max(2, width - 1);
+        case NONE -> !isWide || names.size() > 1 || width <= 2;
+      }) {
         throw new IllegalArgumentException(
             "the header is unclear: it could be %s on line %d or %s on line %d; for the first, %s; for the second, use --skip-lines %d"
                 .formatted(

@@ -15,6 +15,10 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
   private static final Pattern CREATE_RELATION =
       Pattern.compile("CREATE (?:TABLE|VIEW) ((?:\"[^\"]*+\")++)");
 
+  /** Version 0.1.0 allowed these names. */
+  private static final Pattern CREATE_RESERVED_ROLE =
+      Pattern.compile("CREATE ROLE \"(public|convoy_own_all_tables)\"(?!\")");
+
   /**
    * Creates everything but the default settings, in the open transaction of {@code client}, which
    * has just created {@code progressTable}.
@@ -24,10 +28,14 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
     String defaultGrantees = readGrantees(client, progressTable);
     revokeGrants(client, progressTable, defaultGrantees);
     for (BackupManifest.Definition definition : definitions) {
+      Matcher reservedRole = CREATE_RESERVED_ROLE.matcher(definition.sql());
       if (tableNames.contains(definition.table()) && definition.isPrivileges()) {
         for (ParsedStatement statement : SqlParser.parseStatements(definition.sql())) {
           grantIfRoleExists(client, statement.sql());
         }
+      } else if (tableNames.isEmpty() && reservedRole.lookingAt()) {
+        System.out.println(
+            "left out: the role " + reservedRole.group(1) + ", whose name is reserved");
       } else if ((tableNames.isEmpty() && !definition.isDefaultSettings())
           || tableNames.contains(definition.table())) {
         client.execute(definition.sql());

@@ -44,9 +44,6 @@ final class DumpImporter {
       compilePattern("CREATE (?:OR REPLACE )?VIEW " + QUALIFIED_NAME + " (.*)");
   private static final Pattern ALTER_OWNER = compilePattern("ALTER .* OWNER TO .*");
 
-  /** The SQLSTATE classes of connections, conflicts, resources, and operator intervention. */
-  private static final String TRANSIENT_STATE_PATTERN = "(08|40|53|57)...";
-
   private final Path path;
   private final Client client;
   private final DumpSession session = new DumpSession();
@@ -136,7 +133,7 @@ final class DumpImporter {
     return definition == null || !definition.listStoredColumns().isEmpty();
   }
 
-  private void collectStatement(DumpScanner.DumpStatement statement) {
+  private void collectStatement(DumpScanner.DumpStatement statement) throws SQLException {
     String sql = statement.sql();
     Optional<DumpedTable> table = DumpedTable.parseStatement(sql);
     Matcher matcher = PRIMARY_KEY.matcher(sql);
@@ -201,7 +198,7 @@ final class DumpImporter {
     return name;
   }
 
-  private void collectTable(DumpedTable table) {
+  private void collectTable(DumpedTable table) throws SQLException {
     if (definitions.containsKey(registerRelation(table.schema(), table.name()))) {
       throw new IllegalArgumentException(
           "the file creates the table " + table.name() + " twice; import one dump at a time");
@@ -213,17 +210,17 @@ final class DumpImporter {
         .forEach(
             column -> reportOmission(table.name() + ": the generated column " + column.name()));
     if (hasColumns(table.name())) {
-      tables.put(
-          table.name(),
-          table.listStoredColumns().stream()
-              .map(column -> convertColumn(table.name(), column))
-              .toList());
+      List<TableColumn> columns = new ArrayList<>();
+      for (DumpedTable.Column column : table.listStoredColumns()) {
+        columns.add(convertColumn(table.name(), column));
+      }
+      tables.put(table.name(), columns);
     } else {
       reportOmission(table.name() + ": a table without columns");
     }
   }
 
-  private TableColumn convertColumn(String table, DumpedTable.Column column) {
+  private TableColumn convertColumn(String table, DumpedTable.Column column) throws SQLException {
     String name = column.name();
     String collation = column.collation();
     if (collation != null && !collation.matches("(pg_catalog\\.)?\"(C|POSIX)\"")) {
@@ -259,16 +256,7 @@ final class DumpImporter {
     return root;
   }
 
-  /** Returns whether the server refuses the expression. Any other failure ends the import. */
-  private boolean isRefused(String expression) {
-    try {
-      client.execute("SELECT " + expression);
-      return false;
-    } catch (SQLException failure) {
-      if (String.valueOf(failure.getSQLState()).matches(TRANSIENT_STATE_PATTERN)) {
-        throw new IllegalArgumentException(failure.getMessage(), failure);
-      }
-      return true;
-    }
+  private boolean isRefused(String expression) throws SQLException {
+    return client.tryExecute("SELECT " + expression).isPresent();
   }
 }

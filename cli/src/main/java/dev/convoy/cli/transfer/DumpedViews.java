@@ -49,14 +49,15 @@ final class DumpedViews {
   }
 
   /** Repeats the views that fail while others succeed, because a view may read a later one. */
-  void createViews(Client client) {
+  void createViews(Client client) throws SQLException {
     Map<String, String> failures = new LinkedHashMap<>();
     definitions.keySet().forEach(view -> failures.put(view, ""));
     int remainingCount;
     do {
       remainingCount = failures.size();
       for (String view : List.copyOf(failures.keySet())) {
-        failures.compute(view, (_, _) -> tryCreateView(client, view).orElse(null));
+        tryCreateView(client, view)
+            .ifPresentOrElse(failure -> failures.put(view, failure), () -> failures.remove(view));
       }
     } while (failures.size() < remainingCount);
     failures.forEach(
@@ -64,7 +65,7 @@ final class DumpedViews {
   }
 
   /** Returns why the view was not created. */
-  private Optional<String> tryCreateView(Client client, String view) {
+  private Optional<String> tryCreateView(Client client, String view) throws SQLException {
     String sql = "CREATE VIEW " + SchemaFormatter.quoteName(view) + " " + definitions.get(view);
     List<String> readRelations = new ArrayList<>();
     try {
@@ -76,9 +77,8 @@ final class DumpedViews {
                 return convertName(name, requireNonNull(namespaces.get(view)));
               });
       checkColumnTypes(sql, readRelations);
-      client.execute(converted);
-      return Optional.empty();
-    } catch (SQLException | SqlException | IllegalArgumentException failure) {
+      return client.tryExecute(converted);
+    } catch (SqlException | IllegalArgumentException failure) {
       return Optional.of(String.valueOf(failure.getMessage()));
     }
   }

@@ -48,6 +48,11 @@ public record CredentialsGenerator(Path directory) {
       Files.setPosixFilePermissions(secretDirectory, PosixFilePermissions.fromString("rwx------"));
     }
     if (!Files.exists(getStoreFile())) {
+      if (Files.exists(getAuthorityCertificate())) {
+        throw new IOException(
+            getStoreFile()
+                + " is missing, and running nodes would not trust a new authority; put it back, or use another --directory");
+      }
       createKeyPair(
           "authority",
           "-dname",
@@ -57,7 +62,8 @@ public record CredentialsGenerator(Path directory) {
           "-ext",
           "ku:critical=keyCertSign");
     }
-    if (!Files.exists(getPasswordFile())) {
+    Path verifierFile = getNodeDirectory().resolve(Credentials.ADMINISTRATOR_VERIFIER);
+    if (!Files.exists(getPasswordFile()) && !Files.exists(verifierFile)) {
       writeSecret(
           getPasswordFile(),
           HexFormat.of().formatHex(PasswordVerifier.createRandomBytes(PASSWORD_BYTES)) + "\n");
@@ -88,9 +94,12 @@ public record CredentialsGenerator(Path directory) {
     writeSecret(
         getNodeDirectory().resolve(Credentials.NODE_KEY),
         formatPem("PRIVATE KEY", store.getKey(alias, STORE_PASSWORD.toCharArray()).getEncoded()));
-    writeSecret(
-        getNodeDirectory().resolve(Credentials.ADMINISTRATOR_VERIFIER),
-        PasswordVerifier.parse(Files.readString(getPasswordFile()).strip()).toStoredForm() + "\n");
+    if (Files.exists(getPasswordFile())) {
+      writeSecret(
+          verifierFile,
+          PasswordVerifier.parse(Files.readString(getPasswordFile()).strip()).toStoredForm()
+              + "\n");
+    }
   }
 
   private Path getStoreFile() {
