@@ -16,7 +16,8 @@ directory is ignored. Dropping the rule for a stopped majority was the alternati
 **What cannot be told apart.** In both cases every bit that the cluster can read is equal to that of a harmless history.
 
 - All members answer, a majority is restored, and no other node has heard of the lost commits. No disk holds them, so there is nothing to wait for.
-- A majority stopped cleanly, and whole volumes are later rolled back to images of that moment, while the other members are down. Service stops when one returns with later commits.
+- A majority stopped cleanly, and whole volumes are later rolled back to images of that moment, while the other members are down. So is one member that has since started
+  on `confirm-disks` without its witness. Service stops when one returns with later commits.
 
 **Test.** `RestoredDisksTest` (backups from the moment at which two other nodes stop; copies of a cleanly stopped majority), and a sequence in `RecoverySimulationTest`.
 `RecoveryScenarioTest.servesAfterRestartsWhileANodeIsDead` now requires the wait, and then the same rows after `confirm-disks`.

@@ -12,11 +12,9 @@ import dev.convoy.cluster.raft.ReplicaStatus;
 import dev.convoy.cluster.raft.RunningReplica;
 import dev.convoy.cluster.raft.Voters;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
@@ -107,15 +105,8 @@ final class GroupReconciler {
   /** Passes the leadership to the most current follower, if any, and waits until that one leads. */
   void handOverGroup(int groupId, RunningReplica<?> leader) {
     long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
-    Optional<Integer> successorId =
-        host.pollReplicas(groupId, leader.listReachablePeerIds()).entrySet().stream()
-            .filter(reply -> reply.getValue().phase() == ReplicaStatus.Phase.CURRENT)
-            .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::lastPosition)))
-            .map(Map.Entry::getKey);
-    successorId.ifPresent(leader::transferLeadership);
-    while (successorId.isPresent()
-        && !leader.isFollowing()
-        && System.nanoTime() - deadlineNanos < 0) {
+    boolean hasSuccessor = leader.transferToCurrentFollower();
+    while (hasSuccessor && !leader.isFollowing() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
   }

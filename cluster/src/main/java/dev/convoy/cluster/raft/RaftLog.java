@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,9 @@ final class RaftLog implements LogStorage {
   /** No release has sent a larger entry to a peer. */
   static final int MAX_SENDABLE_BYTES = 256 << 20;
 
+  /** 2 MB a second: a disk that many groups saturate is slow, not stalled. */
+  private static final long MAX_WRITE_NANOS_PER_BYTE = 500;
+
   private static final int MAX_FILE_BYTES = 8 << 20;
 
   private static final String JRAFT_TERM_READER = "getTermFromLogStorage";
@@ -53,6 +57,7 @@ final class RaftLog implements LogStorage {
   private final ConcurrentNavigableMap<Long, Long> terms = new ConcurrentSkipListMap<>();
 
   private final AtomicLong appendedBytes = new AtomicLong();
+  private volatile OptionalLong writeDueNanos = OptionalLong.empty();
   private volatile long firstIndex;
   private volatile long lastIndex;
 
@@ -115,6 +120,15 @@ final class RaftLog implements LogStorage {
   /** Returns the bytes found when the log was opened plus those appended since. */
   long getAppendedBytes() {
     return appendedBytes.get();
+  }
+
+  /**
+   * Returns whether JRaft's write in progress has taken {@code timeout} longer than its size
+   * explains.
+   */
+  boolean isWriteOverdue(Duration timeout) {
+    OptionalLong dueNanos = writeDueNanos;
+    return dueNanos.isPresent() && System.nanoTime() - dueNanos.getAsLong() > timeout.toNanos();
   }
 
   Optional<ConfigurationEntry> findLastConfiguration() {
@@ -327,7 +341,11 @@ final class RaftLog implements LogStorage {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    return tryWrite(() -> append(entries)) ? entries.size() : 0;
+    long byteCount =
+        entries.stream()
+            .mapToLong(entry -> entry.getData() == null ? 0 : entry.getData().remaining())
+            .sum();
+    return tryWrite(byteCount, () -> append(entries)) ? entries.size() : 0;
   }
 
   @Override
@@ -350,17 +368,24 @@ final class RaftLog implements LogStorage {
   }
 
   private boolean tryWrite(Write write) {
+    return tryWrite(0, write);
+  }
+
+  private boolean tryWrite(long byteCount, Write write) {
     try {
       IOException earlierFailure = failure;
       if (earlierFailure != null) {
         throw earlierFailure;
       }
+      writeDueNanos = OptionalLong.of(System.nanoTime() + byteCount * MAX_WRITE_NANOS_PER_BYTE);
       write.run();
       return true;
     } catch (IOException e) {
       failure = e;
       LOG.error("Cannot write the log in {}: {}", directory, e.toString());
       return false;
+    } finally {
+      writeDueNanos = OptionalLong.empty();
     }
   }
 }

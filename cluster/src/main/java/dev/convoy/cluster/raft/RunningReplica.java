@@ -10,9 +10,13 @@ import dev.convoy.types.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -47,6 +51,7 @@ public final class RunningReplica<S extends ReplicatedState> {
   private final SnapshotScheduler snapshotScheduler;
 
   private final EarlyElection election;
+  private final Set<StateApplier.Proposal> pendingProposals = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isConfirming = new AtomicBoolean();
   private final AtomicBoolean isRestarting = new AtomicBoolean();
   private volatile CompletableFuture<Void> memberChange = CompletableFuture.allOf();
@@ -102,10 +107,15 @@ public final class RunningReplica<S extends ReplicatedState> {
   }
 
   /**
-   * Returns whether the replica has at some time applied everything that a leader had committed.
+   * Returns whether the replica has at some time applied everything that a leader had committed,
+   * and its disk is not stalled.
    */
   public boolean isCurrent() {
-    return isCurrent;
+    return isCurrent && !isDiskStalled();
+  }
+
+  private boolean isDiskStalled() {
+    return disk.getLog().isWriteOverdue(host.getElectionTimeout().multipliedBy(3).dividedBy(2));
   }
 
   /** Returns the term in which this replica believes that it leads, else 0. */
@@ -178,8 +188,11 @@ public final class RunningReplica<S extends ReplicatedState> {
                   .formatted(command.length, node.getGroupId(), MAX_COMMAND_BYTES)));
     }
     CompletableFuture<Object> reply = new CompletableFuture<>();
+    StateApplier.Proposal proposal = new StateApplier.Proposal(reply);
+    pendingProposals.add(proposal);
+    var _ = reply.whenComplete((_, _) -> pendingProposals.remove(proposal));
     try {
-      node.apply(new Task(ByteBuffer.wrap(command), new StateApplier.Proposal(reply)));
+      node.apply(new Task(ByteBuffer.wrap(command), proposal));
     } catch (IllegalStateException e) {
       reply.completeExceptionally(createUnavailable("is stopping its replica of"));
     }
@@ -242,6 +255,29 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   public void transferLeadership(int nodeId) {
     node.transferLeadershipTo(PeerIds.toPeerId(nodeId));
+  }
+
+  /**
+   * Starts to pass the leadership to the most current follower. Returns false if none is. Blocks.
+   */
+  public boolean transferToCurrentFollower() {
+    Optional<Integer> successorId =
+        host.pollReplicas(options.getGroupId(), listReachablePeerIds()).entrySet().stream()
+            .filter(reply -> reply.getValue().phase() == ReplicaStatus.Phase.CURRENT)
+            .max(Map.Entry.comparingByValue(Comparator.comparing(ReplicaStatus::lastPosition)))
+            .map(Map.Entry::getKey);
+    successorId.ifPresent(this::transferLeadership);
+    return successorId.isPresent();
+  }
+
+  /** Heartbeats need no disk, so no follower would replace a leader that cannot write. */
+  private void resignIfDiskStalled() {
+    if (isDiskStalled() && node.isLeader(false) && transferToCurrentFollower()) {
+      LOG.warn("Handing over {}: a write to its log does not return", node.getGroupId());
+      pendingProposals.forEach(
+          proposal ->
+              proposal.reply().completeExceptionally(createUnavailable("cannot write the log of")));
+    }
   }
 
   /** A leader that this deposes campaigns again at once. */
@@ -355,6 +391,7 @@ public final class RunningReplica<S extends ReplicatedState> {
 
   /** Does the periodic work. A snapshot is due after {@code maxLogBytes} of log. */
   void tick(long maxLogBytes) {
+    resignIfDiskStalled();
     if (appliedEra < Eras.getEra(getTerm())) {
       var _ = refreshAppliedEra();
     }
