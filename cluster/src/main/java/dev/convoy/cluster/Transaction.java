@@ -150,6 +150,9 @@ public interface Transaction extends AutoCloseable {
    */
   OptionalLong commit();
 
+  /** Lets this transaction grow the catalog past its usual limit, as an older backup may need. */
+  void raiseCatalogLimit();
+
   /** Aborts the transaction unless it has committed. */
   @Override
   void close();

@@ -237,6 +237,25 @@ class BackupFidelityTest {
         .contains("sort_key = ('b, c', 'a')", "GRANT SELECT ON public.\"pg_class\"");
   }
 
+  @Test
+  void restoresACatalogAboveTheLimit() throws Exception {
+    StringBuilder manifest =
+        new StringBuilder("format=1\nsnapshot_version=7\ntable_count=0\nstatement_count=3\n");
+    for (int index = 0; index < 3; index++) {
+      manifest.append(
+          "statement.%d=CREATE VIEW \"list_%1$d\" (\"size\") AS SELECT length('%s')\n"
+              .formatted(index, "x".repeat(6 << 20)));
+    }
+    Files.writeString(directory.resolve("manifest.properties"), manifest);
+    runCommand(cluster, "restore", "--directory", directory).getCheckedOutput();
+    assertThat(client.queryRows("TABLE list_2")).containsExactly("" + (6 << 20));
+    client.assertFails("54000", "CREATE TABLE further (id integer)");
+    client.execute("CREATE USER clerk");
+    try (SqlClient clerk = cluster.connectAs(1, "clerk")) {
+      clerk.assertFails("42501", "SET convoy.allow_large_catalog = on");
+    }
+  }
+
   private void assertRestoredEqual(String query) throws SQLException {
     List<String> expectedDefinitions = client.queryRows(DEFINITIONS_QUERY);
     List<String> expectedRows = client.queryRows(query);

@@ -30,6 +30,7 @@ public record Client(Connection connection) implements AutoCloseable {
           "idle_in_transaction_session_timeout = 0",
           "convoy.query_memory_limit = 0",
           "convoy.snapshot_id = 0",
+          "convoy.allow_large_catalog = on",
           "default_transaction_read_only = off",
           "default_transaction_isolation = 'read committed'",
           "TimeZone = 'UTC'");

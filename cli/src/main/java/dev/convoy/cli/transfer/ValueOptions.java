@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 final class ValueOptions {
   private static final String ROUND_HINT = "; change the column's type, or use --round";
   private static final int ISO_DATE_LENGTH = 10;
-  private static final int ISO_TIMESTAMP_LENGTH = 19;
+  private static final int MAX_FRACTION_DIGIT_COUNT = 6;
 
   private static final Pattern NUMERIC_TYPE = Pattern.compile("numeric\\(\\d+, ?(\\d+)\\)");
   private static final Pattern ARRAY_ELEMENT =
@@ -78,7 +78,7 @@ final class ValueOptions {
   }
 
   private String convertDate(String value, boolean isDate, boolean hasZone) {
-    if (isPlainIsoText(value, isDate)) {
+    if (isPlainIsoText(value, isDate, hasZone)) {
       return value;
     }
     DateNormalizer.DateTime dateTime = DateNormalizer.normalizeDate(value, dateOrder);
@@ -97,16 +97,26 @@ final class ValueOptions {
   }
 
   /** Recognizes the usual spellings, in which no check can fail, without a regular expression. */
-  private static boolean isPlainIsoText(String value, boolean isDate) {
-    return (value.length() == ISO_DATE_LENGTH
-            || (!isDate
-                && value.length() == ISO_TIMESTAMP_LENGTH
-                && value.charAt(13) == ':'
-                && value.charAt(16) == ':'))
-        && value.charAt(4) == '-'
-        && value.charAt(7) == '-'
-        && Character.isDigit(value.charAt(1))
-        && Character.isDigit(value.charAt(2));
+  private static boolean isPlainIsoText(String value, boolean isDate, boolean hasZone) {
+    if (value.length() < ISO_DATE_LENGTH
+        || value.charAt(4) != '-'
+        || value.charAt(7) != '-'
+        || !Character.isDigit(value.charAt(1))
+        || !Character.isDigit(value.charAt(2))) {
+      return false;
+    }
+    if (isDate) {
+      return value.length() == ISO_DATE_LENGTH;
+    }
+    int end = ISO_DATE_LENGTH + 1;
+    while (end < value.length() && "0123456789:.".indexOf(value.charAt(end)) >= 0) {
+      end++;
+    }
+    int point = value.lastIndexOf('.');
+    return (point < 0 || (point < end && end - point - 1 <= MAX_FRACTION_DIGIT_COUNT))
+        && (hasZone
+            || value.length() == ISO_DATE_LENGTH
+            || (end == value.length() && " T".indexOf(value.charAt(ISO_DATE_LENGTH)) >= 0));
   }
 
   private String checkInterval(String value) {

@@ -69,6 +69,8 @@ class ValueOptionsTest {
         "timestamp without time zone | 2026-01-02 18:30:00+05:00",
         "timestamp | 2026-01-02 18:30+05",
         "timestamp | 2026-01-02 18:30 CET",
+        "timestamp | 2026-01-02+05:00",
+        "timestamp | 2026-01-02T18:30:00.1234567",
         "timestamp with time zone | 2026-01-02 18:30:00.0000001+00",
       })
   void roundsOnlyOnRequest(String type, String value) {

@@ -71,6 +71,7 @@ final class GatewayTransaction implements Transaction {
   private volatile @Nullable Participants participants;
   private int statementNumber = 1;
   private boolean isCommitSent;
+  private volatile boolean isCatalogLimitRaised;
   private boolean isClosed;
 
   private record Savepoint(
@@ -454,6 +455,11 @@ final class GatewayTransaction implements Transaction {
     schemaChanges.add(precondition);
   }
 
+  @Override
+  public synchronized void raiseCatalogLimit() {
+    isCatalogLimitRaised = true;
+  }
+
   synchronized void changeSchema(SchemaChange change) {
     getParticipants().checkFailure();
     schemaChanges.add(change);
@@ -461,7 +467,9 @@ final class GatewayTransaction implements Transaction {
       if (CatalogLimit.addsDefinitions(change)) {
         var _ =
             removeLateIndexes(getView().catalog().schema())
-                .applyChanges(CatalogLimit.appendCheck(SchemaOverlay.listEffects(schemaChanges)));
+                .applyChanges(
+                    CatalogLimit.appendCheck(
+                        SchemaOverlay.listEffects(schemaChanges), isCatalogLimitRaised));
       }
       var _ = getSchema();
     } catch (SqlException e) {
@@ -570,7 +578,7 @@ final class GatewayTransaction implements Transaction {
             List.copyOf(tableChanges.values()),
             Stream.concat(
                     maintainedIndexes.listPreconditions().stream(),
-                    CatalogLimit.appendCheck(schemaChanges).stream())
+                    CatalogLimit.appendCheck(schemaChanges, isCatalogLimitRaised).stream())
                 .toList());
     isCommitSent = true;
     try {

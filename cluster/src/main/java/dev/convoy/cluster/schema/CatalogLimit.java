@@ -28,8 +28,12 @@ public final class CatalogLimit {
 
   private CatalogLimit() {}
 
-  /** Returns {@code changes}, followed by a check of the limit if they can add definitions. */
-  public static List<SchemaChange> appendCheck(List<SchemaChange> changes) {
+  /**
+   * Returns {@code changes}, followed by a check of the limit if they can add definitions.
+   *
+   * @param isRaised whether the limit is that of one transaction
+   */
+  public static List<SchemaChange> appendCheck(List<SchemaChange> changes, boolean isRaised) {
     long addedBytes = changes.stream().mapToLong(CatalogLimit::measureAddition).sum();
     if (addedBytes > MAX_TRANSACTION_BYTES) {
       throw new SqlException(
@@ -40,7 +44,10 @@ public final class CatalogLimit {
     return addedBytes == 0
         ? changes
         : Stream.concat(
-                changes.stream(), Stream.of(new SchemaChange.RequireDefinitionSize(MAX_BYTES)))
+                changes.stream(),
+                Stream.of(
+                    new SchemaChange.RequireDefinitionSize(
+                        isRaised ? MAX_TRANSACTION_BYTES : MAX_BYTES)))
             .toList();
   }
 

@@ -118,6 +118,9 @@ final class TransactionState {
       transaction =
           cluster.beginTransaction(
               isRepeatableRead() ? IsolationLevel.REPEATABLE_READ : IsolationLevel.READ_COMMITTED);
+      if (settings.isEnabled(Setting.ALLOW_LARGE_CATALOG)) {
+        transaction.raiseCatalogLimit();
+      }
     }
     return transaction;
   }

@@ -29,8 +29,9 @@ public final class Settings {
           Setting.MEMO_TASK_BUDGET,
           Units.COUNT);
 
-  private static final Set<Setting> TESTING_SETTINGS =
+  private static final Set<Setting> SUPERUSER_SETTINGS =
       Set.of(
+          Setting.ALLOW_LARGE_CATALOG,
           Setting.REPLAN_ROW_COUNT,
           Setting.FALSE_DISTINCT_COUNT,
           Setting.FORWARDING_NODE_COUNT,
@@ -84,7 +85,7 @@ public final class Settings {
   /** Returns whether a role that is not a superuser may give {@code setting} this value. */
   public boolean isWithinLimit(Setting setting, String value) {
     String normalized = setting.normalizeValue(value);
-    if (TESTING_SETTINGS.contains(setting)) {
+    if (SUPERUSER_SETTINGS.contains(setting)) {
       return normalized.equals(limits.getOrDefault(setting, setting.getDefaultValue()));
     }
     Units units = LIMITED_UNITS.get(setting);
@@ -103,7 +104,7 @@ public final class Settings {
               .formatted(
                   setting.getParameterName(),
                   value,
-                  TESTING_SETTINGS.contains(setting)
+                  SUPERUSER_SETTINGS.contains(setting)
                       ? "only a superuser may change it"
                       : "the role's limit is " + limits.get(setting)));
     }
