@@ -220,6 +220,22 @@ class StatementOutcomeTest extends WireProtocolFixture {
     assertThat(getLastValue()).isEqualTo("3600");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %1$s FROM outcomes GROUP BY %1$s",
+        "SELECT DISTINCT %1$s FROM outcomes ORDER BY %1$s",
+        "SELECT DISTINCT ON (%1$s) %1$s FROM outcomes ORDER BY %1$s"
+      })
+  void keepsATimeLiteralThatIsRepeated(String template) throws SQLException {
+    String query = template.formatted("to_timestamp(id) < '1970-01-01 01:00'");
+    other.execute("SET TIME ZONE 'UTC'; PREPARE repeated AS " + query);
+    other.execute("BEGIN; CREATE VIEW outcome_times AS " + query + "; SET TIME ZONE 'Asia/Tokyo'");
+    assertThat(other.queryValue("TABLE outcome_times")).isEqualTo("t");
+    assertThat(other.queryValue("EXECUTE repeated")).isEqualTo("t");
+    other.execute("ROLLBACK");
+  }
+
   @Test
   void describesAStatementInTheRetainedSnapshot() throws Exception {
     other.execute("SELECT convoy_retain_snapshot(4711)");

@@ -33,7 +33,7 @@ final class RandomTimeInputTest {
   private static final String TIME =
       "{14|9|00|12|24}:{05|5|59|00}{||:30|:7|:60|:30.5|:00.1234565|.5}";
   private static final String TIMESTAMP =
-      ("{Y-M-D|Y-M-D|Y-M-D|Y/M/D|Y.M.D|Y M D|M/D/Y|M-D-Y|M/D/26|N D, Y|N D Y|D N Y|D-N-Y|D-N-99|Y-N-D|"
+      ("{Y-M-D|Y-M-D|Y-M-D|Y/M/D|Y.M.D|Y M D|M/D/Y|M-D-Y|M/D/26|M / D / Y|N D, Y|N D Y|D N Y|D-N-Y|D-N-99|Y-N-D|"
                   + "N-D-Y|Y D N|Y N D|Tue N D Y|Tuesday, N D, Y|20260304|260304|2026-063}")
               .replace("Y", YEAR)
               .replace("M", MONTH)
@@ -41,7 +41,7 @@ final class RandomTimeInputTest {
               .replace("N", NAME)
           + "{|{ | |T|, }{%s|%s|%s{ AM |pm }|1405|1405.5|140530|140530.25}"
               .formatted(TIME, TIME, TIME)
-          + "{|||Z| UTC|+02|-3| +05:30|-0330|+5:3|+530|+16| -03:30:15| CET| MSK| SGT| Europe/Oslo| UTC+3}}"
+          + "{|||Z| UTC|+02|-3| +05:30|-0330|+5:3|+530|+16| -03:30:15| CET| MSK| SGT| Europe/Oslo| UTC+3| US/Eastern| GB| NZ-CHAT| W-SU| Etc/GMT+5| EST5EDT| America/Port-au-Prince}}"
           + "{|||| BC| AD}";
   private static final String COUNT = "{1|2|-3|+4|90|0.5|1.75|-2.25|7.5|0.0000005|.3}";
   private static final String CLOCK = "{|-|+}{1:30|04:05:06|100:00:00.5|2:03.25|0:60|1:2:60}";
@@ -49,7 +49,7 @@ final class RandomTimeInputTest {
       ("{{||@ }{|# {year|yrs|decades|century} |{|-}{1-2|10-11|3-12} }{|# {mon|months} }{||# weeks }"
               + "{|#{ days|d| day,} }{|~|3 ~|{|# {hours|h} }{|#{ min|m} }{|# {seconds|s} }"
               + "{||# ms }{||# microseconds}|#}{||| ago}"
-              + "|P{|#Y}{|#M}{|#W}{|#D}{|T{|#H}{|#M}{|#S}}|P0002-10-15T10:30:20|P00021015T103020}")
+              + "|P{|#Y}{|#M}{|#W}{|#D}{|T{|#H}{|#M}{|#S}}|1y6mon3d|1h30m|P0002-10-15T10:30:20|P00021015T103020}")
           .replace("#", COUNT)
           .replace("~", CLOCK);
   private static final String MISTYPED_CHARACTERS = "0123456789  --::..+/,TtPamdZ";

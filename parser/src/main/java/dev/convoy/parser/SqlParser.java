@@ -10,7 +10,9 @@ import dev.convoy.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.tree.ParseTree;
@@ -80,6 +82,16 @@ public final class SqlParser {
     return index < 0 || index != Collections.lastIndexOfSubList(names, words)
         ? 0
         : tokens.get(index).getStartIndex() + 1;
+  }
+
+  /** Returns the code point offsets of the tokens of one statement or expression, by their text. */
+  public static Map<String, List<Integer>> groupTokenOffsets(String sql) {
+    return new StatementTokenizer(sql)
+        .readStatement().stream()
+            .collect(
+                Collectors.groupingBy(
+                    CommonToken::getText,
+                    Collectors.mapping(CommonToken::getStartIndex, Collectors.toList())));
   }
 
   /** Parses text that holds exactly one query, such as the definition of a view. */

@@ -1,18 +1,26 @@
 package dev.convoy.optimizer.binder;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.convoy.parser.SqlParser;
 import dev.convoy.parser.syntax.Term;
 import dev.convoy.plan.evaluation.ConstantEvaluator;
 import dev.convoy.plan.expression.Cast;
 import dev.convoy.plan.expression.Constant;
 import dev.convoy.types.Interval;
+import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlType;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Fixes the date and time literals of SQL that is stored as text: a view or a column default. A
@@ -46,6 +54,9 @@ final class TimeLiterals {
     isRecording = true;
     binding.run();
     isRecording = false;
+    if (!replacements.isEmpty()) {
+      addRepeatedLiterals(sql);
+    }
     StringBuilder text = new StringBuilder(sql);
     replacements
         .descendingMap()
@@ -56,7 +67,40 @@ final class TimeLiterals {
                     sql.offsetByCodePoints(0, literal.end()),
                     "'" + value + "'"));
     replacements.clear();
+    sources.clear();
     return text.toString();
+  }
+
+  /**
+   * An expression that repeats another, as in GROUP BY, is matched by its syntax and not bound. Its
+   * literals get the values of their bound copies, so that the two still match.
+   */
+  private void addRepeatedLiterals(String sql) {
+    Map<String, List<Integer>> offsetsByText = SqlParser.groupTokenOffsets(sql);
+    Set<Integer> boundOffsets =
+        sources.values().stream().map(Term.StringLiteral::start).collect(Collectors.toSet());
+    for (Term.StringLiteral literal : List.copyOf(replacements.keySet())) {
+      String value = replacements.get(literal);
+      String text =
+          sql.substring(
+              sql.offsetByCodePoints(0, literal.start()), sql.offsetByCodePoints(0, literal.end()));
+      Map<Boolean, List<Term.StringLiteral>> copiesByBinding =
+          Objects.requireNonNullElse(offsetsByText.remove(text), List.<Integer>of()).stream()
+              .map(
+                  offset ->
+                      new Term.StringLiteral(
+                          literal.value(), offset, offset + literal.end() - literal.start()))
+              .collect(Collectors.partitioningBy(copy -> boundOffsets.contains(copy.start())));
+      for (Term.StringLiteral copy : requireNonNull(copiesByBinding.get(false))) {
+        if (!requireNonNull(copiesByBinding.get(true)).stream()
+            .allMatch(bound -> Objects.equals(value, replacements.get(bound)))) {
+          throw SqlException.createUnsupported(
+              "storing the literal %s with several types and in a repeated expression"
+                  .formatted(text));
+        }
+        replacements.put(copy, value);
+      }
+    }
   }
 
   /**

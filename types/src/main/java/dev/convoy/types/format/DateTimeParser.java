@@ -29,13 +29,13 @@ final class DateTimeParser {
       Pattern.compile(
           "(?:(?:(?:sun|mon|tues|wednes|thurs|fri|satur)day|sun|mon|tues?|weds?|thu(?:rs?)?|fri|sat)[,\\s]++)?"
               + "(?:(?:(?<compact>\\d{8}|\\d{6})|(?<year>\\d{4})-(?<dayOfYear>\\d{3}))(?![-/.\\d])"
-              + ("|(?<first>" + DATE_FIELD + ")(?:(?<separator>[-/.])|[,\\s]++)")
-              + ("(?<second>" + DATE_FIELD + ")(?<secondSeparator>[-/.]|[,\\s]++)")
+              + ("|(?<first>" + DATE_FIELD + ")(?:(?<separator>[-/.])|[,\\s]++(?:/\\s++)?)")
+              + ("(?<second>" + DATE_FIELD + ")(?:(?<secondSeparator>[-/.])|[,\\s]++(?:/\\s++)?)")
               + ("(?<third>" + DATE_FIELD + "))")
               + "(?<earlyEra>\\s++(?:bc|ad)(?!-))?"
               + "(?:(?:(?<=\\d)t|\\s++t|[,\\s]++)(?:(?<clock>\\d++:\\d++(?::\\d++)?(?:\\.\\d*+)?)"
-              + "|(?<compactClock>\\d{4}(?:\\d\\d)?(?:\\.\\d++)?(?!\\d|-\\d+:)))(?:\\s*+(?<meridiem>[ap]m)(?![-a-z]))?)?"
-              + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z|ut|[a-z]{3}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
+              + "|(?<compactClock>\\d{4}(?:\\d\\d)?(?:\\.\\d++|(?!\\d|-\\d+:))))(?:\\s*+(?<meridiem>[ap]m)(?![-a-z]))?)?"
+              + "(?:\\s*+(?<zone>[+-]\\d[\\d:]*+|z|w-su|(?!(?:am|pm|bc|ad)(?![a-z]))[a-z]{2}[\\w/+-]*+(?:(?<=\\d):\\d++)*+)(?![a-z]))?"
               + "(?:\\s*+(?<era>bc|ad))?");
   private static final int MAX_LENGTH = 128;
 
@@ -192,10 +192,7 @@ final class DateTimeParser {
   private static boolean hasDistinctFields(Matcher fields, String input) {
     String separator = fields.group("separator");
     String secondSeparator = fields.group("secondSeparator");
-    if (secondSeparator != null
-        && !(separator == null
-            ? secondSeparator.matches("[,\\s]+")
-            : separator.equals(secondSeparator))) {
+    if (!Objects.equals(separator, secondSeparator)) {
       return false;
     }
     int dateEnd = fields.end("third");

@@ -29,7 +29,7 @@ final class IntervalParser {
               + "(?:(?<clock>\\d++:\\d++(?::\\d++)?(?:\\.\\d*+)?)|(?<years>\\d++)-(?<months>\\d++)"
               + ("|(?<count>" + NUMBER + ")(?:\\s*+(?<!\\.)(?<unit>[a-z]++))?)")
               // Only a short unit may be followed by a number without a space, as in 1h30m.
-              + "(?:(?=[\\s,]|$)|(?<=[\\d\\s][dhmsy])(?=\\d))");
+              + "(?:(?=[\\s,]|$)|(?<=[\\d\\s](?:[dhmsy]|mon|dec))(?=\\d))");
   private static final Pattern ISO_PART =
       Pattern.compile("\\G(?<time>T?)(?<count>-?" + NUMBER + ")(?<unit>[YMWDHS])");
   private static final Pattern ISO_FIELDS =
