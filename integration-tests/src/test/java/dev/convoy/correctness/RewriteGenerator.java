@@ -65,10 +65,10 @@ final class RewriteGenerator {
     String length = "INTERVAL '" + pick("1 day", "7 days", "20 days", "1 month", "36 hours") + "'";
     String range =
         pick("i.k = o.k AND ", "i.k = o.k AND ", "")
-            + pick(
+            + (random.nextBoolean() ? "i.z " + pick("<", "<=", ">=") + " o.d" : pick(
                 "i.z >= o.z - " + length + " AND i.z < o.z",
                 "i.z > o.z AND i.z <= o.z + " + length,
-                "i.z < o.d",
+                
                 "i.z >= o.d - " + length + " AND i.z < o.d",
                 "i.d <= o.z",
                 "i.z >= date_trunc('"
@@ -77,16 +77,17 @@ final class RewriteGenerator {
                     + length
                     + " AND i.z < o.z",
                 "i.z::date BETWEEN o.d - 3 AND o.d",
-                "i.z::timestamp > o.z - " + length);
+                "i.z::timestamp > o.z - " + length));
     LocalDate day = LocalDate.of(2026, 3, 1).plusDays(random.nextInt(38));
+    // Constants that bound the range's own outer column give the outer rows a common range.
+    String position = random.nextInt(8) == 0 ? "o.z::date" : range.contains("o.d") ? "o.d" : "o.z";
     String period =
-        pick(
-                "o.z >= '%s' AND o.z < '%s'",
-                "o.d BETWEEN '%s' AND '%s'", "o.z::date BETWEEN '%s' AND '%s'")
-            .formatted(day, day.plusDays(1 + random.nextInt(4)));
-    String aggregate = pick("count(*)", "sum(i.x)", "max(i.id)", "count(DISTINCT i.x)");
+        "%1$s >= '%2$s' AND %1$s < '%3$s'".formatted(position, day, day.plusDays(1 + random.nextInt(4)));
+    String aggregate = pick("count(*)", "count(*)", "sum(i.x)", "max(i.id)", "count(DISTINCT i.x)");
     return pick(
             "SELECT o.k, %1$s FROM zoned o JOIN zoned i ON %2$s WHERE %3$s GROUP BY 1",
+            "SELECT o.d, %1$s FROM zoned o JOIN zoned i ON %2$s WHERE %3$s GROUP BY 1",
+            "SELECT %1$s FROM zoned o JOIN zoned i ON %2$s WHERE %3$s",
             "SELECT o.id, %1$s FROM zoned o LEFT JOIN zoned i ON %2$s WHERE %3$s GROUP BY 1",
             "SELECT o.id, (SELECT %1$s FROM zoned i WHERE %2$s) FROM zoned o WHERE %3$s",
             "SELECT o.id, (SELECT i.id FROM zoned i WHERE %2$s ORDER BY i.z DESC, i.id LIMIT 1) FROM zoned o WHERE %3$s",
