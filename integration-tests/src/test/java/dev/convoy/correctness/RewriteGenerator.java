@@ -65,24 +65,26 @@ final class RewriteGenerator {
     String length = "INTERVAL '" + pick("1 day", "7 days", "20 days", "1 month", "36 hours") + "'";
     String range =
         pick("i.k = o.k AND ", "i.k = o.k AND ", "")
-            + (random.nextBoolean() ? "i.z " + pick("<", "<=", ">=") + " o.d" : pick(
-                "i.z >= o.z - " + length + " AND i.z < o.z",
-                "i.z > o.z AND i.z <= o.z + " + length,
-                
-                "i.z >= o.d - " + length + " AND i.z < o.d",
-                "i.d <= o.z",
-                "i.z >= date_trunc('"
-                    + pick("day", "week")
-                    + "', o.z) - "
-                    + length
-                    + " AND i.z < o.z",
-                "i.z::date BETWEEN o.d - 3 AND o.d",
-                "i.z::timestamp > o.z - " + length));
+            + (random.nextBoolean()
+                ? "i.z " + pick("<", "<=", ">=") + " o.d"
+                : pick(
+                    "i.z >= o.z - " + length + " AND i.z < o.z",
+                    "i.z > o.z AND i.z <= o.z + " + length,
+                    "i.z >= o.d - " + length + " AND i.z < o.d",
+                    "i.d <= o.z",
+                    "i.z >= date_trunc('"
+                        + pick("day", "week")
+                        + "', o.z) - "
+                        + length
+                        + " AND i.z < o.z",
+                    "i.z::date BETWEEN o.d - 3 AND o.d",
+                    "i.z::timestamp > o.z - " + length));
     LocalDate day = LocalDate.of(2026, 3, 1).plusDays(random.nextInt(38));
     // Constants that bound the range's own outer column give the outer rows a common range.
     String position = random.nextInt(8) == 0 ? "o.z::date" : range.contains("o.d") ? "o.d" : "o.z";
     String period =
-        "%1$s >= '%2$s' AND %1$s < '%3$s'".formatted(position, day, day.plusDays(1 + random.nextInt(4)));
+        "%1$s >= '%2$s' AND %1$s < '%3$s'"
+            .formatted(position, day, day.plusDays(1 + random.nextInt(4)));
     String aggregate = pick("count(*)", "count(*)", "sum(i.x)", "max(i.id)", "count(DISTINCT i.x)");
     return pick(
             "SELECT o.k, %1$s FROM zoned o JOIN zoned i ON %2$s WHERE %3$s GROUP BY 1",

@@ -14,7 +14,10 @@ import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.time.EvaluationContext;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +70,37 @@ class PlanningLimitsTest {
     }
     assertThat(planner.explainQuery("SELECT count(*) FROM shipments WHERE " + expression + " > 1"))
         .hasSizeLessThan(STEP_COUNT * 2000);
+  }
+
+  @Test
+  void checksCancellationForEachBranchThatGetsDomain() {
+    int rowCount = 50;
+    String rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(index -> "(%1$d, distance_km + %1$d)".formatted(index))
+            .collect(Collectors.joining(", "));
+    AtomicInteger checkCount = new AtomicInteger();
+    Runnable check =
+        () -> {
+          // The frames are this lambda, Cancellation and its caller.
+          if (StackWalker.getInstance()
+              .walk(
+                  frames ->
+                      frames
+                          .limit(3)
+                          .anyMatch(frame -> frame.getClassName().endsWith(".DomainPushdown")))) {
+            checkCount.incrementAndGet();
+          }
+        };
+    var _ =
+        Cancellation.callWithCheck(
+            check,
+            () ->
+                planner.planQuery(
+                    "SELECT k, avg(v) FROM lanes, LATERAL (VALUES "
+                        + rows
+                        + ") u (k, v) GROUP BY k"));
+    assertThat(checkCount).hasValueGreaterThanOrEqualTo(rowCount);
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.convoy.runtime;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 
 /**
  * Grants CPU permits to waiting threads. Foreground tasks precede background tasks, which together
@@ -13,6 +15,7 @@ import java.util.function.Predicate;
  */
 final class CpuScheduler {
   static final long TIME_SLICE_NANOS = 2_000_000;
+  static final Rank PROMOTED_RANK = new Rank(Tier.URGENT, Long.MIN_VALUE);
   // While both queues have tasks, the foreground gets this many times the CPU of the background.
   private static final int FOREGROUND_WEIGHT = 9;
 
@@ -84,14 +87,16 @@ final class CpuScheduler {
     return false;
   }
 
-  /** Moves the request with {@code grantListener}, if it is queued, ahead of all others. */
-  synchronized void promoteRequest(Runnable grantListener) {
-    Predicate<Waiter> isRequest = waiter -> waiter.grantListener().equals(grantListener);
-    if (urgent.removeIf(isRequest)
-        || foreground.removeIf(isRequest)
-        || background.removeIf(isRequest)) {
-      urgent.add(new Waiter(new Rank(Tier.URGENT, Long.MIN_VALUE), requestCount++, grantListener));
+  /** Moves the queued requests with one of {@code grantListeners} ahead of all others. */
+  synchronized void promoteRequests(Set<Runnable> grantListeners) {
+    List<Runnable> promoted = new ArrayList<>();
+    for (PriorityQueue<Waiter> queue : List.of(urgent, foreground, background)) {
+      queue.removeIf(
+          waiter ->
+              grantListeners.contains(waiter.grantListener())
+                  && promoted.add(waiter.grantListener()));
     }
+    promoted.forEach(listener -> urgent.add(new Waiter(PROMOTED_RANK, requestCount++, listener)));
   }
 
   void releasePermit() {

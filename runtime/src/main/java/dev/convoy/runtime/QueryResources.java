@@ -74,7 +74,9 @@ public final class QueryResources implements AutoCloseable {
     cancellation.compareAndSet(null, reason);
     waitingThreads.forEach(LockSupport::unpark);
     // A task needs a permit to end, and holds its memory until then.
-    permitRequests.forEach(node.getScheduler()::promoteRequest);
+    if (!permitRequests.isEmpty()) {
+      node.getScheduler().promoteRequests(permitRequests);
+    }
   }
 
   /** Raises the reason if the query is cancelled. */

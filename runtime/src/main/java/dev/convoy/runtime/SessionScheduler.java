@@ -4,6 +4,7 @@ import dev.convoy.types.Cancellation;
 import dev.convoy.types.HeapShare;
 import dev.convoy.types.MemoryReservation;
 import dev.convoy.types.SqlException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -118,7 +119,7 @@ public final class SessionScheduler {
           }
         } catch (SqlException cancellation) {
           // The request cannot be withdrawn, so close releases its permit.
-          scheduler.promoteRequest(grantListener);
+          scheduler.promoteRequests(Set.of(grantListener));
           grant.join();
           sliceStartNanos = System.nanoTime();
           throw cancellation;

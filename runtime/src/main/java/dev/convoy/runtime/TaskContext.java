@@ -3,6 +3,7 @@ package dev.convoy.runtime;
 import dev.convoy.types.Cancellation;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.ValueMemory;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -199,10 +200,11 @@ public final class TaskContext {
     query.addRunnableTasks(1);
     query.getPermitRequests().add(request);
     rank = computeRank();
-    if (scheduler.requestPermit(rank, request)) {
+    boolean wasCancelled = query.isCancelled();
+    if (scheduler.requestPermit(wasCancelled ? CpuScheduler.PROMOTED_RANK : rank, request)) {
       request.run();
-    } else if (query.isCancelled()) {
-      scheduler.promoteRequest(request);
+    } else if (!wasCancelled && query.isCancelled()) {
+      scheduler.promoteRequests(Set.of(request));
     }
     return request.grant;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.runtime.CpuScheduler.Rank;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class CpuSchedulerTest {
     List.of(FOREGROUND, FOREGROUND).forEach(this::requestPermit);
     Runnable listener = () -> granted.add(BACKGROUND);
     scheduler.requestPermit(BACKGROUND, listener);
-    scheduler.promoteRequest(listener);
+    scheduler.promoteRequests(Set.of(listener));
     scheduler.releasePermit();
     assertThat(granted).containsExactly(FOREGROUND, BACKGROUND);
   }

@@ -13,14 +13,39 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class QueryResourcesTest {
   private static final long MEGABYTE = 1 << 20;
 
   @TempDir Path spillDirectory;
+
+  /** A pass over the queue for each task would take minutes. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void cancelsManyWaitingTasksInLinearTime() throws InterruptedException {
+    int taskCount = 200_000;
+    QueryResources query = new NodeResources(1, MEGABYTE, spillDirectory, 0).openQuery(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    CountDownLatch ended = new CountDownLatch(taskCount);
+    for (int index = 0; index < taskCount; index++) {
+      query
+          .createTask()
+          .startThread(
+              () -> {
+                release.join();
+                ended.countDown();
+              });
+    }
+    query.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
+    release.complete(null);
+    assertThat(ended.await(30, TimeUnit.SECONDS)).isTrue();
+  }
 
   @Test
   void reservationsRespectTheQueryLimitAndTheNodeLimit() {

@@ -46,6 +46,9 @@ public final class NodeExchanges {
   private final Map<ReceiverKey, List<Inbox>> inboxes = new HashMap<>();
   private final Map<Integer, ForwardedExchange> forwardedExchanges = new HashMap<>();
 
+  /** Names one of the streams to a node. */
+  public record StreamSource(int exchangeId, int senderIndex) {}
+
   private record ReceiverKey(int exchangeId, int receiverIndex) {}
 
   /**
@@ -163,6 +166,23 @@ public final class NodeExchanges {
         });
     forwardedExchanges.values().forEach(exchange -> exchange.collectAwaitedNodes(peers));
     return peers;
+  }
+
+  /** Returns the streams whose last frame has been written to the connection with a node. */
+  public List<StreamSource> listWrittenStreams(int receiverNodeId) {
+    return outboundStreams.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey().receiverNodeId() == receiverNodeId
+                    && entry.getValue().isLastFrameWritten())
+        .map(entry -> new StreamSource(entry.getKey().exchangeId(), entry.getKey().senderIndex()))
+        .toList();
+  }
+
+  public boolean hasReceivedLastFrame(StreamSource source) {
+    return requireNonNull(
+            inboundStreams.get(new StreamKey(source.exchangeId(), source.senderIndex(), nodeId)))
+        .isEnded();
   }
 
   /** Returns whether a bundle of {@code senderNodeId} has been forwarded to this node. */

@@ -32,6 +32,7 @@ final class OutboundStream {
   private int frameCount;
   private long sentBytes;
   private volatile boolean isEnded;
+  private volatile boolean isLastFrameWritten;
 
   /** Names a stream within one attempt. */
   record StreamKey(int exchangeId, int senderIndex, int receiverNodeId) {}
@@ -61,6 +62,11 @@ final class OutboundStream {
 
   boolean isEnded() {
     return isEnded;
+  }
+
+  /** Returns false for a stream that is local or in a bundle. */
+  boolean isLastFrameWritten() {
+    return isLastFrameWritten;
   }
 
   long getSentBytes() {
@@ -135,7 +141,7 @@ final class OutboundStream {
     CompletableFuture<Void> written =
         messages == null && requireNonNull(bundle).acceptsStream(buffer.getSize())
             ? bundle.addStream(key.receiverNodeId(), buffer::toByteArray)
-            : sendFrame(true);
+            : sendFrame(true).thenRun(() -> isLastFrameWritten = true);
     buffer = new ByteWriter();
     return written;
   }

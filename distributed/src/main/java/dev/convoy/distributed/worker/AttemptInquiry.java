@@ -1,14 +1,15 @@
 package dev.convoy.distributed.worker;
 
+import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.transport.Endpoint;
 import dev.convoy.transport.TrafficClass;
 import java.util.List;
 
 /**
- * Asks a node which of some slow attempts have ended there. A stop message or the last frame of a
- * stream can be lost while both nodes answer pings, and the attempt that expects it would wait
- * forever.
+ * Asks a node which of some slow attempts, or of their streams to the sender, have ended there. A
+ * stop message or the last frame of a stream can be lost while both nodes answer pings, and the
+ * attempt that expects it would wait forever.
  */
 record AttemptInquiry(List<Entry> entries) {
   static final Endpoint<AttemptInquiry, Void> ENDPOINT =
@@ -17,11 +18,14 @@ record AttemptInquiry(List<Entry> entries) {
   /** {@code isStarted} says that the attempt is known to have started on the receiving node. */
   record Entry(long attemptId, boolean isStarted) {}
 
+  /** The streams of a running attempt whose last frames precede the reply. */
+  record EndedStreams(long attemptId, List<NodeExchanges.StreamSource> sources) {}
+
   /**
    * A one-way message on the connection of the streams, so that it cannot overtake their last
    * frames.
    */
-  record Reply(List<Long> endedAttemptIds) {
+  record Reply(List<Long> endedAttemptIds, List<EndedStreams> endedStreams) {
     static final Endpoint<Reply, Void> ENDPOINT =
         Endpoint.createOneWay(
             "query.inquiry.reply", StreamMessage.ENDPOINT.trafficClass(), Reply.class);

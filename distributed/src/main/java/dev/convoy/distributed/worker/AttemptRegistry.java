@@ -2,6 +2,7 @@ package dev.convoy.distributed.worker;
 
 import dev.convoy.distributed.cache.NodeCache;
 import dev.convoy.distributed.exchange.EarlyFrames;
+import dev.convoy.distributed.exchange.NodeExchanges;
 import dev.convoy.distributed.exchange.StreamMessage;
 import dev.convoy.distributed.schedule.SchedulingConfig;
 import dev.convoy.distributed.schedule.ShardOpener;
@@ -24,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,8 +177,19 @@ public final class AttemptRegistry {
             .filter(this::hasEnded)
             .map(AttemptInquiry.Entry::attemptId)
             .toList();
-    if (!endedIds.isEmpty()) {
-      transport.send(peerId, AttemptInquiry.Reply.ENDPOINT, new AttemptInquiry.Reply(endedIds));
+    List<AttemptInquiry.EndedStreams> endedStreams = new ArrayList<>();
+    for (AttemptInquiry.Entry entry : inquiry.entries()) {
+      Slot slot = slots.get(entry.attemptId());
+      NodeAttempt attempt = slot == null ? null : slot.findAttempt();
+      List<NodeExchanges.StreamSource> sources =
+          attempt == null ? List.of() : attempt.getExchanges().listWrittenStreams(peerId);
+      if (!sources.isEmpty()) {
+        endedStreams.add(new AttemptInquiry.EndedStreams(entry.attemptId(), sources));
+      }
+    }
+    if (!endedIds.isEmpty() || !endedStreams.isEmpty()) {
+      transport.send(
+          peerId, AttemptInquiry.Reply.ENDPOINT, new AttemptInquiry.Reply(endedIds, endedStreams));
     }
   }
 
@@ -184,27 +197,39 @@ public final class AttemptRegistry {
   private boolean hasEnded(AttemptInquiry.Entry entry) {
     Slot slot = slots.get(entry.attemptId());
     return entry.isStarted()
-        ? slot == null || !slot.isAttached()
+        ? slot == null || slot.findAttempt() == null
         : slot != null && slot.isExpired();
   }
 
   private void handleReply(int peerId, AttemptInquiry.Reply reply) {
     for (long attemptId : reply.endedAttemptIds()) {
-      getSlot(attemptId)
-          .deliver(
-              attempt -> {
-                if (attempt.getAwaitedPeers().contains(peerId)) {
-                  attempt.fail(
-                      new SqlException(
-                          SqlState.CONNECTION_FAILURE,
-                          "node "
-                              + transport.getLocalNodeId()
-                              + " lost the last message of node "
-                              + peerId),
-                      peerId);
-                }
-              });
+      failIfAwaiting(attemptId, peerId, attempt -> attempt.getAwaitedPeers().contains(peerId));
     }
+    for (AttemptInquiry.EndedStreams streams : reply.endedStreams()) {
+      failIfAwaiting(
+          streams.attemptId(),
+          peerId,
+          attempt ->
+              !streams.sources().stream().allMatch(attempt.getExchanges()::hasReceivedLastFrame));
+    }
+  }
+
+  private void failIfAwaiting(
+      long attemptId, int peerId, Predicate<NodeAttempt> awaitsLostMessage) {
+    getSlot(attemptId)
+        .deliver(
+            attempt -> {
+              if (awaitsLostMessage.test(attempt)) {
+                attempt.fail(
+                    new SqlException(
+                        SqlState.CONNECTION_FAILURE,
+                        "node "
+                            + transport.getLocalNodeId()
+                            + " lost the last message of node "
+                            + peerId),
+                    peerId);
+              }
+            });
   }
 
   private void checkPeer(int peerId) {
@@ -293,8 +318,8 @@ public final class AttemptRegistry {
       attempt = started;
     }
 
-    synchronized boolean isAttached() {
-      return attempt != null;
+    synchronized @Nullable NodeAttempt findAttempt() {
+      return attempt;
     }
 
     synchronized boolean isExpired() {

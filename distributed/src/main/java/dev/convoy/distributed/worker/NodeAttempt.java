@@ -54,6 +54,7 @@ public final class NodeAttempt {
   private final int coreCount;
   private final List<Fragment> fragments;
   private final QueryResources resources;
+  private final TaskFootprints footprints;
   private final WorkerState.NodeState state;
   private final TrafficCounters counters = new TrafficCounters();
   private final Map<Integer, WorkerState> workers = new ConcurrentHashMap<>();
@@ -81,6 +82,7 @@ public final class NodeAttempt {
     coreCount = node.getCoreCount();
     fragments = Fragment.collectFragments(program.root());
     resources = node.openQuery(program.memoryLimitBytes(), program.priority());
+    footprints = new TaskFootprints(node);
     NodeExchanges exchanges =
         new NodeExchanges(
             attemptId,
@@ -181,6 +183,10 @@ public final class NodeAttempt {
     return peerId == getCoordinatorNodeId() || state.exchanges().isForwarded(peerId);
   }
 
+  NodeExchanges getExchanges() {
+    return state.exchanges();
+  }
+
   long getAttemptId() {
     return attemptId;
   }
@@ -221,6 +227,7 @@ public final class NodeAttempt {
     state.exchanges().discardAll();
     state.shards().close();
     resources.close();
+    footprints.close();
     PlanProfiler profiler = state.profiler();
     NodeReport outcome =
         new NodeReport(
@@ -325,11 +332,13 @@ public final class NodeAttempt {
 
   private void runFragment(Fragment fragment, int workerIndex, TaskContext task) {
     try (BatchSource input =
-        getWorker(workerIndex)
-            .createSenderInput(
-                fragment.exchange(),
-                task,
-                observation -> sendReport(new SenderReport(attemptId, workerIndex, observation)))) {
+        footprints.trackTask(
+            getWorker(workerIndex)
+                .createSenderInput(
+                    fragment.exchange(),
+                    task,
+                    observation ->
+                        sendReport(new SenderReport(attemptId, workerIndex, observation))))) {
       long sentBytes = state.exchanges().sendAll(fragment, workerIndex, input, task);
       PlanProfiler profiler = state.profiler();
       if (profiler != null) {

@@ -64,6 +64,7 @@ import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.runtime.TaskContext;
+import dev.convoy.types.Cancellation;
 import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchSource;
@@ -190,6 +191,7 @@ final class WorkerState {
   }
 
   private BatchSource translateNode(PlanNode plan, OperatorContext context) {
+    Cancellation.checkCancellation();
     EvaluationContext evaluation = context.getEvaluationContext();
     BatchSource operator =
         switch (plan) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,12 +100,24 @@ class AttemptRegistryTest {
     checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1), 1);
   }
 
+  @Test
+  void attemptFailsIfTheLastFrameOfRunningSenderIsLost() {
+    checkLostMessageIsNoticed(createProgram(createExchange(0, ONE_ROW), 1), 1, _ -> {});
+  }
+
   private void checkLostMessageIsNoticed(AttemptStart.Program program, int senderId) {
+    checkLostMessageIsNoticed(program, senderId, NodeAttempt::release);
+  }
+
+  private void checkLostMessageIsNoticed(
+      AttemptStart.Program program, int senderId, Consumer<NodeAttempt> senderAction) {
     CompletableFuture<StreamMessage> lostFrame = new CompletableFuture<>();
     transports
         .getFirst()
         .registerReceiver(StreamMessage.ENDPOINT, (_, frame) -> lostFrame.complete(frame));
-    startAttempt(createRegistry(senderId), program).release();
+    AttemptRegistry sender = createRegistry(senderId);
+    senderAction.accept(startAttempt(sender, program));
+    checkPeersUntil(sender, lostFrame, TIMEOUT);
     assertThat(lostFrame).succeedsWithin(TIMEOUT);
 
     AttemptRegistry receiver = createRegistry(0);
@@ -170,6 +183,29 @@ class AttemptRegistryTest {
     assertThat(resources.getReservedMemoryBytes()).isZero();
   }
 
+  @Test
+  void buffersOfManyPausedTasksCountAgainstQueryMemory() {
+    List<Column> columns = List.of(new Column(0, "note", SqlType.TEXT));
+    PlanNode wideRow =
+        new Values(columns, List.of(List.of(new Constant(SqlType.TEXT, "x".repeat(100_000)))));
+    PlanNode branch =
+        new UnionAll(Collections.nCopies(100, wideRow), columns, Collections.nCopies(100, columns));
+    List<PlanNode> exchanges =
+        IntStream.range(0, 300).mapToObj(id -> createExchange(id, branch)).toList();
+    AttemptStart.Program program =
+        createProgram(
+            new UnionAll(exchanges, columns, Collections.nCopies(exchanges.size(), columns)), 1);
+    // The coordinator never starts, so the senders are paused.
+    createRegistry(0, new NodeResources(1, 1 << 30, spillDirectory, 0));
+    NodeResources resources = new NodeResources(1, 64 << 20, spillDirectory, 0);
+    NodeAttempt sender = startAttempt(createRegistry(1, resources), program);
+    sender.release();
+
+    assertThat(sender.getReport()).succeedsWithin(TIMEOUT);
+    assertThat(sender.getFailure().state()).isEqualTo(SqlState.OUT_OF_MEMORY);
+    assertThat(resources.getReservedMemoryBytes()).isZero();
+  }
+
   /** Reads the root fragment, and releases {@code attempt}. */
   private static int countRows(NodeAttempt attempt) {
     int rowCount = 0;
@@ -227,6 +263,7 @@ class AttemptRegistryTest {
       AttemptRegistry registry, CompletableFuture<?> future, Duration timeout) {
     long startNanos = System.nanoTime();
     while (!future.isDone() && System.nanoTime() - startNanos < timeout.toNanos()) {
+      registry.flushFrames();
       registry.checkPeers();
       LockSupport.parkNanos(50_000_000);
     }
