@@ -53,6 +53,7 @@ class ParkingFailureTest {
    * Overflows the stack, and runs {@code action} after unwinding a fifth of it. Returns the depth
    * at which it runs.
    */
+  @SuppressWarnings("InfiniteRecursion")
   private static int runNearStackLimit(int depth, Runnable action) {
     int actionDepth;
     try {
