@@ -13,7 +13,7 @@ sum or an unordered `array_agg` depends on the order in which rows arrive. A vie
   The rewrites then copy only a `SpoolScan`, and keep their bounds.
 - `RepeatedAggregates` stores equal aggregations of one bound plan once. It compares copies with canonical column ids, so it also finds a
   derived table that is written twice. If the stored input raises an error that a reader's filter would have prevented, a strict plan
-  separates the aggregations again.
+  separates the aggregations again. Windows, `LIMIT` and `DISTINCT ON` whose order has ties are shared in the same way.
 
 An exact floating-point sum was rejected without trying it: it would not help `array_agg`, and slows every sum.
 

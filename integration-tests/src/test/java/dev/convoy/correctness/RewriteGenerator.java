@@ -52,9 +52,10 @@ final class RewriteGenerator {
   Fragment createStatement() {
     return Fragment.of(
         Kind.QUERY,
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(11)) {
           case 0, 1, 2 -> createTimeRangeQuery();
           case 3, 4, 5, 6 -> createOrderDependentQuery();
+          case 10 -> createRepeatedTiesQuery();
           case 7 -> createNullKeyQuery();
           case 8 -> createFailingOperandQuery();
           default -> createFullJoinQuery();
@@ -120,6 +121,20 @@ final class RewriteGenerator {
             "SELECT DISTINCT o.k FROM %1$s o WHERE o.v = (SELECT max(i.v) FROM %1$s i WHERE i.k = o.k)",
             "SELECT count(*) FROM %1$s o JOIN %1$s i USING (k, g, v)")
         .formatted(groups, range, direction);
+  }
+
+  /** Both occurrences of the derived table must break its ties alike. */
+  private String createRepeatedTiesQuery() {
+    String rows =
+        pick(
+            "SELECT id, sum(f) OVER (PARTITION BY k) AS v FROM zoned",
+            "SELECT id, row_number() OVER (PARTITION BY g ORDER BY k) AS v FROM zoned",
+            "SELECT DISTINCT ON (g) id, 40 / (x + 1) AS v FROM zoned ORDER BY g, k",
+            "SELECT id, f AS v FROM zoned ORDER BY k LIMIT 7");
+    return pick(
+            "SELECT count(*) FROM ((%1$s) EXCEPT ALL (%1$s)) r",
+            "SELECT count(*) FROM (%1$s) o WHERE NOT EXISTS (SELECT FROM (%1$s) i WHERE i.id = o.id AND i.v IS NOT DISTINCT FROM o.v)")
+        .formatted(rows);
   }
 
   private String createNullKeyQuery() {

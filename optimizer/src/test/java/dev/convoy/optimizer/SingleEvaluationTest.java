@@ -47,6 +47,26 @@ class SingleEvaluationTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT lane_id, sum(cost::float8) OVER (PARTITION BY lane_id) AS x FROM shipments",
+        "SELECT lane_id, row_number() OVER (ORDER BY ship_date) AS x FROM shipments",
+        "SELECT DISTINCT ON (lane_id) lane_id, cost AS x FROM shipments ORDER BY lane_id, ship_date",
+        "SELECT lane_id, cost AS x FROM shipments ORDER BY ship_date LIMIT 5"
+      })
+  void evaluatesRepeatedSubplanWithTiesOnce(String view) {
+    String sql = "SELECT count(*) FROM (%1$s) a JOIN (%1$s) b USING (lane_id, x)".formatted(view);
+    // A window may scan its input several times.
+    assertThat(countScans(sql)).isEqualTo(countScans(view));
+  }
+
+  private static long countScans(String sql) {
+    return TestPlanner.listNodes(TestPlanner.createForCluster().planQuery(sql)).stream()
+        .filter(Scan.class::isInstance)
+        .count();
+  }
+
   @Test
   void keepsRangeJoinOverStoredAggregate() {
     String sql =

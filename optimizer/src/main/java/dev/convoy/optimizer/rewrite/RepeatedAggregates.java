@@ -2,11 +2,17 @@ package dev.convoy.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.expression.IdAllocator;
 import dev.convoy.plan.node.Aggregate;
+import dev.convoy.plan.node.Limit;
 import dev.convoy.plan.node.PlanCopier;
 import dev.convoy.plan.node.PlanNode;
+import dev.convoy.plan.node.Sort;
+import dev.convoy.plan.node.SortKey;
 import dev.convoy.plan.node.SpoolScan;
+import dev.convoy.plan.node.TopNPerKey;
+import dev.convoy.plan.node.Window;
 import dev.convoy.plan.node.With;
 import dev.convoy.plan.node.WorkTableScan;
 import dev.convoy.plan.property.Determinism;
@@ -19,15 +25,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Evaluates equal aggregations of a bound plan once if their results {@linkplain
- * Determinism#canDiffer can differ}, as for a view with a floating-point sum that a query names
- * twice. The filters of the readers then no longer protect the input from errors, which a strict
- * plan resolves.
+ * Evaluates equal aggregations, windows and limits of a bound plan once if their results depend on
+ * the order of their input, as for a view with a floating-point sum that a query names twice. The
+ * filters of the readers then no longer protect the input from errors, which a strict plan
+ * resolves.
  */
 final class RepeatedAggregates {
   private final RewriteContext context;
 
-  /** The form with canonical column ids of each aggregation that may be shared. */
+  /** The form with canonical column ids of each subplan that may be shared. */
   private final IdentityHashMap<PlanNode, PlanNode> canonicalForms = new IdentityHashMap<>();
 
   private final Map<PlanNode, Integer> occurrenceCounts = new HashMap<>();
@@ -49,14 +55,13 @@ final class RepeatedAggregates {
     return result;
   }
 
-  /** Returns an equivalent plan in which no aggregation that can fail equals another one. */
+  /** Returns an equivalent plan in which no such subplan that can fail equals another one. */
   static PlanNode separateFailingAggregates(PlanNode plan, RewriteContext context) {
     return new RepeatedAggregates(plan, context).addDistinctTags(plan);
   }
 
   private void countOccurrences(PlanNode node) {
-    if (node instanceof Aggregate aggregate
-        && aggregate.aggregates().stream().anyMatch(Determinism::canDiffer)
+    if (dependsOnInputOrder(node)
         && !context.properties.isCorrelated(node)
         && !context.properties.isVolatile(node)
         && isSelfContained(node, Set.of())) {
@@ -65,6 +70,24 @@ final class RepeatedAggregates {
       occurrenceCounts.merge(canonical, 1, Integer::sum);
     }
     node.getInputs().forEach(this::countOccurrences);
+  }
+
+  private boolean dependsOnInputOrder(PlanNode node) {
+    return switch (node) {
+      case Aggregate aggregate -> aggregate.aggregates().stream().anyMatch(Determinism::canDiffer);
+      case Window window ->
+          window.calls().stream().anyMatch(Determinism::dependsOnOrderOfPeers)
+              && hasTies(window.input(), window.partitionKeys(), window.order());
+      case TopNPerKey top -> hasTies(top.input(), top.keys(), top.order());
+      case Limit limit -> !limit.withTies() && hasTies(limit.input(), List.of(), limit.order());
+      default -> false;
+    };
+  }
+
+  private boolean hasTies(PlanNode input, List<Column> keys, List<SortKey> order) {
+    Set<Column> columns = new HashSet<>(keys);
+    order.forEach(key -> columns.add(key.column()));
+    return !context.properties.isUnique(input, columns);
   }
 
   private static boolean isSelfContained(PlanNode node, Set<Integer> spoolIds) {
@@ -96,8 +119,12 @@ final class RepeatedAggregates {
       stored = StoredPlan.create(Plans.mapInputs(node, this::replaceByReaders), context);
       storedPlans.put(canonical, stored);
     }
-    return new SpoolScan(
-        stored.reader().spoolId(), node.getOutputColumns(), stored.reader().producerColumns());
+    PlanNode reader =
+        new SpoolScan(
+            stored.reader().spoolId(), node.getOutputColumns(), stored.reader().producerColumns());
+    return node instanceof Limit limit && !limit.order().isEmpty()
+        ? new Sort(reader, limit.order())
+        : reader;
   }
 
   /** The tag is an unread input column, which pruning removes. */
@@ -108,6 +135,7 @@ final class RepeatedAggregates {
     }
     Projection input = context.createProjection(node.getInputs().getFirst());
     input.addColumn("tag", Predicates.createBigint(context.ids.allocateId()));
-    return Plans.replaceFirstInput(node, input.build());
+    return Plans.selectColumns(
+        Plans.replaceFirstInput(node, input.build()), node.getOutputColumns());
   }
 }

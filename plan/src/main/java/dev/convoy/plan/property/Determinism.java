@@ -15,6 +15,8 @@ import dev.convoy.plan.node.RangeSlices;
 import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.TopNPerKey;
 import dev.convoy.plan.node.Window;
+import dev.convoy.plan.node.WindowCall;
+import dev.convoy.plan.node.WindowFrame;
 import dev.convoy.types.PhysicalType;
 import dev.convoy.types.aggregate.AggregateRegistry;
 import java.util.Set;
@@ -78,6 +80,21 @@ public final class Determinism {
       case "any_value" -> true;
       case "array_agg", "string_agg" -> call.order().isEmpty();
       default -> call.output().type().getPhysicalType() == PhysicalType.DOUBLE;
+    };
+  }
+
+  /**
+   * Returns whether the value of {@code call} can depend on the order of rows that sort equally.
+   */
+  public static boolean dependsOnOrderOfPeers(WindowCall call) {
+    boolean hasWholePeerGroups = call.frame().unit() != WindowFrame.Unit.ROWS;
+    return switch (call.name()) {
+      case "rank", "dense_rank", "percent_rank", "cume_dist" -> false;
+      case "min", "max" -> !hasWholePeerGroups;
+      default ->
+          !hasWholePeerGroups
+              || !ORDER_INDEPENDENT_NAMES.contains(call.name())
+              || call.output().type().getPhysicalType() == PhysicalType.DOUBLE;
     };
   }
 
