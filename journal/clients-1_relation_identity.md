@@ -28,7 +28,7 @@ list by value with the snapshot's. Nothing said whether a name still denoted the
 
 ## Tests
 
-`SchemaRaceTest` has a test for each case, and `RelationIdentityTest` for relations of earlier releases, whose rename the first version mistook for a drop.
+`SchemaRaceTest` has a test for each case, and `RelationIdentityTest` for relations of earlier releases, whose rename the first version mistook for a drop (also found as access-4).
 `CatalogInterleavingTest` compares all pairs of 17 changes, at both isolation levels, with their serial orders; on the old code it finds clients-1, leads-2 and leads-6.
 One run with 47 changes found nothing on the new code.
 

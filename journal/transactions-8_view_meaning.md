@@ -20,6 +20,12 @@ so a replacement made those of the views above it stale, and `DROP OWNED` relied
 name, `*`, whole-row reference, `USING` list or join alias denotes that column. A replacement must keep the types, as in PostgreSQL, and every dependent view must still bind.
 New views store only the relations that they name; for older ones these are derived by binding. An invalid view has no columns in the catalog, and fails only itself.
 
+`restore` prints an invalid view and its privileges as `left out:` instead of failing, so the backup of such a database, from any release, restores its tables
+(`InvalidViewRestoreTest`). The definition of a view that omits an added column gets a select list, or a restore would expose that column again.
+
+The first version compared type modifiers exactly. An independent tester (a model) found that it refused `ROLLUP` and `WITH RECURSIVE`, through which the binder loses
+modifiers (access-3). Now two modifiers must both be known to differ.
+
 Comparing the plans before and after the change was rejected without building it: an added column shifts column ids and adds projections, so equal meanings give unequal plans.
 
 ## Tests

@@ -73,6 +73,45 @@ class ViewMeaningTest {
   }
 
   @Test
+  void acceptsAReplacementWhoseModifiersTheBinderLoses() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE meaning_regions (region varchar(10), cost numeric(12, 2));
+        CREATE VIEW meaning_view AS TABLE meaning_regions;
+        CREATE OR REPLACE VIEW meaning_view AS SELECT region, cost FROM meaning_regions GROUP BY ROLLUP (region, cost);
+        CREATE OR REPLACE VIEW meaning_view AS
+          WITH RECURSIVE r AS (TABLE meaning_regions UNION TABLE r) TABLE r;
+        CREATE OR REPLACE VIEW meaning_view AS TABLE meaning_regions""");
+    assertThat(client.queryRows("TABLE meaning_view")).isEmpty();
+  }
+
+  @Test
+  void createsAViewOfMoreThanHalfTheLimitOfQueries() throws SQLException {
+    client.execute(
+        "CREATE VIEW meaning_0 AS SELECT 1 AS id WHERE "
+            + "EXISTS (SELECT) AND ".repeat(110)
+            + "true");
+    client.execute(
+        "CREATE VIEW meaning_1 AS SELECT 1 AS id WHERE "
+            + "EXISTS (TABLE meaning_0) AND ".repeat(100)
+            + "true");
+    assertThat(
+            client.queryValue(
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'meaning_1'"))
+        .isEqualTo("id");
+  }
+
+  @Test
+  void definesAViewWithoutTheColumnsThatItOmits() throws SQLException {
+    client.execute("CREATE VIEW meaning_view (rolname, oid) AS SELECT * FROM pg_roles -- all");
+    String definition =
+        client.queryValue("SELECT definition FROM convoy.definitions WHERE name = 'meaning_view'");
+    assertThat(definition).contains("AS SELECT \"rolname\", \"oid\" FROM (");
+    client.execute("DROP VIEW meaning_view; " + definition);
+    assertThat(client.queryRows("TABLE meaning_view")).contains("convoy|10");
+  }
+
+  @Test
   void refusesAReplacementThatMakesAnotherViewTooDeep() throws SQLException {
     client.execute("CREATE VIEW meaning_0 AS SELECT 1 AS id");
     client.execute(

@@ -5,7 +5,9 @@ import dev.convoy.parser.SqlParser;
 import dev.convoy.server.system.SchemaFormatter;
 import dev.convoy.types.SqlState;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,6 +21,14 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
   private static final Pattern CREATE_RESERVED_ROLE =
       Pattern.compile("CREATE ROLE \"(public|convoy_own_all_tables)\"(?!\")");
 
+  private static final Pattern MISSING_ROLE = Pattern.compile(SqlState.UNDEFINED_OBJECT.getCode());
+
+  /**
+   * The errors of a view that an earlier release has left invalid: wrong names, types or literals,
+   * or too many levels. They exclude wrong syntax, a missing privilege and a name in use.
+   */
+  private static final Pattern INVALID_VIEW = Pattern.compile("42(?!501|601|P07)...|22P02|54001");
+
   /**
    * Creates everything but the default settings, in the open transaction of {@code client}, which
    * has just created {@code progressTable}.
@@ -27,20 +37,30 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
     // Every new relation gets these grants from the cluster's default privileges.
     String defaultGrantees = readGrantees(client, progressTable);
     revokeGrants(client, progressTable, defaultGrantees);
+    Set<String> omittedViews = new HashSet<>();
     for (BackupManifest.Definition definition : definitions) {
       Matcher reservedRole = CREATE_RESERVED_ROLE.matcher(definition.sql());
-      if (tableNames.contains(definition.table()) && definition.isPrivileges()) {
+      if (definition.isPrivileges()
+          && omittedViews.contains(SchemaFormatter.quoteName(definition.table()))) {
+        System.out.println("left out: " + definition.sql());
+      } else if (tableNames.contains(definition.table()) && definition.isPrivileges()) {
         for (ParsedStatement statement : SqlParser.parseStatements(definition.sql())) {
-          grantIfRoleExists(client, statement.sql());
+          var _ = tryStatement(client, statement.sql(), MISSING_ROLE);
         }
       } else if (tableNames.isEmpty() && reservedRole.lookingAt()) {
         System.out.println(
             "left out: the role " + reservedRole.group(1) + ", whose name is reserved");
       } else if ((tableNames.isEmpty() && !definition.isDefaultSettings())
           || tableNames.contains(definition.table())) {
-        client.execute(definition.sql());
         Matcher relation = CREATE_RELATION.matcher(definition.sql());
-        if (relation.lookingAt()) {
+        boolean isRelation = relation.lookingAt();
+        if (!isRelation || !definition.kind().equals("view")) {
+          client.execute(definition.sql());
+        } else if (!tryStatement(client, definition.sql(), INVALID_VIEW)) {
+          omittedViews.add(relation.group(1));
+          continue;
+        }
+        if (isRelation) {
           revokeGrants(client, relation.group(1), defaultGrantees);
         }
       }
@@ -75,17 +95,21 @@ record DefinitionRestorer(List<BackupManifest.Definition> definitions, List<Stri
     }
   }
 
-  private static void grantIfRoleExists(Client client, String sql) throws SQLException {
-    client.execute("SAVEPOINT before_grant");
+  /** Prints the statement and returns false if it fails with one of {@code toleratedStates}. */
+  private static boolean tryStatement(Client client, String sql, Pattern toleratedStates)
+      throws SQLException {
+    client.execute("SAVEPOINT before_statement");
     try {
       client.execute(sql);
     } catch (SQLException failure) {
-      if (!SqlState.UNDEFINED_OBJECT.getCode().equals(failure.getSQLState())) {
+      if (!toleratedStates.matcher(String.valueOf(failure.getSQLState())).matches()) {
         throw failure;
       }
-      client.execute("ROLLBACK TO before_grant");
+      client.execute("ROLLBACK TO before_statement; RELEASE before_statement");
       System.out.println("left out: " + sql + " (" + failure.getMessage() + ")");
+      return false;
     }
-    client.execute("RELEASE before_grant");
+    client.execute("RELEASE before_statement");
+    return true;
   }
 }

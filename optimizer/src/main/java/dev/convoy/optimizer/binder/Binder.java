@@ -155,7 +155,7 @@ public final class Binder {
       case Statement.CreateTable create -> new DefinitionBinder(context).bindCreateTable(create);
       case Statement.CreateTableAs create ->
           new DefinitionBinder(context).bindCreateTableAs(create);
-      case Statement.CreateView create -> new DefinitionBinder(context).bindCreateView(create);
+      case Statement.CreateView create -> new ViewBinder(context).bindCreateView(create);
       case Statement.CreateIndex create -> new IndexBinder(context).bindCreateIndex(create);
       case Statement.DropIndex drop -> new IndexBinder(context).bindDropIndex(drop);
       case Statement.Drop drop -> new DefinitionBinder(context).bindDrop(drop);

@@ -135,6 +135,10 @@ final class BindingContext {
     return result;
   }
 
+  void resetQueryCount() {
+    queryCount = 0;
+  }
+
   Optional<TableDescriptor> findTable(QualifiedName name) {
     return findInSearchPath(name, catalog::findTable);
   }

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Binds CREATE and DROP. */
+/** Binds CREATE TABLE and DROP. */
 final class DefinitionBinder {
   private static final int MAX_COLUMN_COUNT = 1600;
 
@@ -254,10 +254,6 @@ final class DefinitionBinder {
       }
     }
     return keyNames.stream().map(columnNames::indexOf).toList();
-  }
-
-  BoundStatement bindCreateView(Statement.CreateView create) {
-    return new ViewBinder(context).bindCreateView(create);
   }
 
   BoundStatement bindDrop(Statement.Drop drop) {

@@ -41,6 +41,14 @@ public final class StoredViews {
     return tryBinding(() -> getTypes(bindView(createContext(catalog), view).values()));
   }
 
+  /** Returns whether {@code view} is valid, and selects its columns from more of its query's. */
+  public boolean omitsColumns(ViewDescriptor view) {
+    return tryBinding(() -> ViewBinder.bindStoredText(createContext(catalog), view))
+            .filter(query -> query.names().size() > view.columnNames().size())
+            .isPresent()
+        && findColumnTypes(view).isPresent();
+  }
+
   /** Returns the other views that read one of the named relations, directly or through views. */
   public List<ViewDescriptor> findDependentViews(Set<String> relationNames) {
     Set<String> names = new HashSet<>(relationNames);

@@ -6,6 +6,7 @@ import dev.convoy.plan.expression.Expression;
 import dev.convoy.types.SqlException;
 import dev.convoy.types.SqlState;
 import dev.convoy.types.SqlType;
+import dev.convoy.types.function.TypeCoercion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -21,13 +22,19 @@ final class ViewBinder {
     storedViews = new StoredViews(context);
   }
 
-  /** Returns exactly the columns with which {@code view} was created. */
-  static Relation bindStoredView(BindingContext context, ViewDescriptor view) {
+  /** Returns the columns that the query of {@code view} has now. */
+  static Relation bindStoredText(BindingContext context, ViewDescriptor view) {
     ViewDescriptor outerView = context.enclosingView;
     context.enclosingView = view;
     Relation relation =
         context.timeLiterals.bindOtherText(() -> QueryBinder.bindText(context, view.querySql()));
     context.enclosingView = outerView;
+    return relation;
+  }
+
+  /** Returns exactly the columns with which {@code view} was created. */
+  static Relation bindStoredView(BindingContext context, ViewDescriptor view) {
+    Relation relation = bindStoredText(context, view);
     List<String> names = view.columnNames();
     if (!view.schema().equals(BindingContext.USER_SCHEMA)
         || names.size() == relation.names().size()) {
@@ -77,6 +84,8 @@ final class ViewBinder {
             name,
             create.columnNames());
     DefinitionBinder.rejectDuplicateNames(relation.names());
+    // The text is bound once more below, and a restore must accept every view that can be read.
+    context.resetQueryCount();
     ViewDescriptor view =
         new ViewDescriptor(
             BindingContext.USER_SCHEMA,
@@ -112,12 +121,19 @@ final class ViewBinder {
   private void checkTypes(List<SqlType> oldTypes, ViewDescriptor view) {
     List<SqlType> types = storedViews.bindDeclaredTypes(view);
     for (int index = 0; index < oldTypes.size(); index++) {
-      if (!types.get(index).equals(oldTypes.get(index))) {
+      if (!isSameType(oldTypes.get(index), types.get(index))) {
         throw new SqlException(
             SqlState.INVALID_TABLE_DEFINITION,
             "cannot change data type of view column \"%s\" from %s to %s"
                 .formatted(view.columnNames().get(index), oldTypes.get(index), types.get(index)));
       }
     }
+  }
+
+  /** The binder loses some modifiers that PostgreSQL keeps, so only two known ones can differ. */
+  private static boolean isSameType(SqlType first, SqlType second) {
+    return first.equals(second)
+        || first.equals(TypeCoercion.removeModifiers(second))
+        || second.equals(TypeCoercion.removeModifiers(first));
   }
 }

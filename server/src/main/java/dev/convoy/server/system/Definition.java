@@ -1,5 +1,6 @@
 package dev.convoy.server.system;
 
+import dev.convoy.optimizer.binder.StoredViews;
 import dev.convoy.plan.catalog.Catalog;
 import dev.convoy.plan.catalog.IndexDescriptor;
 import dev.convoy.plan.catalog.TableDescriptor;
@@ -7,6 +8,7 @@ import dev.convoy.plan.catalog.ViewDescriptor;
 import dev.convoy.server.activity.TemporarySchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The statement that creates a table, a view or a role. */
 record Definition(int creationOrder, String kind, String name, String sql) {
@@ -33,10 +35,15 @@ record Definition(int creationOrder, String kind, String name, String sql) {
                 SchemaFormatter.formatCreateIndex(table, index)));
       }
     }
-    for (ViewDescriptor view : context.getStoredViews().listInCreationOrder()) {
+    StoredViews views = context.getStoredViews();
+    for (ViewDescriptor view : views.listInCreationOrder()) {
       definitions.add(
           new Definition(
-              definitions.size(), "view", view.name(), SchemaFormatter.formatCreateView(view)));
+              definitions.size(),
+              "view",
+              view.name(),
+              SchemaFormatter.formatCreateView(
+                  views.omitsColumns(view) ? addSelectList(view) : view)));
     }
     if (context.authorizer().isSuperuser()) {
       new AccessFormatter(context.getAccessCatalog())
@@ -46,5 +53,19 @@ record Definition(int creationOrder, String kind, String name, String sql) {
                   definitions.add(new Definition(definitions.size(), kind, name, sql)));
     }
     return definitions;
+  }
+
+  /** CREATE VIEW would add the columns beyond the view's list of names. */
+  private static ViewDescriptor addSelectList(ViewDescriptor view) {
+    String columns =
+        view.columnNames().stream()
+            .map(SchemaFormatter::quoteName)
+            .collect(Collectors.joining(", "));
+    return new ViewDescriptor(
+        view.schema(),
+        view.name(),
+        view.columnNames(),
+        "SELECT " + columns + " FROM (" + view.querySql() + ") AS query",
+        view.dependencies());
   }
 }

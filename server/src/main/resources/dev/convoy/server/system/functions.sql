@@ -96,25 +96,28 @@ CREATE FUNCTION pg_size_pretty(bigint) RETURN CASE
 
 -- Privileges. A role and an object may be given by name or by OID. An unknown OID of a role has the privileges of PUBLIC.
 CREATE FUNCTION convoy_resolve_role(text) RETURN convoy_require(
-  (SELECT coalesce(max(rolname) FILTER (WHERE rolname = $1), max(rolname) FILTER (WHERE oid::text = $1),
-     CASE WHEN $1 ~ '^(public|[0-9]+)$' THEN 'public' END) FROM pg_catalog.pg_roles),
+  coalesce((SELECT max(rolname) FROM pg_catalog.pg_roles WHERE rolname = $1), (SELECT max(rolname) FROM pg_catalog.pg_roles WHERE oid::text = $1),
+    CASE WHEN $1 ~ '^(public|[0-9]+)$' THEN 'public' END),
   'UNDEFINED_OBJECT', 'role "' || $1 || '" does not exist');
 -- The arguments are a list of privileges, and the pattern of a valid one.
 CREATE FUNCTION convoy_check_privileges(text, text) RETURN convoy_require(
   CASE WHEN $1 || ',' ~* ('^(\s*(' || $2 || ')( with grant option)?\s*,)+$') THEN $1 END,
   'INVALID_PARAMETER_VALUE', 'unrecognized privilege type: "' || $1 || '"');
-CREATE FUNCTION convoy_lists_privilege(text, text) RETURN $1 ~* ('(^|,)\s*(' || $2 || ')\s*(,|$)');
+CREATE FUNCTION convoy_split_privileges(text) RETURN
+  string_to_array(replace(replace(upper(regexp_replace($1, '\s', '', 'g')), 'TEMPORARY', 'TEMP'), 'TEMP', 'TEMPORARY'), ',');
+CREATE FUNCTION convoy_lists_privilege(text, text) RETURN convoy_split_privileges($1) && string_to_array($2, ',');
 CREATE FUNCTION convoy_is_superuser(text) RETURN EXISTS (SELECT FROM pg_catalog.pg_roles WHERE rolname = $1 AND rolsuper);
-CREATE FUNCTION convoy_is_member(text, text) RETURN $2 IN ($1, 'public')
-  OR EXISTS (SELECT FROM convoy.role_memberships WHERE member_name = $1 AND role_name = $2);
 -- The arguments are a role's name, an object's kind and name, and a list of privileges. Only owners may grant.
 CREATE FUNCTION convoy_has_privilege(text, text, text, text) RETURN convoy_is_superuser($1)
-  OR EXISTS (SELECT FROM convoy.privileges p WHERE p.object_kind = $2 AND p.object_name = $3 AND convoy_is_member($1, p.grantee_name)
-    AND (convoy_lists_privilege($4, replace(array_to_string(p.privileges, '|'), 'TEMPORARY', 'TEMPORARY|TEMP'))
-      OR (strpos(lower($4), 'option') > 0 AND (p.grantee_name = p.owner_name OR ($2 = 'relation' AND p.grantee_name = 'convoy_own_all_tables')))));
+  OR EXISTS (SELECT FROM convoy.privileges p JOIN (
+      SELECT member_name, role_name FROM convoy.role_memberships UNION SELECT rolname, rolname FROM pg_catalog.pg_roles
+      UNION SELECT rolname, 'public' FROM pg_catalog.pg_roles UNION SELECT 'public', 'public') m ON m.role_name = p.grantee_name
+    WHERE m.member_name = $1 AND p.object_kind = $2 AND p.object_name = $3
+      AND (p.privileges && convoy_split_privileges($4) OR (strpos(lower($4), 'option') > 0
+        AND (p.grantee_name = p.owner_name OR (p.object_kind = 'relation' AND p.grantee_name = 'convoy_own_all_tables')))));
 CREATE FUNCTION convoy_has_table_privilege(text, oid, text) RETURN CASE WHEN $1 || $3 IS NOT NULL THEN
   (SELECT bool_or(CASE c.relnamespace WHEN 2200 THEN convoy_has_privilege($1, 'relation', c.relname, $3)
-     WHEN 13002 THEN $1 = current_user ELSE convoy_lists_privilege($3, 'select') END)
+     WHEN 13002 THEN $1 = current_user ELSE convoy_lists_privilege($3, 'SELECT') END)
    FROM pg_catalog.pg_class c WHERE c.oid = $2) END;
 CREATE FUNCTION has_table_privilege(text, text, text) RETURN convoy_has_table_privilege(convoy_resolve_role($1), regclassin($2),
   convoy_check_privileges($3, 'select|insert|update|delete|truncate|references|trigger'));
@@ -123,7 +126,7 @@ CREATE FUNCTION has_any_column_privilege(text, text, text) RETURN
   has_table_privilege($1, $2, convoy_check_privileges($3, 'select|insert|update|references'));
 CREATE FUNCTION has_any_column_privilege(text, text) RETURN has_any_column_privilege(current_user, $1, $2);
 CREATE FUNCTION convoy_has_schema_privilege(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NULL THEN NULL
-  WHEN $2 = 'public' THEN convoy_has_privilege($1, 'schema', $2, $3) ELSE convoy_lists_privilege($3, 'usage') END;
+  WHEN $2 = 'public' THEN convoy_has_privilege($1, 'schema', $2, $3) ELSE convoy_lists_privilege($3, 'USAGE') END;
 CREATE FUNCTION has_schema_privilege(text, text, text) RETURN convoy_has_schema_privilege(convoy_resolve_role($1),
   convoy_require((SELECT max(nspname) FROM pg_catalog.pg_namespace WHERE $2 IN (nspname, oid::text)),
     'INVALID_SCHEMA_NAME', CASE WHEN $2 !~ '^[0-9]+$' THEN 'schema "' || $2 || '" does not exist' END),
@@ -137,7 +140,8 @@ CREATE FUNCTION has_database_privilege(text, text, text) RETURN convoy_has_datab
   convoy_check_privileges($3, 'create|connect|temporary|temp'));
 CREATE FUNCTION has_database_privilege(text, text) RETURN has_database_privilege(current_user, $1, $2);
 CREATE FUNCTION convoy_has_role(text, text, text) RETURN CASE WHEN $1 || $2 || $3 IS NOT NULL THEN convoy_is_superuser($1)
-  OR ($2 <> 'public' AND convoy_is_member($1, $2) AND convoy_lists_privilege($3, 'member|usage')) END;
+  OR ($2 <> 'public' AND EXISTS (SELECT FROM convoy.role_memberships WHERE member_name = $1 AND role_name = $2)
+    AND convoy_lists_privilege($3, 'MEMBER,USAGE')) END;
 CREATE FUNCTION pg_has_role(text, text, text) RETURN convoy_has_role(convoy_resolve_role($1), convoy_resolve_role($2),
   convoy_check_privileges($3, 'member|usage|member with admin option|usage with admin option'));
 CREATE FUNCTION pg_has_role(text, text) RETURN pg_has_role(current_user, $1, $2);
