@@ -216,10 +216,14 @@ public final class Admission {
     switch (refusal.verdict()) {
       case ADMITTED, DEFERRED -> {}
       case OTHER_CLUSTER -> recordForeignCluster(connection, refusal.evidence().clusterId());
-      case DUPLICATE ->
+      case DUPLICATE -> {
+        // A peer that has admitted this process will make all others drop the previous one.
+        if (!isAdmittedByPeer) {
           fence(
               "another process is running as node %d, and node %d reaches it. Stop this process; to replace the other, stop that first"
                   .formatted(localNodeId, connection.getPeerId()));
+        }
+      }
       case SUPERSEDED -> {
         if (!raiseGeneration(refusal.evidence())) {
           fenceReplacedProcess(refusal.evidence());

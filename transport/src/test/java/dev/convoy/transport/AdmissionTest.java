@@ -71,6 +71,27 @@ class AdmissionTest {
     assertThat(isAnswered(original, 1)).isTrue();
   }
 
+  /** Node 3 does not reach the first process, and so has already replaced it. */
+  @Test
+  void keepsOneProcessIfThePeersDisagree() {
+    Transport refusing = start(1);
+    Transport original = start(2);
+    Transport admitting = start(3);
+    connect(original, refusing);
+    // The test needs the second process to have the later generation.
+    LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    Transport second = start(2);
+    connect(second, admitting);
+    second.setPeer(1, refusing.getListenAddress());
+    // Several greetings, of which all but the first are refused as those of a duplicate.
+    LockSupport.parkNanos(Duration.ofMillis(1500).toNanos());
+
+    connect(admitting, refusing);
+    waitUntil(original.getAdmission()::isFenced);
+    assertThat(second.getAdmission().isFenced()).isFalse();
+    connect(second, refusing);
+  }
+
   @Test
   void replacesASilentProcess() {
     Transport peer = start(1);
