@@ -11,4 +11,8 @@ A documented limit, confirmed by an independent tester (a model): `count(DISTINC
 **Cost.** A key above the query's memory limit is now sorted on disk, where it was held in memory if the node had room.
 
 **What remains.** The span of one range must fit in the node's query memory, so a range without a lower bound on such a key still fails. Reading each such range
-from disk would take quadratic time, which replaces a clear error by a query that does not end. The distinct rows of a recursive `UNION` do not spill either; that was not attempted.
+from disk would take quadratic time, which replaces a clear error by a query that does not end.
+
+**Recursive `UNION`.** Its distinct rows had to fit in memory too. `DistinctRows` now moves them to a file, and finds each iteration's new rows by an anti join, which
+spills by itself (`OversizedInputTest.spillsDistinctRowsOfRecursiveUnion`). Every iteration then reads the file, so a recursion that is more than 256 iterations deep when
+memory runs out keeps its table, and can still fail with 53200.

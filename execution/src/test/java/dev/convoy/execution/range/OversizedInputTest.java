@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.convoy.execution.OperatorContext;
 import dev.convoy.execution.buffer.PagedRows;
 import dev.convoy.execution.operator.Concatenation;
+import dev.convoy.execution.operator.MapOperator;
+import dev.convoy.execution.operator.RecursiveUnionOperator;
+import dev.convoy.execution.operator.Spool;
 import dev.convoy.plan.expression.Column;
 import dev.convoy.plan.node.AggregateCall;
 import dev.convoy.plan.node.RangeBound;
 import dev.convoy.plan.node.RangeGroupJoin;
+import dev.convoy.plan.node.RecursiveUnion;
 import dev.convoy.plan.node.Values;
 import dev.convoy.runtime.NodeResources;
 import dev.convoy.types.SqlType;
@@ -16,13 +20,18 @@ import dev.convoy.types.time.EvaluationContext;
 import dev.convoy.types.vector.Batch;
 import dev.convoy.types.vector.BatchBuilder;
 import dev.convoy.types.vector.BatchSource;
+import dev.convoy.types.vector.FlatVector;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,6 +109,48 @@ class OversizedInputTest {
             .isEqualTo(row);
       }
     }
+  }
+
+  /** Each step maps n to 2n, 2n + 1 and n / 3, so most rows are found several times. */
+  @Test
+  void spillsDistinctRowsOfRecursiveUnion() {
+    int rowCount = 3_000_000;
+    List<Column> columns = List.of(POSITION);
+    List<SqlType> types = List.of(SqlType.BIGINT);
+    Values rows = new Values(columns, List.of());
+    Function<Spool, BatchSource> createStep =
+        workTable ->
+            Concatenation.of(
+                Stream.<LongUnaryOperator>of(n -> 2 * n, n -> 2 * n + 1, n -> n / 3)
+                    .<BatchSource>map(
+                        step ->
+                            new MapOperator(
+                                workTable.openReader(),
+                                batch -> {
+                                  FlatVector next = FlatVector.create(SqlType.BIGINT);
+                                  for (int row = 0; row < batch.getRowCount(); row++) {
+                                    next.appendValue(
+                                        step.applyAsLong((Long) batch.getVector(0).getValue(row))
+                                            % rowCount);
+                                  }
+                                  return new Batch(batch.getRowCount(), next);
+                                }))
+                    .toList());
+    BitSet found = new BitSet();
+    int resultCount = 0;
+    try (BatchSource union =
+        RecursiveUnionOperator.create(
+            new RecursiveUnion(0, rows, rows, columns, List.of(columns, columns), true),
+            generateRows(types, 1, 1, List::of),
+            createStep,
+            createContext())) {
+      for (Batch batch = union.readBatch(); batch != null; batch = union.readBatch()) {
+        for (int row = 0; row < batch.getRowCount(); row++, resultCount++) {
+          found.set(((Long) batch.getVector(0).getValue(row)).intValue());
+        }
+      }
+    }
+    assertThat(resultCount).isEqualTo(found.cardinality()).isEqualTo(rowCount);
   }
 
   private OperatorContext createContext() {
