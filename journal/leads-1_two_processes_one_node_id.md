@@ -18,7 +18,8 @@ that was started by mistake lost an acknowledged row after one crash, without an
 The generation starts from the clock, but a process that no peer has admitted yet moves past any later one that it is told of. So a slow clock costs one round trip.
 
 A first version fenced both processes if one peer refused the new one while another, cut off from the old one, admitted it; another tester (a model) found that.
-A process that some peer has admitted now ignores the refusal, and so replaces the old one.
+A process that some peer has admitted now ignores the refusal, and so replaces the old one. So one failed link lets a duplicate take over from a healthy
+process; no write is lost by that. Making peers defer an empty node was rejected: it must hear of a cluster within 1.5 s, before it may found one.
 
 Rejected without building them: a generation from the metadata log, because the gate must work without a leader; and a mark in the fenced process's directory,
 because with `--replicas 1` that directory may hold the only data. A new process on it passes the gate like any old disk.

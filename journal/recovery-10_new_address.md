@@ -4,7 +4,7 @@ Found by an independent tester (a model). Two members waited for the third, whic
 
 **Cause.** An address changed only by a registration, which needs the leader that the members could not elect.
 
-**Fix.** Greetings and polls carry the sender's advertised address, which replaces a different registered one until the topology has it. The transport admits
+**Fix.** Greetings and polls carry the sender's advertised address, which replaces a different registered one until the next registration. The transport admits
 only the latest process of a node, so a predecessor cannot change it back.
 
-**Test.** `RecoveryTest.endsAWaitFromANewAddress`. **Cost.** None.
+**Test.** `RecoveryTest.endsAWaitFromANewAddress`, `TopologyCacheTest`. **Cost.** None.

@@ -38,13 +38,16 @@ public final class TopologyCache implements TopologyHolder {
   public synchronized void offer(@Nullable Topology candidate) {
     if (candidate != null && candidate.version() > topology.version()) {
       Set<NodeDescriptor> knownNodes = Set.copyOf(topology.nodes());
-      candidate.nodes().stream()
-          .filter(node -> !knownNodes.contains(node) && !movedNodes.containsKey(node.nodeId()))
-          .forEach(this::setAddress);
+      for (NodeDescriptor node : candidate.nodes()) {
+        if (!knownNodes.contains(node)) {
+          // If this registration is the older one, the node's next greeting corrects it.
+          movedNodes.remove(node.nodeId());
+          setAddress(node);
+        }
+      }
       candidate.retiredNodeIds().stream()
           .filter(nodeId -> candidate.findNode(nodeId).isEmpty())
           .forEach(transport::removePeer);
-      movedNodes.values().removeAll(candidate.nodes());
       topology = candidate;
     }
   }
